@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import sqlite3
 
 import uvloop
 
@@ -54,6 +55,8 @@ async def _run_with_recovery(site: Site, is_restored: bool) -> None:
             logger.error("%s; restarting the peer to recover", error)
             is_restored = False
             await asyncio.sleep(1)
+        except sqlite3.OperationalError as error:
+            raise SwarmLedgerError(f"cannot use the database in {site.data_path}: {error}") from error
 
 
 async def _run_once(site: Site, is_restored: bool) -> None:

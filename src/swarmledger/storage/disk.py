@@ -163,6 +163,7 @@ class LocalDisk:
                 "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA fullfsync=ON;"
                 "PRAGMA wal_autocheckpoint=128; PRAGMA cache_size=-512;"
             )
+            _checkpoint_log(connection)
             stack.pop_all()
         return connection
 
@@ -171,6 +172,17 @@ class LocalDisk:
             with contextlib.suppress(FileNotFoundError):
                 self.rename_file(DATABASE_NAME + suffix, f"corrupt-{DATABASE_NAME}{suffix}")
         self.sync_directory(".")
+
+
+def _checkpoint_log(connection: sqlite3.Connection) -> None:
+    """Copy the previous process's log into the database, so that the next transaction starts a new log.
+
+    After a failed fsync, Linux serves that log from its cache but never writes it. A power loss would then also
+    discard every transaction that was appended to it.
+    """
+    is_blocked, _, _ = connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
+    if is_blocked:
+        raise sqlite3.OperationalError("another process keeps a transaction open")
 
 
 def _get_read_only_uri(path: Path) -> str:
