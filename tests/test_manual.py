@@ -26,7 +26,7 @@ min_updates = 3
 
 [retention]
 keep_last = 6
-keep_best = { metric = "accuracy" }
+keep_best = { metric = "accuracy", mode = "max" }
 """
 
 

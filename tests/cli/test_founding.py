@@ -93,6 +93,7 @@ def test_genesis_refuses_duplicate_founders(cli, field):
     [
         (b'name = "a"\nround_interval = 5', "round_interval"),
         (b'name = "a"\n[retention]\nkeep_last = 0', "keep_last"),
+        (b'name = "a"\n[retention]\nkeep_best = { metric = "loss" }', "needs retention.keep_best.mode"),
         (b'name = "a"\n[training]\nlimits = [1, inf]', "training.limits.1 must be finite"),
         (b'name = "a', "not valid TOML"),
         ('name = "a"'.encode("utf-16"), "not UTF-8"),

@@ -79,6 +79,8 @@ def test_settings_change_needs_a_majority_and_can_be_withdrawn(create_cluster, c
     cluster = start_ready_cluster(create_cluster, 3)
     first, second, third = (peer.path for peer in cluster)
     assert "min_update" in cli.get_error("study", "set", first, "min_update=2")
+    for assignment in ('retention.keep_best={metric="loss"}', "retention.keep_best.metric=loss"):
+        assert "needs retention.keep_best.mode" in cli.get_error("study", "set", first, assignment)
     proposal = cli.get_json("study", "set", first, "training.optimizer=adam", "min_updates=2")
     proposal_id = proposal["proposal_id"]
     assert proposal["state"] == "pending"

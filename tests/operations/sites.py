@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import shutil
 import sys
 
 import safetensors.numpy
@@ -79,6 +80,15 @@ class CustomCluster(Cluster):
         self.peers.append(peer := PeerProcess(path))
         peer.host, peer.port = host, port
         return peer
+
+    def start_mismatched_sites(self, absent_name):
+        """Found a study of the sites a, other-study, other-key and `absent_name`, and start the second and third."""
+        for name in ("a", "other-study", "other-key", absent_name):
+            self.create_site(name)
+        self.found_study([self[0], self[2]])
+        self.found_study([self[1]], name="another")
+        shutil.copy(self.create_site("stranger").path / "identity.key", self[2].path)
+        self.start(self[1:3])
 
     @property
     def member_paths(self):

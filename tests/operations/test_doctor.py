@@ -1,4 +1,3 @@
-import shutil
 import subprocess
 
 import psutil
@@ -64,12 +63,7 @@ def test_sites_test_both_directions_before_a_study_exists(cluster):
 
 @pytest.mark.slow
 def test_stopped_site_finds_another_key_another_study_and_a_stopped_member(cluster):
-    for name in ("a", "other-study", "other-key", "stopped"):
-        cluster.create_site(name)
-    cluster.found_study([cluster[0], cluster[2]])
-    cluster.found_study([cluster[1]], name="another")
-    shutil.copy(cluster.create_site("stranger").path / "identity.key", cluster[2].path)
-    cluster.start(cluster[1:3])
+    cluster.start_mismatched_sites("stopped")
     checks, members = run_doctor(cluster[0].path)
     assert (checks["peer"]["outcome"], checks["disk"]["outcome"]) == ("failed", "ok")
     assert "0.264 Mbit/s" in checks["link"]["message"]

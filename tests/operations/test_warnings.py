@@ -1,5 +1,4 @@
 import json
-import shutil
 import socket
 import threading
 import time
@@ -74,6 +73,15 @@ def test_joiner_and_members_are_told_of_a_missing_approval(cluster):
     wait_until_healthy(cluster)
 
 
+def test_misspelled_best_metric_is_reported_until_it_is_corrected(cluster):
+    found_study(cluster, ("a",), retention={"keep_best": {"metric": "maen", "mode": "max"}})
+    cluster.start()
+    cluster.start_trainers()
+    wait_for_warning(cluster[0], "best_metric_missing", "'maen'")
+    run_command("study", "set", cluster[0].path, "retention.keep_best.metric=mean", "retention.keep_best.mode=min")
+    wait_until_healthy(cluster)
+
+
 def test_min_updates_above_the_member_count_and_a_trainer_that_never_started(cluster):
     found_study(cluster, ("a",), min_updates=2)
     cluster.start()
@@ -143,12 +151,8 @@ def test_disk_warns_before_it_is_full_and_then_at_every_site(cluster):
 
 @pytest.mark.slow
 def test_member_with_another_key_or_study_or_without_tls_is_named(cluster):
-    for name in ("a", "other-study", "other-key", "no-tls"):
-        cluster.create_site(name)
-    cluster.found_study([cluster[0], cluster[2]])
-    cluster.found_study([cluster[1]], name="another")
-    shutil.copy(cluster.create_site("stranger").path / "identity.key", cluster[2].path)
-    cluster.start(cluster[:3])
+    cluster.start_mismatched_sites("no-tls")
+    cluster[0].start()
     wait_for_warning(cluster[0], "incompatible", "other-study: it runs another study")
     wait_for_warning(cluster[0], "incompatible", "other-key: the peer at", "another key")
     with socket.create_server(("127.0.0.1", cluster[3].port)) as server:

@@ -12,6 +12,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.genesis import parse_member
 from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle, SetSettings
+from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
 
@@ -63,6 +64,7 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
             joiner = parse_member(body.record)
             return ReplaceMember(*approvals.find_member(peer, body.member, joiner.key), joiner)
         case "set":
+            check_best_mode(body.settings)
             return SetSettings(body.settings)
         case _:
             return SetLifecycle(body.type)

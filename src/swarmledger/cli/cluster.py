@@ -14,10 +14,8 @@ from swarmledger.cluster.resources import check_resources
 from swarmledger.cluster.sites import choose_base_port, find_sites, generate_sites, write_cluster
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
-from swarmledger.ledger.settings import parse_settings
 from swarmledger.site.config import LOOPBACK_HOST
-from swarmledger.site.files import read_toml
-from swarmledger.site.founding import create_genesis
+from swarmledger.site.founding import create_genesis, read_study_settings
 from swarmledger.site.model_file import ModelFile
 
 _APPROVAL_THREAD_COUNT = 16
@@ -49,7 +47,7 @@ def initialize_cluster(
     as_json: bool,
 ) -> None:
     """Create DIR/site-0000, DIR/site-0001, ... as the founders of a new study."""
-    settings = read_toml(study_path, parse_settings)
+    settings = read_study_settings(study_path)
     base_port = base_port or choose_base_port(peer_count)
     new_sites = generate_sites(peer_count, [host.strip(" []") for host in hosts.split(",")], base_port)
     layout, digest = hash_model_file(model_path)

@@ -9,14 +9,14 @@ from swarmledger.cli.output import print_fields, print_json, print_line, print_t
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis, Predecessor, parse_genesis
-from swarmledger.ledger.settings import StudySettings, parse_settings
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Signer, format_fingerprint
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import MEMBER_NAME, Site, read_member
-from swarmledger.site.files import check_absent, read_json, read_toml, write_file
-from swarmledger.site.founding import check_study_id, create_genesis, encode_genesis, join_study
+from swarmledger.site.files import check_absent, read_json, write_file
+from swarmledger.site.founding import check_study_id, create_genesis, encode_genesis, join_study, read_study_settings
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.text import format_bytes
@@ -83,7 +83,7 @@ def genesis_command(
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
     check_absent(output_path)
-    settings = read_toml(study_path, parse_settings)
+    settings = read_study_settings(study_path)
     founders = [read_member(path) for path in member_paths]
     if continue_from is not None and round_number is not None:
         layout, digest, predecessor = _read_predecessor(continue_from, round_number, model_path)

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Container, Iterable
 
 from swarmledger.ledger.entry import Entry
-from swarmledger.ledger.settings import KeepBest, Retention
+from swarmledger.ledger.settings import Retention
 from swarmledger.ledger.signing import Key
 
 
@@ -72,6 +72,13 @@ class RetainedModels:
     def __contains__(self, model_hash: object) -> bool:
         return model_hash in self._reference_counts
 
+    @property
+    def best_rounds(self) -> set[int]:
+        """The rounds that `keep_best` retains."""
+        if (keep_best := self._policy.keep_best) is None:
+            return set()
+        return set(rank_rounds(self._scores, keep_best.metric, keep_best.mode)[: keep_best.count])
+
     def add_entry(self, entry: Entry, members: Container[Key], policy: Retention) -> list[tuple[int, bytes]]:
         """Retain the model of `entry` and return the (round, model hash) pairs that `policy` drops."""
         if scores := self._scorer.score_previous_model(entry, members):
@@ -86,16 +93,10 @@ class RetainedModels:
             return []
         if policy.keep_every:
             self._candidates = [candidate for candidate in self._candidates if candidate % policy.keep_every]
-        best_rounds = self._find_best_rounds(policy.keep_best)
         last_expired_round = entry.round - (policy.keep_last or 1)
-        dropped = {candidate for candidate in self._candidates if candidate <= last_expired_round} - best_rounds
+        dropped = {candidate for candidate in self._candidates if candidate <= last_expired_round} - self.best_rounds
         self._candidates = [candidate for candidate in self._candidates if candidate not in dropped]
         return [(round_number, self._drop_round(round_number)) for round_number in sorted(dropped)]
-
-    def _find_best_rounds(self, keep_best: KeepBest | None) -> set[int]:
-        if keep_best is None:
-            return set()
-        return set(rank_rounds(self._scores, keep_best.metric, keep_best.mode)[: keep_best.count])
 
     def _drop_round(self, round_number: int) -> bytes:
         self._scores.pop(round_number, None)

@@ -1,6 +1,6 @@
 """Study settings: the content of study.toml, which the ledger records and proposals change."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -60,6 +60,25 @@ def parse_settings(table: Mapping[str, Any]) -> StudySettings:
     if settings.merge == "clipped_mean" and settings.clip_distance is None:
         raise LedgerError('invalid study settings: merge = "clipped_mean" needs clip_distance')
     return settings
+
+
+def check_best_mode(values: Mapping[str, Any]) -> None:
+    """Require that an operator's study.toml or proposal states the mode together with the `keep_best` metric.
+
+    For a loss, the default would keep the worst model and prune the best. It exists so that stored entries decode.
+    """
+    leaves = dict(_flatten_table(values))
+    metric_key, mode_key = "retention.keep_best.metric", "retention.keep_best.mode"
+    if leaves.get(mode_key) is None and (mode_key in leaves or leaves.get(metric_key) is not None):
+        raise LedgerError(f'invalid study settings: {metric_key} needs {mode_key}, which is "max" or "min"')
+
+
+def _flatten_table(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _flatten_table(value, f"{prefix}{key}.")
+        else:
+            yield prefix + key, value
 
 
 def update_settings(settings: StudySettings, values: Mapping[str, Any]) -> StudySettings:

@@ -26,6 +26,7 @@ def find_warnings(peer: Peer) -> list[Alert]:
     return [
         *members.check_quorum(peer, state_name, unreachable),
         *members.check_min_updates(peer, state_name),
+        *members.check_best_metric(peer),
         *site.check_admission(peer, state_name),
         *site.check_trainer(peer, state_name),
         *site.check_disk(peer),

@@ -8,6 +8,7 @@ AlertCode = Literal[
     "lost_majority",
     "thin_quorum",
     "min_updates",
+    "best_metric_missing",
     "not_approved",
     "trainer_stopped",
     "disk_full",

@@ -96,6 +96,16 @@ def check_min_updates(peer: Peer, state_name: str) -> Iterator[Alert]:
             )
 
 
+def check_best_metric(peer: Peer) -> Iterator[Alert]:
+    history, keep_best = peer.context.history, peer.context.state.settings.retention.keep_best
+    if keep_best is not None and history.last_merged_rounds and not history.retained.best_rounds:
+        yield Alert(
+            "best_metric_missing",
+            f"no retained model has a score for the keep_best metric {keep_best.metric!r}, so the best model may be "
+            "pruned; make the trainers pass it in base_model_metrics, or correct it with `swarmledger study set`",
+        )
+
+
 def check_connections(peer: Peer, unreachable: list[Key]) -> Iterator[Alert]:
     """A relay hides a failed handshake from the rounds, so that is reported also for a member that is online."""
     context, offline_keys = peer.context, []
