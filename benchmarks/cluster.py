@@ -17,6 +17,7 @@ import psutil
 from benchmarks import BenchmarkError
 from benchmarks.namespaces import Network
 from benchmarks.rendezvous import Rendezvous
+from benchmarks.resources import is_running
 from benchmarks.workload import Workload, get_site_name
 from swarmledger import Client
 from swarmledger.client.http import PeerUnreachableError
@@ -141,7 +142,7 @@ class LocalCluster:
         if self._launcher and self._launcher.poll() is not None and not self.processes:
             raise BenchmarkError(f"`swarmledger cluster up` exited:\n{_read_tail(self._launcher_log_path)}")
         for site_index, process in self.processes.items():
-            if site_index not in self.failed_sites and not _is_alive(process):
+            if site_index not in self.failed_sites and not is_running(process):
                 raise BenchmarkError(f"a peer exited: {self.describe_sites([site_index])}")
 
     def describe_sites(self, sites: list[int]) -> str:
@@ -171,7 +172,7 @@ class LocalCluster:
 
     def stop_peers(self) -> None:
         processes = list(self.processes.values())
-        if self._launcher and _is_alive(self._launcher):
+        if self._launcher and is_running(self._launcher):
             processes += [self._launcher, *self._launcher.children(recursive=True)]
         for stop_process in (psutil.Process.terminate, psutil.Process.kill):
             for process in processes:
@@ -208,19 +209,9 @@ def _start_process(arguments: list, log_path: Path) -> psutil.Popen:
         return psutil.Popen(arguments, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 
-def _is_alive(process: psutil.Process) -> bool:
-    """A process whose main thread is a zombie holds its ports and locks until its other threads have exited."""
-    if isinstance(process, psutil.Popen):
-        return process.poll() is None
-    try:
-        return process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
-    except psutil.NoSuchProcess:
-        return False
-
-
 def _wait_for_exit(processes: list[psutil.Process], timeout_seconds: float) -> None:
     deadline = time.monotonic() + timeout_seconds
-    while (processes := list(filter(_is_alive, processes))) and time.monotonic() < deadline:
+    while (processes := list(filter(is_running, processes))) and time.monotonic() < deadline:
         time.sleep(0.02)
 
 

@@ -1,4 +1,4 @@
-"""Memory, CPU time and connections of processes, from /proc.
+"""The state, memory, CPU time and connections of processes, from /proc.
 
 Anonymous memory is sampled, so a peak shorter than the sampling interval can be missed. It counts pages that forked
 peers share once per peer; PSS divides those among the peers, and USS omits them.
@@ -51,6 +51,16 @@ class MemorySampler:
             with contextlib.suppress(psutil.NoSuchProcess):
                 memory = process.memory_info()
                 self._peak_bytes[key] = max(self._peak_bytes.get(key, 0), memory.rss - memory.shared)
+
+
+def is_running(process: psutil.Process) -> bool:
+    """A process whose main thread is a zombie holds its ports and locks until its other threads have exited."""
+    if isinstance(process, psutil.Popen):
+        return process.poll() is None
+    try:
+        return process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
+    except psutil.NoSuchProcess:
+        return False
 
 
 def read_cpu_seconds(process: psutil.Process) -> float:

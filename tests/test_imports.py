@@ -8,9 +8,11 @@ from pathlib import Path
 import pytest
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "swarmledger"
-SHARED_MODULES = {"errors", "text"}
+SHARED_MODULES = {"errors", "files", "processes", "text"}
 ALLOWED_IMPORTS = {
     "errors": set(),
+    "files": set(),
+    "processes": set(),
     "text": set(),
     "ledger": set(),
     "merge": set(),
@@ -30,6 +32,7 @@ ALLOWED_IMPORTS = {
     "__main__": {"cli"},
 }
 IO_MODULES = {"asyncio", "os", "pathlib", "random", "secrets", "socket", "sqlite3", "ssl", "threading", "time"}
+IO_MODULES |= {"files", "processes"}
 
 
 def get_package_name(path):
@@ -63,7 +66,7 @@ def test_package_imports_only_lower_packages(package):
 
 @pytest.mark.parametrize("package", ["ledger", "consensus", "merge"])
 def test_core_package_has_no_io_clock_or_randomness(package):
-    assert [(path, parts) for path, parts in iterate_imports(package) if parts[0] in IO_MODULES] == []
+    assert [(path, parts) for path, parts in iterate_imports(package) if not IO_MODULES.isdisjoint(parts[:2])] == []
 
 
 def test_peer_process_does_not_import_pytorch():

@@ -11,13 +11,13 @@ import psutil
 import pytest
 import safetensors.numpy
 
+from benchmarks.resources import is_running
 from swarmledger.cluster import resources
 from swarmledger.cluster.sites import find_sites
 from swarmledger.demo.model import create_initial_weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import split_address
 from tests.support.cluster import COMMAND, TIMEOUT_SECONDS, create_weights, run_command, wait_until
-from tests.support.processes import is_running
 
 INPUTS = ("--study", "study.toml", "--model", "initial.safetensors")
 

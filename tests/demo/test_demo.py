@@ -5,8 +5,8 @@ import subprocess
 import psutil
 import pytest
 
+from benchmarks.resources import is_running
 from tests.support.cluster import COMMAND, run_json_command, wait_until
-from tests.support.processes import is_running
 
 
 @pytest.mark.slow

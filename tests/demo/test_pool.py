@@ -6,10 +6,10 @@ from contextlib import contextmanager
 import psutil
 import pytest
 
+from benchmarks.resources import is_running
 from swarmledger.demo.model import create_initial_weights
 from swarmledger.demo.worker import is_straggler
 from tests.support.cluster import wait_until
-from tests.support.processes import is_running
 
 POOL_COMMAND = [sys.executable, "-m", "swarmledger.demo.pool"]
 

@@ -6,10 +6,10 @@ import unicodedata
 import pytest
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import open_atomically
 from swarmledger.ledger.signing import Signer
 from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import Site, read_member
-from swarmledger.site.files import open_atomically
 
 NAME = 'Zürich "東京" \\ [bold]'
 

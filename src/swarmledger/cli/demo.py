@@ -1,15 +1,16 @@
 """The `demo` command. Progress goes to standard error, and the result to standard output."""
 
-import json
-
 import click
+
+from swarmledger.cli.options import json_option
+from swarmledger.cli.output import print_json
 
 
 @click.command("demo")
 @click.option("--peers", "peer_count", type=click.IntRange(1, 1000), default=5, show_default=True, help="Site count.")
 @click.option("--rounds", "round_count", type=click.IntRange(min=1), default=10, show_default=True, help="Round count.")
 @click.option("--seed", default=0, show_default=True, help="Seed of the scans, the batches and the initial model.")
-@click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
+@json_option
 def demo_command(peer_count: int, round_count: int, seed: int, as_json: bool) -> None:
     """Train a tumor detector on a local cluster, and compare it with each site training alone."""
     from rich.console import Console
@@ -19,6 +20,6 @@ def demo_command(peer_count: int, round_count: int, seed: int, as_json: bool) ->
 
     result = run_demo(peer_count, round_count, seed, Console(stderr=True, markup=False, highlight=False))
     if as_json:
-        click.echo(json.dumps(result.to_dict(), indent=2))
+        print_json(result.to_dict())
     else:
         print_result(result, Console(markup=False, highlight=False))

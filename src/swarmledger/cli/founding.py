@@ -7,15 +7,15 @@ import click
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, OUTPUT_FILE, ROUND_NUMBER, json_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import check_absent, read_json, write_file
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis, Predecessor, parse_genesis
 from swarmledger.ledger.settings import StudySettings
-from swarmledger.ledger.signing import Signer, format_fingerprint
+from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import MEMBER_NAME, Site, read_member
-from swarmledger.site.files import check_absent, read_json, write_file
 from swarmledger.site.founding import check_study_id, create_genesis, encode_genesis, join_study, read_study_settings
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
@@ -118,7 +118,7 @@ def join_command(
     """Install a study's genesis in a site directory."""
     site, genesis = Site(site_directory), read_json(genesis_path, parse_genesis)
     check_study_id(genesis, study_id, genesis_path)
-    key = Signer(site.read_private_key(), hash_value(genesis)).key
+    key = site.read_public_key()
     model = ModelFile(model_path) if model_path else None
     with show_progress("Storing the model", model.layout.data_size if model else 0) as advance:
         join_study(site, genesis, model, seeds, advance)

@@ -10,11 +10,11 @@ import msgspec
 from swarmledger.cli.options import INPUT_FILE, json_option, parse_proposal_id, site_argument
 from swarmledger.cli.output import print_json, print_line, print_result, print_table
 from swarmledger.client.http import ApiConnection
+from swarmledger.files import check_finite_numbers
 from swarmledger.ledger.genesis import format_member
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.site.directory import read_member
-from swarmledger.site.files import check_finite_numbers
 from swarmledger.text import format_change, format_list
 
 _ID_PREFIX_LENGTH = 16

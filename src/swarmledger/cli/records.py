@@ -17,11 +17,11 @@ from swarmledger.cli.output import (
     show_progress,
 )
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import open_atomically
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.retention import ModelScorer, rank_rounds
 from swarmledger.ledger.views import describe_entry
 from swarmledger.site.directory import Site
-from swarmledger.site.files import open_atomically
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.verification import ModelReport, verify_models
 from swarmledger.storage.votes import is_original_directory

@@ -11,10 +11,10 @@ from swarmledger.cli.options import DIRECTORY, INPUT_FILE, OUTPUT_FILE, json_opt
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
 from swarmledger.cli.records import verify_stored_models
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import attribute_errors, encode_json, read_json, write_file
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.site.audit import MAX_BUNDLE_BYTES, collect_entries, create_bundle, parse_bundle, verify_bundle
 from swarmledger.site.directory import Site
-from swarmledger.site.files import attribute_errors, encode_json, read_json, write_file
 from swarmledger.site.founding import check_study_id
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.verification import verify_entries

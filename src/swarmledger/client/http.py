@@ -9,7 +9,6 @@ import json
 import os
 import selectors
 import socket
-import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -17,6 +16,7 @@ from typing import Any, Self
 from urllib.parse import urlsplit
 
 from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.files import read_token, read_toml
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 URL_VARIABLE = "SWARMLEDGER_URL"
@@ -49,14 +49,11 @@ class ApiConnection:
     def from_site(cls, site_directory: Path) -> Self:
         """Read `api_listen` from peer.toml and the token from api.token."""
         settings_path = site_directory / "peer.toml"
-        try:
-            api_listen = tomllib.loads(_read_text(settings_path)).get("api_listen")
-        except tomllib.TOMLDecodeError as error:
-            raise SwarmLedgerError(f"{settings_path} is not valid TOML: {error}") from error
+        api_listen = read_toml(settings_path, lambda table: table.get("api_listen"))
         address = _parse_url(f"http://{api_listen}") if isinstance(api_listen, str) else None
         if address is None:
             raise SwarmLedgerError(f'api_listen in {settings_path} must be "HOST:PORT", got {api_listen!r}')
-        return cls(*address, _read_token(site_directory / "api.token"))
+        return cls(*address, read_token(site_directory / "api.token"))
 
     @classmethod
     def from_environment(cls) -> Self:
@@ -67,7 +64,7 @@ class ApiConnection:
         address = _parse_url(url.strip())
         if address is None:
             raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT, got {url!r}")
-        return cls(*address, _read_token(Path(token_file)))
+        return cls(*address, read_token(Path(token_file)))
 
     @property
     def url(self) -> str:
@@ -149,19 +146,3 @@ def _parse_url(url: str) -> tuple[str, int] | None:
     except ValueError:
         pass
     return None
-
-
-def _read_text(path: Path) -> str:
-    try:
-        return path.read_text(encoding="utf-8-sig")
-    except OSError as error:
-        raise SwarmLedgerError(f"cannot read {path}: {error.strerror}") from error
-    except UnicodeDecodeError as error:
-        raise SwarmLedgerError(f"{path} is not UTF-8 text") from error
-
-
-def _read_token(path: Path) -> str:
-    token = _read_text(path).strip()
-    if not (token and token.isascii() and token.isprintable()):
-        raise SwarmLedgerError(f"{path} must contain one line with the API token")
-    return token

@@ -19,6 +19,7 @@ from safetensors.torch import load_file
 
 from swarmledger.client.model import Weights
 from swarmledger.client.update import encode_weights
+from swarmledger.files import open_atomically
 from swarmledger.merge.schema import SchemaError, describe_tensor
 
 _COMPILE_ATTRIBUTE = "_orig_mod"
@@ -28,15 +29,8 @@ def save_model(model: torch.nn.Module, path: str | os.PathLike[str]) -> None:
     """Write the parameters and buffers of `model` as a canonical safetensors file, replacing `path` atomically."""
     names = [aliases[0] for aliases in _group_aliases(get_tensors(model))]
     _, parts = encode_weights(export_weights(model, names))
-    temporary_path = Path(f"{os.fspath(path)}.{os.getpid()}.tmp")
-    try:
-        with temporary_path.open("wb") as file:
-            file.writelines(parts)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
+    with open_atomically(Path(path), overwrite=True) as file:
+        file.writelines(parts)
 
 
 def load_model(model: torch.nn.Module, path: str | os.PathLike[str]) -> None:

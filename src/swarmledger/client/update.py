@@ -21,6 +21,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_update_fields
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, NUMPY_DTYPES, SchemaError, TensorSpec, describe_tensor
 from swarmledger.merge.validation import check_chunk
 
@@ -79,22 +80,13 @@ class Update:
         return digest.hexdigest()
 
     def check_values(self) -> None:
+        layout = self._layout
+        splitter = ChunkSplitter(layout, [(0, layout.data_size)])
         with _convert_validation_errors():
-            for index, chunk in enumerate(self._iter_chunks()):
-                check_chunk(self._layout, index, chunk, self._sample_count)
-
-    def _iter_chunks(self) -> Iterator[bytearray]:
-        chunk = bytearray()
-        for part in self._parts[1:]:
-            while part:
-                missing_byte_count = self._layout.chunk_size - len(chunk)
-                chunk += part[:missing_byte_count]
-                part = part[missing_byte_count:]
-                if len(chunk) == self._layout.chunk_size:
-                    yield chunk
-                    chunk = bytearray()
-        if chunk:
-            yield chunk
+            for part in self._parts[1:]:
+                for offset in range(0, len(part), layout.chunk_size):
+                    for index, chunk in splitter.feed(part[offset : offset + layout.chunk_size]):
+                        check_chunk(layout, index, chunk, self._sample_count)
 
 
 def encode_weights(weights: Mapping[str, ArrayLike]) -> tuple[ModelLayout, list[memoryview]]:

@@ -6,7 +6,6 @@ no threads, because a forked child would inherit their locks.
 
 import collections
 import contextlib
-import ctypes
 import gc
 import os
 import signal
@@ -21,6 +20,7 @@ from types import FrameType
 from swarmledger.api.daemon import run_peer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.processes import set_parent_death_signal
 from swarmledger.site.directory import Site
 
 LOG_NAME = "peer.log"
@@ -29,7 +29,6 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _STOP_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.1
 _PROGRESS_INTERVAL_SECONDS = 2.0
-_PR_SET_PDEATHSIG = 1
 
 
 class Launcher:
@@ -154,8 +153,7 @@ def _fork(run_child: Callable[[], object], parent_death_signal: int) -> int:
     exit_code = 1
     try:
         os.setpgid(0, 0)
-        if sys.platform == "linux":
-            ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(parent_death_signal))
+        set_parent_death_signal(parent_death_signal)
         if os.getppid() == launcher_pid:
             run_child()
             exit_code = 0

@@ -12,12 +12,12 @@ from functools import partial
 from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import PUBLIC_MODE, SECRET_MODE, open_atomically
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.members import split_address
 from swarmledger.site.config import AUTOMATIC_PORTS, LOOPBACK_HOST, find_bind_error, join_address
 from swarmledger.site.creation import NewSite, generate_site, write_site
 from swarmledger.site.directory import CONFIG_NAME, DATA_NAME, GENESIS_NAME, Site
-from swarmledger.site.files import PUBLIC_MODE, SECRET_MODE, open_atomically
 from swarmledger.site.founding import join_study
 from swarmledger.site.model_file import ModelFile, ProgressCallback, ignore_progress
 from swarmledger.storage.models import get_model_name

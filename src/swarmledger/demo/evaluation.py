@@ -11,9 +11,9 @@ import click
 import numpy as np
 
 from swarmledger.demo.model import evaluate_auc
-from swarmledger.demo.processes import get_core_count
 from swarmledger.demo.scans import Dataset, create_site_profile, generate_dataset
 from swarmledger.demo.trainer import TrainingConfig, train_alone
+from swarmledger.processes import get_core_count
 
 TEST_SCAN_COUNT = 2000
 

@@ -14,8 +14,8 @@ from pathlib import Path
 
 import click
 
-from swarmledger.demo.processes import SINGLE_THREAD_ENVIRONMENT, get_core_count, terminate_with_parent
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.processes import SINGLE_THREAD_ENVIRONMENT, get_core_count, terminate_with_parent
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 

@@ -3,7 +3,6 @@
 Each child has its own session, so Ctrl-C reaches only this process, which then stops the children in order.
 """
 
-import ctypes
 import os
 import signal
 import subprocess
@@ -14,12 +13,11 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import FrameType
 
-from swarmledger.demo.processes import SINGLE_THREAD_ENVIRONMENT
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.processes import SINGLE_THREAD_ENVIRONMENT, set_parent_death_signal
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _STOP_TIMEOUT_SECONDS = 10
-_PR_SET_PDEATHSIG = 1
 
 
 class Workspace:
@@ -37,7 +35,7 @@ class Workspace:
                 stderr=errors,
                 env=os.environ | SINGLE_THREAD_ENVIRONMENT,
                 start_new_session=True,
-                preexec_fn=_request_parent_death_signal if sys.platform == "linux" else None,
+                preexec_fn=lambda: set_parent_death_signal(signal.SIGTERM),
             )
 
     def wait_for_output(self, name: str) -> str:
@@ -82,11 +80,6 @@ def create_workspace() -> Iterator[Workspace]:
     finally:
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)
-
-
-def _request_parent_death_signal() -> None:
-    """Make the kernel stop this child if the demo gets SIGKILL and so cannot."""
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGTERM))
 
 
 def _ignore_stop_signals() -> None:

@@ -1,11 +1,9 @@
-"""The result of one check, and what the checks know of the study."""
+"""The checks of this site: its peer, disk, link rate and trainer. They also list the members to probe."""
 
 import dataclasses
 import shutil
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, NamedTuple
-
-from nacl.signing import SigningKey
 
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
@@ -56,7 +54,7 @@ class Inspection:
 
 def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: float) -> Inspection:
     """Run the local checks, on the running peer if there is one and otherwise on the site's files."""
-    inspection = Inspection(bytes(SigningKey(site.read_private_key()).verify_key))
+    inspection = Inspection(site.read_public_key())
     if not site.genesis_path.exists():
         free_text = format_bytes(shutil.disk_usage(site.path).free)
         inspection.checks = [

@@ -51,16 +51,12 @@ def check_member(member: Member) -> None:
         split_address(member.address)
 
 
-def get_majority(member_count: int) -> int:
-    return member_count // 2 + 1
-
-
 class MemberSet:
     """The ordered, immutable members of one round."""
 
     def __init__(self, members: Sequence[Member], max_group_size: int) -> None:
         self._members = tuple(members)
-        self.majority = get_majority(len(members))
+        self.majority = len(members) // 2 + 1
         self.group_count = _compute_group_count(len(members), max_group_size)
 
     def __len__(self) -> int:

@@ -13,7 +13,7 @@ _MAX_FINITE_VALUES = {dtype: float(ml_dtypes.finfo(dtype).max) for dtype in FLOA
 
 
 def compute_magnitude_limit(sample_count: int) -> float:
-    """Return the largest magnitude for which a sum of 1,024 terms `sample_count * value` stays below float64's max."""
+    """Return the largest magnitude for which a sum of 2,000 terms `sample_count * value` stays below float64's max."""
     return 2.0**1013 / sample_count
 
 

@@ -10,11 +10,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import PUBLIC_MODE, SECRET_MODE, encode_json, sync_directory, write_file
 from swarmledger.ledger.genesis import format_member
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, check_member, normalize_name
 from swarmledger.site import directory
 from swarmledger.site.config import SiteConfig, choose_api_address, format_config, parse_config
-from swarmledger.site.files import PUBLIC_MODE, SECRET_MODE, encode_json, sync_directory, write_file
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.disk import LocalDisk
 

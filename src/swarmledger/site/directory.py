@@ -11,10 +11,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import read_json, read_text, read_token, read_toml
 from swarmledger.ledger.genesis import Genesis, parse_genesis, parse_member
 from swarmledger.ledger.members import Member, normalize_name
+from swarmledger.ledger.signing import Key
 from swarmledger.site.config import parse_config
-from swarmledger.site.files import read_json, read_text, read_toml
 
 CONFIG_NAME = "peer.toml"
 MEMBER_NAME = "member.json"
@@ -47,16 +48,19 @@ class Site:
             raise SwarmLedgerError(f"{self.identity_key_path} is not an unencrypted Ed25519 key in PKCS#8 PEM format")
         return key.private_bytes_raw()
 
+    def read_public_key(self) -> Key:
+        return Ed25519PrivateKey.from_private_bytes(self.read_private_key()).public_key().public_bytes_raw()
+
     def read_genesis(self) -> Genesis:
         if not self.genesis_path.exists():
             raise SwarmLedgerError(f"{self.path} has no {GENESIS_NAME}; install one with `swarmledger join`")
         return read_json(self.genesis_path, parse_genesis)
 
     def read_api_token(self) -> str:
-        return self._read_token(API_TOKEN_NAME)
+        return read_token(self.path / API_TOKEN_NAME)
 
     def read_read_token(self) -> str:
-        return self._read_token(READ_TOKEN_NAME)
+        return read_token(self.path / READ_TOKEN_NAME)
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
@@ -75,12 +79,6 @@ class Site:
             except OSError as error:
                 raise SwarmLedgerError(f"cannot lock {self.path / _LOCK_NAME}: {error.strerror}") from error
             yield
-
-    def _read_token(self, name: str) -> str:
-        token = read_text(self.path / name).strip()
-        if not (token and token.isascii() and token.isprintable()):
-            raise SwarmLedgerError(f"{self.path / name} must contain one line with the token")
-        return token
 
 
 def read_member(path: Path) -> Member:

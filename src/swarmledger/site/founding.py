@@ -8,6 +8,7 @@ from typing import Any
 import tomlkit
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import encode_json, read_text, read_toml, write_file
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, hash_value
 from swarmledger.ledger.genesis import Genesis, Predecessor, check_genesis, format_genesis
 from swarmledger.ledger.members import Member, split_address
@@ -15,7 +16,6 @@ from swarmledger.ledger.settings import StudySettings, check_best_mode, parse_se
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.site.directory import Site
-from swarmledger.site.files import encode_json, read_text, read_toml, write_file
 from swarmledger.site.model_file import ModelDigest, ModelFile, ProgressCallback, ignore_progress
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout

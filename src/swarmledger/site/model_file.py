@@ -7,12 +7,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import attribute_errors
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, parse_header, parse_header_length
 from swarmledger.merge.validation import check_chunk
-from swarmledger.site.files import attribute_errors
 from swarmledger.storage.models import ModelFiles
 
 ProgressCallback = Callable[[int], object]

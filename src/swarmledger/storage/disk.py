@@ -16,10 +16,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
+from swarmledger.files import SECRET_MODE, sync_directory
 from swarmledger.merge.schema import Buffer
 
 DATABASE_NAME = "ledger.sqlite3"
-_FILE_MODE = 0o600
 _LIBC = ctypes.CDLL(None)
 _SYNC_FILE_RANGE_WRITE = 2
 _CACHE_LOAD_BYTES = 256 * 1024
@@ -124,7 +124,7 @@ class LocalDisk:
 
     def open_file(self, name: str, *, create: bool = False) -> File:
         flags = os.O_RDONLY if self._read_only else os.O_RDWR | (os.O_CREAT if create else 0)
-        return LocalFile(os.open(self._root / name, flags, _FILE_MODE))
+        return LocalFile(os.open(self._root / name, flags, SECRET_MODE))
 
     def rename_file(self, name: str, new_name: str) -> None:
         os.replace(self._root / name, self._root / new_name)
@@ -136,7 +136,7 @@ class LocalDisk:
         return sorted(path.name for path in (self._root / directory).glob("*"))
 
     def sync_directory(self, directory: str) -> None:
-        LocalFile(os.open(self._root / directory, os.O_RDONLY)).sync()
+        sync_directory(self._root / directory)
 
     def get_file_identity(self, name: str) -> tuple[int, int] | None:
         try:
@@ -154,7 +154,7 @@ class LocalDisk:
             return sqlite3.connect(_get_read_only_uri(path), uri=True, isolation_level=None, timeout=30)
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
         # this process's POSIX locks on it.
-        path.touch(_FILE_MODE)
+        path.touch(SECRET_MODE)
         connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=30)
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)

@@ -38,6 +38,13 @@ def read_text(path: Path, max_bytes: int = MAX_DOCUMENT_BYTES) -> str:
         raise SwarmLedgerError(f"{path} is not UTF-8 text; save it with the encoding UTF-8") from error
 
 
+def read_token(path: Path) -> str:
+    token = read_text(path).strip()
+    if not (token and token.isascii() and token.isprintable()):
+        raise SwarmLedgerError(f"{path} must contain one line with the token")
+    return token
+
+
 def read_toml(path: Path, parse: Callable[[dict[str, Any]], ValueT]) -> ValueT:
     try:
         table = tomllib.loads(read_text(path))

@@ -1,7 +1,9 @@
-"""Process set-up for the stand-in trainers. This module must not import NumPy: BLAS reads its thread count on load."""
+"""The set-up of child processes. This module must not import NumPy: BLAS reads its thread count on load."""
 
+import ctypes
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -9,10 +11,17 @@ SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
 )
 _PARENT_POLL_SECONDS = 0.2
+_PR_SET_PDEATHSIG = 1
 
 
 def get_core_count() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def set_parent_death_signal(signal_number: int) -> None:
+    """Make Linux send `signal_number` when the parent exits. This needs no thread, and stays in effect after exec."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number))
 
 
 def terminate_with_parent(parent_pid: int) -> None:
