@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import resource
 import shlex
 import shutil
 import sys
@@ -11,14 +12,16 @@ from pathlib import Path
 
 import uvloop
 
-from checker.agent import Batch, Plan, StopWindow, run_agent
+from checker.agent import CHANGE_SCENARIOS, Batch, Plan, SettingsChange, StopWindow, run_agent
 from checker.analysis import analyze_events
-from checker.faults import PROCESS_SCENARIOS, STUDY_SCENARIOS
+from checker.faults import LINK_SCENARIOS, PROCESS_SCENARIOS, STUDY_SCENARIOS
 from checker.history import find_histories, read_events
 from checker.provisioning import provision_host
-from checker.settings import CheckerError, Settings
+from checker.settings import CheckerError, Settings, parse_settings
 
-ALL_SCENARIOS = (*PROCESS_SCENARIOS, *STUDY_SCENARIOS, "membership")
+ALL_SCENARIOS = (*PROCESS_SCENARIOS, *STUDY_SCENARIOS, *LINK_SCENARIOS, *CHANGE_SCENARIOS)
+# The proxies share one core, and hold two file descriptors for each connection between two peers.
+MAX_PROXIED_PEER_COUNT = 64
 
 
 def parse_stop_window(text: str) -> StopWindow:
@@ -33,6 +36,22 @@ def parse_stop_window(text: str) -> StopWindow:
 def parse_batch(text: str) -> Batch:
     start, join_count, leave_count = text.split(":")
     return Batch(float(start), int(join_count), int(leave_count))
+
+
+def parse_settings_change(text: str) -> SettingsChange:
+    start, line = text.split(":", 1)
+    return SettingsChange(float(start), parse_settings(line))
+
+
+def select_scenarios(text: str | None, peer_count: int) -> list[str]:
+    """By default, select every scenario that a single machine can run with `peer_count` peers."""
+    unavailable_names = LINK_SCENARIOS if peer_count > MAX_PROXIED_PEER_COUNT else ()
+    if text is None:
+        return [name for name in ALL_SCENARIOS if name not in unavailable_names]
+    names = parse_scenarios(text, ALL_SCENARIOS)
+    if refused_names := [name for name in names if name in unavailable_names]:
+        raise CheckerError(f"--faults {','.join(refused_names)} needs at most {MAX_PROXIED_PEER_COUNT} --peers")
+    return names
 
 
 def parse_scenarios(text: str, allowed_names: tuple[str, ...]) -> list[str]:
@@ -56,6 +75,7 @@ def build_parser() -> argparse.ArgumentParser:
     )
     study.add_argument("--bad-submissions", type=float, default=0.3, help="probability of one, per site and round")
     study.add_argument("--study", action="append", default=[], metavar="KEY=VALUE", help="a line of study.toml")
+    study.add_argument("--outbound-only", type=int, default=0, metavar="N", help="every N-th site has no open port")
     study.add_argument("--base-port", type=int, default=10_000, help="the rendezvous; each site takes 3 more ports")
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=120, help="time under faults")
@@ -65,7 +85,7 @@ def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python -m checker", description="Check swarmledger's promises from outside.")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", parents=[common, study, load], help="set up, record and analyze on this machine")
-    run.add_argument("--faults", default=",".join(ALL_SCENARIOS), help="default: %(default)s")
+    run.add_argument("--faults", help=f"any of {','.join(ALL_SCENARIOS)}; default: all that --peers allows")
     run.add_argument("--directory", type=Path, help="keep sites and history here; default: only after a failure")
     setup = commands.add_parser("setup", parents=[common, study], help="create one machine's sites")
     setup.add_argument("state_directory", type=Path)
@@ -79,6 +99,7 @@ def build_parser() -> argparse.ArgumentParser:
     agent.add_argument("--fault-sites", type=int, help="most local sites in one fault; default: a minority")
     agent.add_argument("--stop", type=parse_stop_window, action="append", default=[], metavar="START:DURATION:SITES")
     agent.add_argument("--batch", type=parse_batch, metavar="START:JOINS:LEAVES")
+    agent.add_argument("--set", type=parse_settings_change, action="append", default=[], metavar="START:KEY=VALUE")
     analyze = commands.add_parser("analyze", parents=[common], help="check the histories below the directories")
     analyze.add_argument("directories", type=Path, nargs="+")
     analyze.add_argument("--windows", type=Path, help="JSON file of external faults; default: inferred")
@@ -90,6 +111,8 @@ def build_parser() -> argparse.ArgumentParser:
 def build_settings(options: argparse.Namespace, hosts: list[str], spare_count: int, uses_proxies: bool) -> Settings:
     if options.peers < max(3, len(hosts)) or options.parameters < 3:
         raise CheckerError(f"--peers must be at least {max(3, len(hosts))}, and --parameters at least 3")
+    if options.outbound_only != 0 and options.outbound_only < 2:
+        raise CheckerError(f"--outbound-only must be at least 2, not {options.outbound_only}")
     return Settings(
         hosts=hosts,
         peer_count=options.peers,
@@ -102,14 +125,15 @@ def build_settings(options: argparse.Namespace, hosts: list[str], spare_count: i
         base_port=options.base_port,
         uses_proxies=uses_proxies,
         study_lines=options.study,
+        outbound_only_period=options.outbound_only,
     )
 
 
 def check_single_machine(options: argparse.Namespace) -> bool:
     # A loopback address derived from the process ID keeps concurrent runs apart.
     host = ".".join(map(str, (127, *(os.getpid() + (64 << 16)).to_bytes(3))))
-    settings = build_settings(options, [host], spare_count=0, uses_proxies=True)
-    plan = Plan(options.seconds, parse_scenarios(options.faults, ALL_SCENARIOS), options.fault_gap)
+    settings = build_settings(options, [host], spare_count=0, uses_proxies=options.peers <= MAX_PROXIED_PEER_COUNT)
+    plan = Plan(options.seconds, select_scenarios(options.faults, options.peers), options.fault_gap)
     directory = options.directory or Path(tempfile.mkdtemp(prefix="swarmledger-check-"))
     print(f"Recording in {directory}", flush=True)
     uvloop.run(provision_host(directory, settings, 0, options.jobs))
@@ -132,7 +156,9 @@ def run_command(options: argparse.Namespace) -> bool:
         return True
     if options.command == "agent":
         scenarios = parse_scenarios(options.faults, PROCESS_SCENARIOS)
-        plan = Plan(options.seconds, scenarios, options.fault_gap, options.stop, options.batch, options.fault_sites)
+        plan = Plan(
+            options.seconds, scenarios, options.fault_gap, options.stop, options.batch, options.fault_sites, options.set
+        )
         uvloop.run(
             run_agent(options.state_directory, options.record_directory, plan, options.peer_command, options.jobs)
         )
@@ -145,6 +171,8 @@ def run_command(options: argparse.Namespace) -> bool:
 
 
 def main() -> int:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     try:
         return 0 if run_command(build_parser().parse_args()) else 1
     except (CheckerError, OSError) as error:

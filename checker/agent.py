@@ -1,10 +1,13 @@
 """The recording run on one machine. Started again with the same arguments, it continues the same schedule."""
 
 import asyncio
+import itertools
 import random
 import signal
+from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 
@@ -12,11 +15,14 @@ from checker.client import SiteClient
 from checker.faults import FaultInjector
 from checker.history import get_time
 from checker.machine import Machine
-from checker.membership import change_batch, change_members
+from checker.membership import MEMBER_CHANGE_KINDS, change_batch, change_member
 from checker.settings import CheckerError
 from checker.site import Site, wait_until
+from checker.study_changes import STUDY_CHANGE_KINDS, change_study, set_values
 
 VERIFIED_SITE_COUNT = 5
+# These run concurrently with the faults, and need all members on this machine.
+CHANGE_SCENARIOS = ("membership", "settings")
 
 
 @dataclass(frozen=True)
@@ -35,6 +41,12 @@ class Batch:
 
 
 @dataclass(frozen=True)
+class SettingsChange:
+    start_seconds: float
+    values: dict[str, Any]
+
+
+@dataclass(frozen=True)
 class Plan:
     """Times count from the first start of the agent."""
 
@@ -44,6 +56,7 @@ class Plan:
     stop_windows: list[StopWindow] = field(default_factory=list)
     batch: Batch | None = None
     max_fault_site_count: int | None = None
+    settings_changes: list[SettingsChange] = field(default_factory=list)
 
 
 async def run_agent(
@@ -73,7 +86,8 @@ class Agent:
 
     async def run(self) -> None:
         machine = self.machine
-        machine.record("agent", settings=asdict(self.settings), scenarios=self.plan.scenarios)
+        plan_fields = {"scenarios": self.plan.scenarios, "settings_change_count": len(self.plan.settings_changes)}
+        machine.record("agent", settings=asdict(self.settings), **plan_fields)
         for site in machine.sites:
             machine.record("site", **site.describe())
         await self.recover_state()
@@ -112,12 +126,12 @@ class Agent:
         machine = self.machine
         if self.plan.batch is not None:
             self.background_tasks.append(self.task_group.create_task(self.run_batch(self.plan.batch)))
+        self.background_tasks.append(self.task_group.create_task(self.run_settings_changes()))
         windows = [self.task_group.create_task(self.run_stop_window(window)) for window in self.plan.stop_windows]
         if await wait_until(lambda: machine.latest_round >= 2, max(self.end_time - get_time(), 30)):
             faults = self.task_group.create_task(self.run_faults())
-            if "membership" in self.plan.scenarios:
-                await change_members(machine, faults.done, self.start_client)
-                machine.record("scenario", name="membership")
+            if set(CHANGE_SCENARIOS) & set(self.plan.scenarios):
+                await self.run_changes(faults.done)
             await faults
         await asyncio.gather(*windows)
         if len(self.settings.hosts) == 1:
@@ -131,9 +145,29 @@ class Agent:
             await asyncio.sleep(5)
 
     async def run_faults(self) -> None:
-        if names := [name for name in self.plan.scenarios if name != "membership"]:
+        if names := [name for name in self.plan.scenarios if name not in CHANGE_SCENARIOS]:
             await self.injector.run_scenarios(names, self.end_time, self.plan.gap_seconds)
         await asyncio.sleep(self.end_time - get_time())
+
+    async def run_changes(self, is_finished: Callable[[], bool]) -> None:
+        """Alternate between changes of members and of settings, and make at least one of each selected scenario."""
+        generator = random.Random(f"{self.settings.seed}/membership")
+        kinds = itertools.cycle(zip(MEMBER_CHANGE_KINDS, STUDY_CHANGE_KINDS, strict=True))
+        for revision, (member_kind, study_kind) in enumerate(kinds, start=1):
+            if "membership" in self.plan.scenarios:
+                await change_member(self.machine, generator, member_kind, self.start_client)
+            if "settings" in self.plan.scenarios:
+                await change_study(self.machine, generator, study_kind, revision)
+            if is_finished():
+                return
+            await self.machine.wait_for_rounds(3)
+
+    async def run_settings_changes(self) -> None:
+        generator = random.Random(f"{self.settings.seed}/settings")
+        changes = sorted(self.plan.settings_changes, key=lambda change: change.start_seconds)
+        for revision, change in enumerate(changes, start=1):
+            await asyncio.sleep(self.start_time + change.start_seconds - get_time())
+            await set_values(self.machine, generator, revision, change.values)
 
     def is_settled(self) -> bool:
         return all(site.status.get("state") == "ready" and site.status["voting"] for site in self.machine.get_members())

@@ -22,7 +22,9 @@ BAD_SUBMISSION_KINDS = (
     *("non_finite", "wrong_shape", "missing_tensor", "truncated"),
 )
 NO_ANSWER = 0
-STATUS_FIELDS = ("state", "voting", "committed_round", "model_round")
+# One in this many accepted updates is sent twice.
+REPEAT_PERIOD = 20
+STATUS_FIELDS = ("state", "voting", "committed_round", "model_round", "training")
 
 
 class SiteClient:
@@ -130,7 +132,16 @@ class SiteClient:
         status_code, digest = await self.send_request(f"/rounds/{round_number}/model?wait=1", returns_hash=True)
         if status_code == 200:
             self.record("model", round=round_number, model_hash=digest.decode()[:HASH_PREFIX_LENGTH])
+        elif status_code == 410:
+            self.record("pruned", round=round_number)
         return status_code == 200
+
+    def get_seconds_left(self, round_number: int) -> float | None:
+        """Return the training time that the peer's last status leaves for the round, or None if it names none."""
+        status = self.site.status
+        if status.get("committed_round") != round_number - 1 or status["seconds_left"] is None:
+            return None
+        return float(round(status["time"] + status["seconds_left"] - get_time(), 3))
 
     async def train_round(self, round_number: int) -> None:
         is_straggler = self.random.random() < self.settings.straggler_fraction
@@ -185,7 +196,12 @@ class SiteClient:
         status_code, content = await self.send_request(path, body, "0" * 64 if kind == "wrong_token" else None)
         if status_code not in (NO_ANSWER, 500):
             answer = json.loads(content)
-            self.record("answer", update_hash=update_hash, status=status_code, error=answer.get("error"))
+            fields = {"status": status_code, "error": answer.get("error")}
+            self.record("answer", update_hash=update_hash, seconds_left=self.get_seconds_left(round_number), **fields)
             if status_code == 202 and not answer["update_hash"].startswith(update_hash):
                 self.record("error", message=f"update {update_hash} was acknowledged as {answer['update_hash']}")
+        if status_code == 202 and update_seed % REPEAT_PERIOD == 0:
+            repeat_status_code, content = await self.send_request(path, body)
+            if repeat_status_code not in (NO_ANSWER, 500):
+                self.record("repeat", update_hash=update_hash, error=json.loads(content).get("error"))
         return status_code

@@ -1,41 +1,37 @@
 """Seeded fault scenarios on the peers of one machine.
 
 A fault is recorded after it is in force and its end before it is lifted, so the recorded window is never too wide.
-Disk losses stay within the fault model: fewer than a majority of the members are wiped or restored and not yet voting.
+Disk losses stay within the fault model: fewer than a majority of the members have lost state and are not yet voting.
 """
 
 import asyncio
 import contextlib
 import itertools
-import os
 import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
+from checker import disks
 from checker.history import get_time
 from checker.machine import Machine
 from checker.network import LinkFilter
 from checker.settings import compute_majority
 from checker.site import Site, wait_until
 
-PROCESS_SCENARIOS = ("kill", "pause", "kill_leader", "pause_leader", "wipe", "restore")
-# These need the proxies or all members on this machine.
-STUDY_SCENARIOS = (
-    *("audit", "kill_majority", "partition", "partition_leader", "split"),
+PROCESS_SCENARIOS = ("kill", "pause", "kill_leader", "pause_leader", "wipe", "restore", "clone", "corrupt")
+# These need all members on this machine.
+STUDY_SCENARIOS = ("audit", "kill_majority")
+# These also need the proxies.
+LINK_SCENARIOS = (
+    *("partition", "partition_leader", "split"),
     *("one_way", "pairwise", "wipe_voter", "isolate_reporter", "flap"),
 )
 
 
 def get_site_ids(sites: Iterable[Site]) -> list[str]:
     return [site.site_id for site in sites]
-
-
-def copy_durably(source: str, destination: str) -> None:
-    """A power loss must not damage a restored file, or the damage would be blamed on the peer."""
-    with open(shutil.copy2(source, destination), "rb") as copied_file:
-        os.fsync(copied_file.fileno())
 
 
 class FaultInjector:
@@ -163,18 +159,14 @@ class FaultInjector:
             "partition", list(sides), lambda sender, receiver: sides.get(sender) != sides.get(receiver), list(groups)
         )
 
-    async def replace_disks(self, sites: list[Site], is_restore: bool) -> None:
-        for site in sites:
-            if site.is_started:
-                continue
-            site.has_lost_disk = True
-            self.machine.record("disk_loss", site=site.site_id, kind="restore" if is_restore else "wipe")
-            if (site.directory / "data").exists():
-                await asyncio.to_thread(shutil.rmtree, site.directory / "data")
-            if is_restore:
-                await asyncio.to_thread(
-                    shutil.copytree, self.get_backup_path(site), site.directory / "data", copy_function=copy_durably
-                )
+    async def replace_disks(self, sites: list[Site], kind: str, *run_options: str) -> None:
+        """Kill the peers, apply `disks.OPERATIONS[kind]` to their data directories, and start them again."""
+        async with self.stop_peers("kill", sites, *run_options):
+            for site in sites:
+                if not site.is_started:
+                    site.has_lost_disk = True
+                    self.machine.record("disk_loss", site=site.site_id, kind=kind)
+                    await asyncio.to_thread(disks.OPERATIONS[kind], site.directory / "data", self.get_backup_path(site))
 
     def get_backup_path(self, site: Site) -> Path:
         return self.machine.state_directory / "backups" / site.site_id
@@ -196,9 +188,21 @@ class FaultInjector:
             await self.machine.wait_for_rounds(self.random.randint(1, 3))
 
     async def inject_wipe(self) -> None:
-        sites = await self.choose_disk_losses(self.choose_minority())
-        async with self.stop_peers("kill", sites):
-            await self.replace_disks(sites, is_restore=False)
+        await self.replace_disks(await self.choose_disk_losses(self.choose_minority()), "wipe")
+
+    async def inject_corrupt(self) -> None:
+        await self.replace_disks(await self.choose_disk_losses(self.choose_minority()), "corrupt")
+
+    async def inject_clone(self) -> None:
+        """Run a copy of the data directory until it votes, and then the outdated original, with its own inodes."""
+        sites = [site for site in self.choose_minority() if (site.directory / "data").exists()]
+        sites = await self.choose_disk_losses(sites)
+        await self.replace_disks(sites, "clone")
+        await wait_until(lambda: not any(site.has_lost_disk for site in sites), self.settings.stall_limit_seconds)
+        await self.machine.wait_for_rounds(self.random.randint(0, 2))
+        # An original whose copy the ledger never recorded has lost nothing, and may vote at once.
+        sites = [site for site in sites if not site.has_lost_disk and self.get_backup_path(site).exists()]
+        await self.replace_disks(await self.choose_disk_losses(sites), "original")
 
     async def inject_restore(self) -> None:
         sites = [site for site in self.choose_minority() if (site.directory / "data").exists()]
@@ -209,8 +213,7 @@ class FaultInjector:
                 await asyncio.to_thread(shutil.copytree, site.directory / "data", self.get_backup_path(site))
         await self.machine.wait_for_rounds(self.random.randint(1, 4))
         sites = await self.choose_disk_losses(sites)
-        async with self.stop_peers("kill", sites, *self.random.choice(([], ["--restored"]))):
-            await self.replace_disks(sites, is_restore=True)
+        await self.replace_disks(sites, "restore", *self.random.choice(([], ["--restored"])))
 
     async def act_on_first_report(self, action: Callable[[Site], None]) -> None:
         """Call `action` with the first site that reports a new round, before anything else runs.
@@ -218,7 +221,7 @@ class FaultInjector:
         Slow links keep the messages that follow the commit from arriving before the action.
         """
         self.machine.network.delay_seconds = self.random.uniform(0.02, 0.06)
-        async with self.record_fault("slow_links", list(self.machine.sites), []):
+        async with self.record_fault("slow_links", list(self.machine.sites) if self.settings.uses_proxies else [], []):
             await self.machine.wait_for_rounds(1)
             self.machine.on_new_round = action
             await wait_until(lambda: self.machine.on_new_round is None, self.settings.stall_limit_seconds)
@@ -237,7 +240,8 @@ class FaultInjector:
             for site in frozen:
                 site.send_signal(signal.SIGSTOP)
 
-        async with self.isolate_groups(self.choose_minority(is_largest=True) if self.random.random() < 0.5 else []):
+        is_isolating = self.random.random() < 0.5 and self.settings.uses_proxies
+        async with self.isolate_groups(self.choose_minority(is_largest=True) if is_isolating else []):
             await self.act_on_first_report(freeze_peers)
             async with self.stop_peers(self.random.choice(("pause", "kill")), frozen):
                 await self.machine.inspect_disks(frozen)
@@ -319,8 +323,7 @@ class FaultInjector:
                 wiped = await self.choose_disk_losses(voters[: 2 - len(self.machine.member_names) % 2])
                 informed = [site for site in self.machine.sites if site not in outdated + wiped]
                 await stopped.enter_async_context(self.stop_peers("pause", informed))
-                async with self.stop_peers("kill", wiped):
-                    await self.replace_disks(wiped, is_restore=False)
+                await self.replace_disks(wiped, "wipe")
                 # Held bytes would tell the outdated members about the commits.
                 self.machine.network.reset_blocked_connections()
             await wait_until(lambda: all(site.status for site in wiped), self.settings.stall_limit_seconds)

@@ -1,7 +1,8 @@
 """The history: gzip-compressed JSON lines, one file for each start of an agent.
 
 Every event reaches the operating system before `record` returns, so a killed agent loses at most a partial line.
-README.md lists the event types.
+Times are Unix times that ignore later steps of the wall clock, so a run may set that clock. README.md lists the event
+types.
 """
 
 import gzip
@@ -14,10 +15,38 @@ from typing import Any
 
 Event = dict[str, Any]
 
+# Smaller differences are taken as corrections of the wall clock, and followed.
+MIN_CLOCK_STEP_SECONDS = 10
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+class Clock:
+    def __init__(self) -> None:
+        self.boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    def restore_boot_time(self, record_directory: Path) -> None:
+        """Keep the boot time of the first agent, because the wall clock may be wrong when a later one starts."""
+        path = record_directory / f"boot-time-{BOOT_ID_PATH.read_text().strip()}"
+        if content := path.exists() and path.read_text():
+            self.boot_time = float(content)
+        else:
+            path.write_text(str(self.boot_time))
+
+    def read_time_and_offset(self) -> tuple[float, float]:
+        """Return the correct time, and the seconds by which the wall clock is ahead of it."""
+        wall_time, correct_time = time.time(), self.boot_time + time.clock_gettime(time.CLOCK_BOOTTIME)
+        if abs(wall_time - correct_time) < MIN_CLOCK_STEP_SECONDS:
+            return wall_time, 0.0
+        return correct_time, wall_time - correct_time
+
+
+CLOCK = Clock()
+
 
 class Recorder:
     def __init__(self, record_directory: Path, host_index: int) -> None:
         record_directory.mkdir(parents=True, exist_ok=True)
+        CLOCK.restore_boot_time(record_directory)
         previous_paths = sorted(record_directory.glob(f"history-{host_index:03d}-*.jsonl.gz"))
         self.previous_events = read_events(previous_paths)
         self.file = gzip.GzipFile(
@@ -32,7 +61,7 @@ class Recorder:
 
 
 def get_time() -> float:
-    return round(time.time(), 4)
+    return round(CLOCK.read_time_and_offset()[0], 4)
 
 
 def read_events(paths: Iterable[Path]) -> list[Event]:

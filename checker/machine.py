@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
-from checker.history import Recorder, get_time
+from checker.history import CLOCK, Recorder, get_time
 from checker.network import Network
 from checker.provisioning import load_manifest
 from checker.settings import CheckerError
@@ -44,6 +44,7 @@ class Machine:
         self.transfer_semaphore = asyncio.Semaphore(2 * job_count)
         self.latest_round = -1
         self.member_names: list[str] = []
+        self.is_paused = False
         self.replacement_fingerprints: dict[str, str] = {}
         self.model_hashes: dict[int, str] = {}
         self.report_fields: dict[str, dict[str, Any]] = {}
@@ -84,6 +85,8 @@ class Machine:
                 callback, self.on_new_round = self.on_new_round, None
                 callback(site)
             self.latest_round, self.member_names = entry["round"], entry["next_members"]
+            for change in entry["changes"]:
+                self.is_paused = {"pause": True, "resume": False}.get(change["type"], self.is_paused)
         for change in entry["changes"]:
             if change["type"] == "replace":
                 self.replacement_fingerprints[change["member"]] = change["fingerprint"]
@@ -165,14 +168,31 @@ class Machine:
         )
 
     async def verify_disk(self, site: Site) -> None:
+        """Verify the stopped site's disk, then export and audit the model of its last round, if it has that."""
+        model_path, bundle_path = (self.state_directory / f"{site.site_id}.{name}" for name in ("model", "bundle"))
         try:
             await self.runner.run("verify", site.directory)
+            disk = await self.runner.run("inspect", site.directory)
+            round_number = disk["committed_round"]
+            if self.model_hashes.get(round_number) not in disk["model_hashes"]:
+                return
+            await self.runner.run("export", site.directory, "--round", round_number, "--output", model_path)
+            model_hash = hash_bytes(model_path.read_bytes())[:HASH_PREFIX_LENGTH]
+            self.record("model", site=site.site_id, round=round_number, model_hash=model_hash)
+            await self.runner.run("audit", site.directory, "--model", model_path, "--output", bundle_path)
+            await self.runner.run("verify", "--bundle", bundle_path, "--model", model_path)
+            self.record("audit", site=site.site_id, round=round_number)
         except CheckerError as error:
             self.record("error", site=site.site_id, message=str(error))
 
     async def monitor_processes(self) -> None:
-        """Record and restart a peer that exits by itself, and record pauses of the whole machine."""
+        """Record and restart a peer that exits by itself, and record the machine's pauses and clock steps."""
+        recorded_offset_seconds = 0.0
         while True:
+            _, offset_seconds = CLOCK.read_time_and_offset()
+            if abs(offset_seconds - recorded_offset_seconds) > 1:
+                recorded_offset_seconds = offset_seconds
+                self.record("clock", offset_seconds=offset_seconds)
             sleep_time = get_time()
             await asyncio.sleep(0.25)
             if get_time() - sleep_time > 2:

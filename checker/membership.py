@@ -2,16 +2,15 @@
 
 import asyncio
 import contextlib
-import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from checker.history import get_time
 from checker.machine import Machine
 from checker.settings import CheckerError, format_site_id
 from checker.site import Site, create_site, wait_until
 
-CHANGE_KINDS = ("add", "replace", "remove", "replace_same_name")
+MEMBER_CHANGE_KINDS = ("add", "replace", "remove", "replace_same_name")
 
 
 async def propose_change(machine: Machine, proposer: Site, kind: str, old: Site | None, new: Site | None) -> None:
@@ -30,7 +29,8 @@ async def approve_proposals(machine: Machine) -> None:
 
 
 def get_ready_members(machine: Machine) -> list[Site]:
-    return [site for site in machine.get_members() if site.fault_kind is None and site.status.get("state") == "ready"]
+    states = ("ready", "paused")
+    return [site for site in machine.get_members() if site.fault_kind is None and site.status.get("state") in states]
 
 
 async def retire_site(machine: Machine, site: Site) -> None:
@@ -46,8 +46,9 @@ async def add_spare(machine: Machine, name: str | None, start_client: Callable[[
     site = await create_site(machine.runner, machine.state_directory, settings, index, name or format_site_id(index))
     seeds = [
         f"--seed={settings.get_host(member.index)}:{settings.get_advertised_port(member.index)}"
-        for member in machine.get_members()[:8]
-    ]
+        for member in machine.get_members()
+        if not settings.is_outbound_only(member.index)
+    ][:8]
     await machine.runner.run("join", site.directory, machine.state_directory / "genesis.json", *seeds)
     machine.record("site", **site.describe())
     machine.sites.append(site)
@@ -56,46 +57,50 @@ async def add_spare(machine: Machine, name: str | None, start_client: Callable[[
     return site
 
 
-async def change_members(
-    machine: Machine, is_finished: Callable[[], bool], start_client: Callable[[Site], None]
+async def change_member(
+    machine: Machine, generator: random.Random, change_kind: str, start_client: Callable[[Site], None]
 ) -> None:
-    """Make one change after another on a single machine, and at least one. Half of them remove the leader."""
-    generator = random.Random(f"{machine.settings.seed}/membership")
-    for change_kind in itertools.cycle(CHANGE_KINDS):
-        await wait_until(
-            lambda: not any(site.has_lost_disk for site in machine.get_members()), machine.settings.stall_limit_seconds
-        )
-        machine.pending_removal_count = int(change_kind != "add")
-        members = machine.get_members()
-        leaders = [site for site in members if site.status.get("leader") == site.name]
-        old = None if change_kind == "add" else generator.choice(generator.choice((leaders or members, members)))
-        new_name = old.name if old and change_kind == "replace_same_name" else None
-        new = None if change_kind == "remove" else await add_spare(machine, new_name, start_client)
-        await apply_change(machine, generator, change_kind.split("_")[0], old, new)
-        machine.pending_removal_count = 0
-        if old is not None and old not in machine.get_members():
-            await retire_site(machine, old)
-        if is_finished():
-            return
-        await machine.wait_for_rounds(3)
+    """Make one change on a single machine. Half of the removals and replacements hit the leader."""
+    await wait_until(
+        lambda: not any(site.has_lost_disk for site in machine.get_members()), machine.settings.stall_limit_seconds
+    )
+    machine.pending_removal_count = int(change_kind != "add")
+    members = machine.get_members()
+    leaders = [site for site in members if site.status.get("leader") == site.name]
+    old = None if change_kind == "add" else generator.choice(generator.choice((leaders or members, members)))
+    new_name = old.name if old and change_kind == "replace_same_name" else None
+    new = None if change_kind == "remove" else await add_spare(machine, new_name, start_client)
+    await apply_change(
+        machine,
+        generator,
+        f"`{change_kind}` of {old and old.site_id} and {new and new.site_id}",
+        lambda proposer: propose_change(machine, proposer, change_kind.split("_")[0], old, new),
+        lambda: new in machine.get_members() if new else old not in machine.get_members(),
+    )
+    machine.pending_removal_count = 0
+    if old is not None and old not in machine.get_members():
+        await retire_site(machine, old)
 
 
 async def apply_change(
-    machine: Machine, generator: random.Random, kind: str, old: Site | None, new: Site | None
+    machine: Machine,
+    generator: random.Random,
+    description: str,
+    propose: Callable[[Site], Awaitable[None]],
+    is_applied: Callable[[], bool],
 ) -> None:
-    def is_applied() -> bool:
-        return new in machine.get_members() if new else old not in machine.get_members()
-
     deadline = get_time() + 8 * machine.settings.stall_limit_seconds
     while not is_applied():
         if get_time() > deadline:
-            message = f"the change `{kind}` of {old and old.site_id} and {new and new.site_id} was never applied"
-            machine.record("error", site=None, message=message)
+            machine.record("error", site=None, message=f"the change {description} was never applied")
             return
         if proposers := get_ready_members(machine):
-            await propose_change(machine, generator.choice(proposers), kind, old, new)
-            # One approval must not be enough, so a round closes before the others approve.
-            await machine.wait_for_rounds(1)
+            await propose(generator.choice(proposers))
+            # One approval must not be enough, so a round may close before the others approve.
+            if machine.is_paused:
+                await asyncio.sleep(2 * machine.settings.interval_seconds)
+            else:
+                await machine.wait_for_rounds(1)
             await approve_proposals(machine)
         await wait_until(is_applied, 2 + 4 * machine.settings.interval_seconds)
 

@@ -23,12 +23,14 @@ class Settings:
     base_port: int = 10_000
     uses_proxies: bool = False
     study_lines: list[str] = field(default_factory=list)
+    # Every n-th site has no open port; 0 means none.
+    outbound_only_period: int = 0
 
     def format_study(self) -> str:
         return "\n".join(['name = "checked"', f"round_interval_seconds = {self.interval_seconds}", *self.study_lines])
 
     def parse_study(self) -> dict[str, Any]:
-        return tomllib.loads(self.format_study())
+        return parse_settings(self.format_study())
 
     @property
     def stall_limit_seconds(self) -> float:
@@ -43,6 +45,9 @@ class Settings:
     def get_local_indices(self, host_index: int) -> range:
         return range(host_index, self.peer_count + self.spare_count, len(self.hosts))
 
+    def is_outbound_only(self, site_index: int) -> bool:
+        return self.outbound_only_period > 0 and (site_index + 1) % self.outbound_only_period == 0
+
     def get_host(self, site_index: int) -> str:
         return self.hosts[site_index % len(self.hosts)]
 
@@ -56,6 +61,14 @@ class Settings:
     def get_api_address(self, site_index: int) -> str:
         host = self.get_host(site_index)
         return f"{host if host.startswith('127.') else '127.0.0.1'}:{self.get_advertised_port(site_index) + 2}"
+
+
+def parse_settings(text: str) -> dict[str, Any]:
+    """Return the TOML settings with dotted keys, as a proposal has them."""
+    settings: dict[str, Any] = {}
+    for key, value in tomllib.loads(text).items():
+        settings |= {f"{key}.{name}": item for name, item in value.items()} if isinstance(value, dict) else {key: value}
+    return settings
 
 
 def get_listen_host(host: str) -> str:

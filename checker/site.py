@@ -134,10 +134,13 @@ def get_site_directory(state_directory: Path, settings: Settings, site_index: in
 async def create_site(runner: CommandRunner, state_directory: Path, settings: Settings, index: int, name: str) -> Site:
     directory = get_site_directory(state_directory, settings, index)
     host = settings.get_host(index)
+    address_options = [
+        f"--address={host}:{settings.get_advertised_port(index)}",
+        f"--listen={get_listen_host(host)}:{settings.get_listen_port(index)}",
+    ]
     result = await runner.run(
         *("init", directory, "--name", name),
-        *("--address", f"{host}:{settings.get_advertised_port(index)}"),
-        *("--listen", f"{get_listen_host(host)}:{settings.get_listen_port(index)}"),
+        *(["--outbound-only"] if settings.is_outbound_only(index) else address_options),
         *("--api-listen", settings.get_api_address(index)),
     )
     return Site(index, name, result["fingerprint"], directory)

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from checker.analysis import availability, durability, ledger, updates
+from checker.analysis import availability, durability, inclusion, ledger, updates
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.history import Event
@@ -20,8 +20,11 @@ SCENARIO_COVERAGE = {
     "partition": "refusals without a majority",
     "wipe": "disk losses: wipe",
     "restore": "disk losses: restore",
+    "clone": "disk losses: original",
+    "corrupt": "disk losses: corrupt",
     "kill": "recoveries judged",
     "membership": "membership changes",
+    "settings": "study changes: set",
 }
 
 
@@ -35,13 +38,18 @@ def analyze_events(
     timeline, report = Timeline(events, external_windows, skew_seconds), Report()
     ledger.check_agreement(timeline, report)
     ledger.check_membership(timeline, report)
+    ledger.check_settings(timeline, report)
+    ledger.check_former_members(timeline, report)
     ledger.check_rotation(timeline, report)
+    ledger.check_outbound_only_leaders(timeline, report)
     durability.check_disks(timeline, report)
+    durability.check_pruning(timeline, report)
     durability.check_votes_after_disk_loss(timeline, report)
     updates.check_answers(timeline, report)
     updates.check_listed_updates(timeline, report)
     updates.check_outcomes(timeline, report)
     updates.check_merges(timeline, report, merge_limit, job_count)
+    inclusion.check_inclusion(timeline, report)
     availability.check_minorities(timeline, report)
     availability.check_restarts(timeline, report)
     availability.check_recoveries(timeline, report)
@@ -59,7 +67,15 @@ def check_coverage(timeline: Timeline, report: Report) -> None:
         report.coverage[f"faults: {fault.kind}"] += 1
     for event in timeline.get_events("disk_loss"):
         report.coverage[f"disk losses: {event['kind']}"] += 1
+    report.coverage["audit bundles verified"] = len(timeline.get_events("audit"))
+    report.coverage["clock steps"] = len(timeline.get_events("clock"))
+    report.coverage["rounds led with a wrong clock"] = sum(
+        timeline.get_leader_clock_offset(round_number) != 0 for round_number in timeline.entries.keys() - {0}
+    )
     required = dict(REQUIRED_COVERAGE)
+    required["study changes: set"] = timeline.get_events("agent")[0]["settings_change_count"]
+    if 0 < timeline.settings.outbound_only_period <= timeline.settings.peer_count:
+        required |= {"votes of outbound-only sites": 1, "timely updates of outbound-only sites merged": 1}
     if timeline.settings.bad_submission_fraction:
         required["bad submissions refused"] = 1
     if len(timeline.settings.hosts) == 1:

@@ -127,7 +127,7 @@ def find_current_round(timeline: Timeline, site: str, start_time: float) -> int 
 
 
 def collect_disk_losses(timeline: Timeline) -> list[Fault]:
-    """A wiped or restored member is unavailable until it votes again."""
+    """A member that lost state is unavailable until it votes again."""
     faults = []
     for loss in timeline.get_events("disk_loss"):
         statuses = timeline.get_events_between("status", loss["site"], loss["time"], math.inf)
@@ -142,7 +142,9 @@ def check_progress(timeline: Timeline, report: Report) -> None:
     longest_seconds = 0.0
     # Round 1 is not judged, because machines start at different times.
     for round_number, (start_time, end_time) in enumerate(itertools.pairwise(times[1:]), start=2):
-        overlapping = [fault for fault in faults if fault.start_time < end_time and fault.end_time > start_time]
+        if timeline.studies.get(round_number, {}).get("is_paused"):
+            continue
+        overlapping = [fault for fault in faults if fault.overlaps(start_time, end_time)]
         edges = {time for fault in overlapping for time in (fault.start_time, fault.end_time)}
         available_seconds = 0.0
         for left, right in itertools.pairwise(sorted({start_time, end_time} | edges)):
@@ -151,7 +153,9 @@ def check_progress(timeline: Timeline, report: Report) -> None:
             disturbed = set().union(
                 *(fault.sites for fault in overlapping if fault.start_time <= left < fault.end_time)
             )
-            has_majority = not is_minority(timeline, timeline.sites.keys() - disturbed, round_number)
+            available = timeline.get_member_sites(round_number) - disturbed
+            has_open_port = not all(map(timeline.is_outbound_only, available))
+            has_majority = has_open_port and not is_minority(timeline, available, round_number)
             available_seconds = available_seconds + right - left if has_majority else 0.0
             longest_seconds = max(longest_seconds, available_seconds)
             if available_seconds > timeline.settings.stall_limit_seconds:
@@ -167,7 +171,7 @@ def measure_commit_gaps(timeline: Timeline, report: Report) -> None:
     """A gap counts for every kind of fault that overlaps it, and includes the time without a majority."""
     gaps_by_kind = defaultdict(list)
     for start_time, end_time in itertools.pairwise(timeline.commit_times[1:]):
-        kinds = {fault.kind for fault in timeline.faults if fault.start_time < end_time and fault.end_time > start_time}
+        kinds = {fault.kind for fault in timeline.faults if fault.overlaps(start_time, end_time)}
         for kind in kinds or {"no fault"}:
             gaps_by_kind[kind].append(end_time - start_time)
     for kind, gaps in sorted(gaps_by_kind.items()):

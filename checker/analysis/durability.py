@@ -2,7 +2,7 @@
 
 Each member is judged by the first inspection of its disk after the round's first report. A disk that lacks the round
 then either lacked it at the report or lost it since. Members without such an inspection, and disks that the checker
-wiped or restored since the proposal, count as possible holders, so a violation is certain.
+replaced or damaged since the proposal, count as possible holders, so a violation is certain.
 """
 
 import math
@@ -20,11 +20,20 @@ def check_disks(timeline: Timeline, report: Report) -> None:
         if first and not disk["entry_hash"].startswith(first["entry_hash"]):
             message = f"the disk of {disk['site']} holds entry {disk['entry_hash']}, not that of {first}"
             report.add_violation("fork", disk["time"], message)
-    retention = timeline.settings.parse_study().get("retention")
-    kept_round_count = math.inf if retention is None else retention.get("keep_last", 1)
+    kept_round_count = timeline.get_kept_round_count()
     for round_number, first in timeline.first_reports.items():
         if round_number > 0 and round_number in timeline.members:
             check_round(timeline, report, first, kept_round_count)
+
+
+def check_pruning(timeline: Timeline, report: Report) -> None:
+    """A peer answers 410 only for a round that `keep_last` no longer keeps."""
+    kept_round_count = timeline.get_kept_round_count()
+    for event in timeline.get_events("pruned"):
+        report.coverage["pruned models requested"] += 1
+        # The peer may know of one commit that no client has seen yet.
+        if timeline.get_latest_round(event["time"] + timeline.skew_seconds) + 1 - event["round"] < kept_round_count:
+            report.add_violation("pruned", event["time"], f"{event} is among the last {kept_round_count} rounds")
 
 
 def check_round(timeline: Timeline, report: Report, first: Event, kept_round_count: float) -> None:
@@ -70,7 +79,7 @@ def has_entry(disk: Event, first: Event) -> bool:
 
 
 def check_votes_after_disk_loss(timeline: Timeline, report: Report) -> None:
-    """A wiped or restored member is in no certificate until an entry records its new data directory."""
+    """A member that lost state is in no certificate until an entry records its new data directory."""
     for loss in timeline.get_events("disk_loss"):
         site, name = loss["site"], timeline.sites[loss["site"]]["name"]
         statuses = timeline.get_events_between("status", site, loss["time"], math.inf)

@@ -1,4 +1,4 @@
-"""Promise 1 (one model per round) and promise 4 (membership changes only at recorded boundaries)."""
+"""Promise 1 (one model per round) and promise 4 (members and settings change only at recorded boundaries)."""
 
 from collections import defaultdict
 from typing import Any
@@ -40,6 +40,46 @@ def check_rotation(timeline: Timeline, report: Report) -> None:
         report.add_violation("rotation", timeline.end_time, f"{leaders.pop()} led every round")
 
 
+def check_outbound_only_leaders(timeline: Timeline, report: Report) -> None:
+    """An outbound-only site leads only if no other site can. Rounds near any fault are not judged."""
+    for round_number in range(2, len(timeline.members) - 1):
+        entry, members = timeline.entries[round_number], timeline.members[round_number]
+        outbound_names = {name for name, site in members.items() if timeline.is_outbound_only(site)}
+        if not outbound_names:
+            continue
+        report.coverage["votes of outbound-only sites"] += len(outbound_names & set(entry["voters"]))
+        time = timeline.commit_times[round_number]
+        start_time = timeline.commit_times[round_number - 1] - timeline.settings.refusal_limit_seconds
+        if entry["leader"] in outbound_names and len(outbound_names) < len(members):
+            if not timeline.get_disturbed_sites(start_time, time):
+                report.add_violation("outbound_leader", time, f"{entry['leader']} led round {round_number}")
+
+
+def check_settings(timeline: Timeline, report: Report) -> None:
+    for event in timeline.get_events("status"):
+        if (study := timeline.studies.get(event["committed_round"] + 1)) is not None:
+            expected = {key.removeprefix("training."): study[key] for key in study if key.startswith("training.")}
+            if event["training"] != expected:
+                report.add_violation("status_settings", event["time"], f"{event} differs from the ledger's {expected}")
+    for round_number, study in timeline.studies.items():
+        if study.get("is_paused") and round_number in timeline.entries:
+            report.coverage["rounds of a paused study"] += 1
+            if timeline.entries[round_number]["updates"]:
+                message = f"round {round_number} merges updates while the study is paused"
+                report.add_violation("paused_merge", timeline.commit_times[round_number], message)
+
+
+def check_former_members(timeline: Timeline, report: Report) -> None:
+    """A former member gets no entry and no model after its last round. The checker never admits a key twice."""
+    last_rounds = {site: number for number, members in timeline.members.items() for site in members.values()}
+    for site, last_round in last_rounds.items():
+        if last_round < len(timeline.members) - 1:
+            report.coverage["former members checked"] += 1
+            for event in (*timeline.get_events("report", site), *timeline.get_events("model", site)):
+                if event["round"] > last_round:
+                    report.add_violation("former_member", event["time"], f"{event} follows its last round {last_round}")
+
+
 def check_membership(timeline: Timeline, report: Report) -> None:
     for round_number in range(len(timeline.members) - 1):
         entry, time = timeline.entries[round_number], timeline.commit_times[round_number]
@@ -55,8 +95,9 @@ def check_membership(timeline: Timeline, report: Report) -> None:
             message = f"round {round_number} has leader {entry['leader']} and voters {voters} of members {members}"
             report.add_violation("certificate", time, message)
         for change in entry["changes"]:
-            report.coverage["membership changes"] += 1
-            report.coverage[f"membership changes: {change['type']}"] += 1
+            subject = "membership" if "member" in change else "study"
+            report.coverage[f"{subject} changes"] += 1
+            report.coverage[f"{subject} changes: {change['type']}"] += 1
             if not is_authorized(timeline, round_number, change):
                 report.add_violation("approval", time, f"round {round_number} applies {change} without a majority")
     digests = {round_number: digest_json(sorted(members)) for round_number, members in timeline.members.items()}
@@ -78,6 +119,7 @@ def is_authorized(timeline: Timeline, round_number: int, change: dict[str, Any])
         event
         for event in timeline.get_events("propose")
         if (event["kind"], event["old"], event["new"]) == (change["type"], old_site, new_site)
+        and event.get("settings") == change.get("settings")
         and event["time"] <= commit_time
     ]
     if not proposals:

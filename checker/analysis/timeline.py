@@ -20,6 +20,18 @@ class Fault:
     # Sets of sites that exchange no bytes with each other or with the remaining sites.
     groups: list[set[str]] = field(default_factory=list)
 
+    def overlaps(self, start_time: float, end_time: float) -> bool:
+        return self.start_time < end_time and self.end_time > start_time
+
+
+def apply_study_changes(study: dict[str, Any], changes: list[dict[str, Any]]) -> dict[str, Any]:
+    for change in changes:
+        if change["type"] == "set":
+            study = {key: value for key, value in (study | change["settings"]).items() if value is not None}
+        elif change["type"] in ("pause", "resume"):
+            study = study | {"is_paused": change["type"] == "pause"}
+    return study
+
 
 class Timeline:
     def __init__(self, events: list[Event], external_windows: list[dict[str, Any]] | None, skew_seconds: float) -> None:
@@ -63,9 +75,12 @@ class Timeline:
         # members[r] maps the names of round r's members to site IDs, as the recorded changes imply.
         founders = {site: site for site in map(format_site_id, range(self.settings.peer_count))}
         self.members = {0: founders}
+        # studies[r] holds the settings of round r with dotted keys, and "is_paused".
+        self.studies = {0: self.settings.parse_study()}
         while (round_number := len(self.members) - 1) in self.entries:
             changes = self.entries[round_number]["changes"]
             self.members[round_number + 1] = self.apply_changes(self.members[round_number], changes)
+            self.studies[round_number + 1] = apply_study_changes(self.studies[round_number], changes)
 
     def apply_changes(self, members: dict[str, str], changes: list[dict[str, Any]]) -> dict[str, str]:
         if changes:
@@ -86,7 +101,29 @@ class Timeline:
         return bisect.bisect_right(self.commit_times, time) - 1
 
     def get_proposal_time(self, round_number: int) -> float:
+        return self.get_leader_time(round_number) - self.get_leader_clock_offset(round_number)
+
+    def get_leader_time(self, round_number: int) -> float:
         return datetime.fromisoformat(self.entries[round_number]["proposed_at"]).timestamp()
+
+    def get_leader_clock_offset(self, round_number: int) -> float:
+        """Of the offsets that the leader's machine has had, take the one that puts the proposal nearest the commit."""
+        leader = self.members.get(round_number, {}).get(self.entries[round_number]["leader"], "")
+        host = self.sites.get(leader, {}).get("host")
+        offsets = [0.0, *(event["offset_seconds"] for event in self.get_events("clock") if event["host"] == host)]
+        error_seconds = self.get_leader_time(round_number) - self.commit_times[round_number]
+        return float(min(offsets, key=lambda offset_seconds: abs(error_seconds - offset_seconds)))
+
+    def get_kept_round_count(self) -> float:
+        """Return the number of newest models that every retention policy of the run keeps."""
+        policies = [study for study in self.studies.values() if any(key.startswith("retention") for key in study)]
+        return float(min((study.get("retention.keep_last", 1) for study in policies), default=math.inf))
+
+    def get_disturbed_sites(self, start_time: float, end_time: float) -> set[str]:
+        return set().union(*(fault.sites for fault in self.faults if fault.overlaps(start_time, end_time)))
+
+    def is_outbound_only(self, site: str) -> bool:
+        return self.settings.is_outbound_only(int(site.removeprefix("site-")))
 
     def get_host_sites(self, host_indices: list[int]) -> set[str]:
         return {site for site, event in self.sites.items() if event["host"] in host_indices}

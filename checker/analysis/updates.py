@@ -10,6 +10,8 @@ from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, Tensors, Workload, hash_model, merge_updates
 
+DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
+
 
 def index_by_update_hash(timeline: Timeline, event_type: str) -> dict[str, Event]:
     return {event["update_hash"]: event for event in timeline.get_events(event_type)}
@@ -27,7 +29,7 @@ def check_answers(timeline: Timeline, report: Report) -> None:
         if answer["status"] != 202:
             report.coverage[f"refusals: {answer['error']}"] += 1
             report.coverage["bad submissions refused"] += kind != "valid"
-            if kind == "valid" and answer["error"] in ("invalid_update", "too_large", "wrong_base_model"):
+            if kind == "valid" and answer["error"] in DEFECT_CODES:
                 report.add_violation("valid_refused", answer["time"], f"{submission} was refused as {answer['error']}")
             continue
         report.coverage["updates accepted"] += 1
@@ -37,11 +39,14 @@ def check_answers(timeline: Timeline, report: Report) -> None:
         if earlier and not timeline.get_events_between("start", site, earlier["time"], answer["time"]):
             report.add_violation("conflict_accepted", answer["time"], f"both {earlier} and {submission} were accepted")
         accepted[site, round_number] = submission
+    for event in timeline.get_events("repeat"):
+        report.coverage["updates repeated"] += 1
+        if event["error"] in (*DEFECT_CODES, "conflicting_update"):
+            report.add_violation("repeat_refused", event["time"], f"{event} repeats an accepted update")
 
 
 def check_listed_updates(timeline: Timeline, report: Report) -> None:
     submissions, answers = index_by_update_hash(timeline, "submit"), index_by_update_hash(timeline, "answer")
-    min_update_count = timeline.settings.parse_study().get("min_updates", 1)
     for round_number in range(1, len(timeline.members) - 1):
         entry, time = timeline.entries[round_number], timeline.commit_times[round_number]
         names = [update["member"] for update in entry["updates"]]
@@ -51,7 +56,7 @@ def check_listed_updates(timeline: Timeline, report: Report) -> None:
         if unexplained_names := set(entry["members"]) - set(names) - excluded_names:
             message = f"round {round_number} has neither an update nor an exclusion of {sorted(unexplained_names)}"
             report.add_violation("silent_exclusion", time, message)
-        if 0 < len(names) < min_update_count:
+        if 0 < len(names) < timeline.studies[round_number].get("min_updates", 1):
             report.add_violation("min_updates", time, f"round {round_number} merges only {len(names)} updates")
         for update in entry["updates"]:
             report.coverage["updates merged"] += 1
@@ -95,9 +100,7 @@ def check_outcomes(timeline: Timeline, report: Report) -> None:
         report.coverage[f"outcomes: {event['state']}"] += 1
         hashes = candidates[event["site"], event["round"]]
         merged = hashes & merged_hashes[event["round"]]
-        if (event["state"] == "merged" and not merged) or (
-            event["state"] == "excluded" and merged and merged == hashes
-        ):
+        if (event["state"] == "merged" and not merged) or (event["state"] != "merged" and merged and merged == hashes):
             report.add_violation("outcome", event["time"], f"{event} contradicts the entry")
 
 
@@ -105,10 +108,12 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
     workload = Workload(timeline.settings.seed, timeline.settings.parameter_count)
     seeds = {event["update_hash"]: event["seed"] for event in timeline.get_events("submit")}
     initial_model = workload.generate_tensors(INITIAL_MODEL_SEED)
-    rule = timeline.settings.parse_study().get("merge", "mean")
 
     def compare_hash(entry: dict[str, Any], expected_hash: str) -> None:
-        if entry["model_hash"] != expected_hash or entry["merge"] != rule:
+        study = timeline.studies[entry["round"]]
+        rule = study.get("merge", "mean")
+        has_other_limit = rule == "clipped_mean" and entry.get("clip_distance") != study["clip_distance"]
+        if entry["model_hash"] != expected_hash or entry["merge"] != rule or has_other_limit:
             message = f"round {entry['round']} has the {entry['merge']} {entry['model_hash']}"
             time = timeline.commit_times[entry["round"]]
             report.add_violation("merge", time, f"{message}; the {rule} of its updates is {expected_hash}")
@@ -125,7 +130,7 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
         elif all(update["update_hash"][:HASH_PREFIX_LENGTH] in seeds for update in entry["updates"]):
             entries.append(entry)
         previous_hash = entry["model_hash"]
-    if rule == "clipped_mean":
+    if any(entry["merge"] == "clipped_mean" for entry in entries):
         entries, model = entries[:merge_limit], initial_model
         for entry in entries:
             model = recompute_model(entry, model)

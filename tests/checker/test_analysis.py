@@ -1,14 +1,17 @@
 """Each check fails on a history that is doctored in one respect, and the undoctored history passes."""
 
+import time
 from dataclasses import asdict
 from datetime import UTC, datetime
 
 import pytest
 
+from checker.__main__ import select_scenarios
 from checker.analysis import analyze_events
-from checker.history import Recorder, find_histories, read_events
+from checker.faults import LINK_SCENARIOS
+from checker.history import Clock, Recorder, find_histories, read_events
 from checker.machine import digest_entry, digest_json
-from checker.settings import Settings
+from checker.settings import CheckerError, Settings
 from checker.workload import Workload, hash_bytes, hash_model, merge_updates
 
 SITES = ["site-0000", "site-0001", "site-0002"]
@@ -20,10 +23,11 @@ SETTINGS = Settings(hosts=["127.0.0.1"], peer_count=3, parameter_count=30, inter
 class History:
     """Round r is proposed at time 100 + 10r - 1 and reported at 100 + 10r."""
 
-    def __init__(self):
-        self.events, self.entries = [], []
+    def __init__(self, is_merged=lambda round_number, site: True):
+        self.events, self.entries, self.is_merged = [], [], is_merged
         self.workload = Workload(SETTINGS.seed, SETTINGS.parameter_count)
-        self.add("agent", 0, settings=asdict(SETTINGS), scenarios=[])
+        self.model = self.workload.generate_tensors(0)
+        self.add("agent", 0, settings=asdict(SETTINGS), scenarios=[], settings_change_count=0)
         for index, site in enumerate([*SITES, OUTSIDER]):
             self.add("site", 0, index=index, name=site, fingerprint=f"key-{index}")
         for round_number in range(LAST_ROUND + 1):
@@ -46,7 +50,14 @@ class History:
         fields = {"site": site, "update_hash": update_hash[:16]}
         details = {"round": round_number, "kind": kind, "base_model_hash": base_hash[:16], "sample_count": seed}
         self.add("submit", time, seed=seed, **fields, **details)
-        self.add("answer", time + 0.1, status=status, error=None if status == 202 else "stale_round", **fields)
+        self.add(
+            "answer",
+            time + 0.1,
+            status=status,
+            error=None if status == 202 else "stale_round",
+            seconds_left=3,
+            **fields,
+        )
         return {
             "member": site,
             "update_hash": update_hash,
@@ -58,26 +69,29 @@ class History:
     def add_round(self, round_number):
         time = 100 + 10 * round_number
         seeds = [10 * round_number + index for index in range(3)] if round_number else []
+        updates = [self.add_submission(SITES[seed % 10], round_number, seed, time - 5) for seed in seeds]
+        excluded = [{"member": site} for site in SITES if seeds and not self.is_merged(round_number, site)]
+        updates = [update for update in updates if self.is_merged(round_number, update["member"])]
+        seeds = [update["sample_count"] for update in updates]
         entry = {
             "round": round_number,
             "entry_hash": hash_bytes(b"%d" % round_number),
             "parent_hash": self.entries[-1]["entry_hash"] if self.entries else None,
             "proposed_at": datetime.fromtimestamp(time - 1, UTC).isoformat(),
-            "updates": [self.add_submission(SITES[seed % 10], round_number, seed, time - 5) for seed in seeds],
+            "updates": updates,
             **{"leader": SITES[round_number % 3], "members": SITES, "next_members": SITES, "voters": SITES[:2]},
-            **{"excluded": [], "changes": [], "new_incarnations": [], "merge": "mean"},
+            **{"excluded": excluded, "changes": [], "new_incarnations": [], "merge": "mean"},
         }
-        model = self.workload.generate_tensors(0)
         if seeds:
-            model = merge_updates(entry, map(self.workload.generate_tensors, seeds), model)
-        entry["model_hash"] = hash_model(model)
+            self.model = merge_updates(entry, map(self.workload.generate_tensors, seeds), self.model)
+        entry["model_hash"] = hash_model(self.model)
         self.entries.append(entry)
         self.add("entry", time, entry=entry)
         for site in SITES:
             fields = {"site": site, "round": round_number, "model_hash": entry["model_hash"][:16]}
             self.add("report", time, digest=digest_entry(entry), entry_hash=entry["entry_hash"][:16], **fields)
             self.add("model", time + 1, **fields)
-            rounds = {"committed_round": round_number, "model_round": round_number}
+            rounds = {"committed_round": round_number, "model_round": round_number, "training": {}}
             self.add(
                 "status", time + 1, site=site, state="ready", voting=True, members_digest=digest_json(SITES), **rounds
             )
@@ -93,6 +107,13 @@ class History:
             "fault", start_time, id=start_time, kind=kind, sites=sites, groups=[sites] if kind == "partition" else []
         )
         self.add("heal", end_time, id=start_time)
+
+    def add_change(self, round_number, change):
+        """Apply an approved change with that round."""
+        self.entries[round_number]["changes"] = [change]
+        fields = {"kind": change["type"], "old": change.get("member"), "new": None, "settings": change.get("settings")}
+        self.add("propose", 101, site=SITES[0], **fields)
+        self.add("approve", 102, sites=SITES)
 
     def remove_observations(self, site, start_time, end_time):
         self.events = [
@@ -140,7 +161,11 @@ def test_correct_history_passes(history):
         ("valid_refused", "answer", {"status": 202}, {"status": 422, "error": "invalid_update"}),
         ("final_state", "status", {"committed_round": LAST_ROUND}, {"voting": False}),
         ("final_state", "status", {"committed_round": LAST_ROUND}, {"model_round": 2}),
+        ("status_settings", "status", {"committed_round": 3}, {"training": {"revision": 1}}),
         ("vacuous", "agent", {}, {"scenarios": ["audit"]}),
+        ("vacuous", "agent", {}, {"scenarios": ["clone"]}),
+        ("vacuous", "agent", {}, {"scenarios": ["settings"]}),
+        ("vacuous", "agent", {}, {"settings_change_count": 1}),
     ],
 )
 def test_changed_event_fails(history, expected_check, event_type, selection, changes):
@@ -171,6 +196,9 @@ def test_changed_entry_fails(history, expected_check, changes):
         ("peer_error", "error", {"site": SITES[0], "message": "the peer exited by itself"}),
         ("outcome", "outcome", {"site": SITES[0], "round": 3, "state": "excluded"}),
         ("outcome", "outcome", {"site": OUTSIDER, "round": 3, "state": "merged"}),
+        ("outcome", "outcome", {"site": SITES[0], "round": 3, "state": "pending"}),
+        ("repeat_refused", "repeat", {"site": SITES[0], "error": "conflicting_update"}),
+        ("pruned", "pruned", {"site": SITES[0], "round": 0}),
         ("batch", "batch", {"joiners": [OUTSIDER], "leavers": []}),
     ],
 )
@@ -299,6 +327,98 @@ def test_only_majority_loss_excuses_stall(history, stopped_count, expected_check
     history.delay_events(132, 100)
     history.add_fault(SITES[:stopped_count], 132, 232, kind="kill")
     assert history.get_failed_checks() == expected_checks
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_check"),
+    [
+        ({"type": "set", "settings": {"min_updates": 4}}, "min_updates"),
+        ({"type": "set", "settings": {"merge": "median"}}, "merge"),
+        ({"type": "pause"}, "paused_merge"),
+    ],
+)
+def test_study_change_applies_from_next_round(history, change, expected_check):
+    history.add_change(LAST_ROUND, change)
+    assert history.get_failed_checks() == set()
+    history.add_change(LAST_ROUND - 1, change)
+    assert history.get_failed_checks() == {expected_check}
+
+
+def test_settings_that_nobody_proposed_fail(history):
+    history.add_change(3, {"type": "set", "settings": {"min_updates": 2}})
+    history.find("propose")[0]["settings"] = {"min_updates": 3}
+    assert history.get_failed_checks() == {"approval"}
+
+
+def test_pause_excuses_stall():
+    history = History(lambda round_number, site: round_number != 4)
+    for answer in history.find("answer"):
+        answer["seconds_left"] = None
+    history.delay_events(132, 100)
+    assert history.get_failed_checks() == {"stall"}
+    history.add_change(3, {"type": "pause"})
+    history.add_change(4, {"type": "resume"})
+    assert history.get_failed_checks() == set()
+
+
+def test_former_member_must_not_learn_later_rounds(history):
+    history.add_change(LAST_ROUND, {"type": "remove", "member": SITES[2]})
+    assert "former_member" not in history.get_failed_checks()
+    history.add_change(LAST_ROUND - 1, {"type": "remove", "member": SITES[2]})
+    assert "former_member" in history.get_failed_checks()
+
+
+@pytest.mark.parametrize(("round_number", "expected_checks"), [(1, set()), (3, {"pruned"})])
+def test_only_old_models_may_be_pruned(history, round_number, expected_checks):
+    history.find("agent")[0]["settings"]["study_lines"] = ["retention.keep_last=2"]
+    history.add("pruned", 135, site=SITES[0], round=round_number)
+    assert history.get_failed_checks() == expected_checks
+
+
+def test_outbound_only_site_leads_only_after_fault(history):
+    history.find("agent")[0]["settings"]["outbound_only_period"] = 2
+    assert history.get_failed_checks() == {"outbound_leader"}
+    history.entries[4]["leader"] = SITES[0]
+    history.add_fault(SITES[:1], 162, 163, kind="kill")
+    assert history.get_failed_checks() == set()
+
+
+def test_dropped_timely_updates_fail():
+    history = History(lambda round_number, site: site != SITES[round_number % 3])
+    assert history.get_failed_checks() == {"inclusion"}
+    for answer in history.find("answer"):
+        answer["seconds_left"] = -1
+    assert history.get_failed_checks() == set()
+
+
+def test_starved_site_fails_while_another_is_disturbed():
+    history = History(lambda round_number, site: site != SITES[2])
+    history.add_fault(SITES[:1], 101, 184, kind="one_way")
+    assert history.get_failed_checks() == {"starved_site"}
+
+
+@pytest.mark.parametrize("offset_seconds", [7200, -7200])
+@pytest.mark.parametrize(("cut_time", "expected_checks"), [(122, {"minority_commit"}), (129.5, set())])
+def test_proposal_time_is_corrected_by_leader_clock_offset(history, offset_seconds, cut_time, expected_checks):
+    history.add("clock", 115, offset_seconds=offset_seconds)
+    history.entries[3]["proposed_at"] = datetime.fromtimestamp(129 + offset_seconds, UTC).isoformat()
+    history.add_fault(SITES[:1], cut_time, 135)
+    assert history.get_failed_checks() == expected_checks
+
+
+def test_restarted_agent_ignores_step_of_wall_clock(tmp_path, monkeypatch):
+    Clock().restore_boot_time(tmp_path)
+    read_wall_time = time.time
+    monkeypatch.setattr(time, "time", lambda: read_wall_time() + 7200)
+    clock = Clock()
+    clock.restore_boot_time(tmp_path)
+    assert clock.read_time_and_offset() == pytest.approx((read_wall_time(), 7200), abs=60)
+
+
+def test_large_run_has_no_link_scenarios():
+    assert set(select_scenarios(None, 64)) - set(select_scenarios(None, 200)) == set(LINK_SCENARIOS)
+    with pytest.raises(CheckerError, match="--faults split needs at most 64 --peers"):
+        select_scenarios("kill,split", 200)
 
 
 def test_history_without_disks_is_vacuous(history):

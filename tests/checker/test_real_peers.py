@@ -28,13 +28,19 @@ def run_checker(*arguments):
 
 
 def test_short_run_passes(tmp_path):
-    options = ["--peers", 3, "--seconds", 10, "--faults", "audit,partition,wipe,membership"]
+    options = ["--peers", 3, "--seconds", 10, "--faults", "audit,partition,wipe,membership,settings"]
     assert run_checker("run", "--directory", tmp_path, *options) == 0
 
 
 @pytest.mark.slow
 def test_every_scenario_passes(tmp_path):
     assert run_checker("run", "--directory", tmp_path, "--seconds", 60, "--study", "max_group_size=3") == 0
+
+
+@pytest.mark.slow
+def test_outbound_only_sites_pass(tmp_path):
+    options = ["--seconds", 30, "--outbound-only", 2, "--faults", "kill,clone,partition,membership"]
+    assert run_checker("run", "--directory", tmp_path, *options) == 0
 
 
 @pytest.mark.slow
@@ -46,7 +52,7 @@ def test_agents_survive_crash_of_all_machines(tmp_path):
     record_directory, agents = tmp_path / "records", []
 
     def start_agents():
-        schedule = ["--seconds", 30, "--batch", "5:1:1", "--stop", "2:3:0"]
+        schedule = ["--seconds", 30, "--batch", "5:1:1", "--stop", "2:3:0", "--set", "4:min_updates=2"]
         agents[:] = [start_checker("agent", tmp_path / host, record_directory, *schedule) for host in hosts]
 
     def kill_agents():

@@ -1,0 +1,58 @@
+"""Timely updates are merged. Dropping sites breaks no safety promise, and makes any system look fast.
+
+An update is timely if its peer accepted it while the last status still left training time, and the site was
+undisturbed from the start of the previous round to the commit.
+"""
+
+from collections import Counter, defaultdict
+
+from checker.analysis.report import Report
+from checker.analysis.timeline import Timeline
+from checker.analysis.updates import index_by_update_hash
+from checker.history import Event
+
+MIN_INCLUSION = 0.9
+# Fewer timely updates than this, of a site or of the rounds without a fault, are not judged.
+MIN_UPDATE_COUNT = 7
+
+
+def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
+    submissions, updates_by_round = index_by_update_hash(timeline, "submit"), defaultdict(list)
+    for answer in timeline.get_events("answer"):
+        if answer["status"] == 202 and (answer["seconds_left"] or 0) > 0:
+            submission = submissions[answer["update_hash"]]
+            updates_by_round[submission["round"]].append(submission)
+    return updates_by_round
+
+
+def check_inclusion(timeline: Timeline, report: Report) -> None:
+    # Each list holds the sample count of every timely update, and whether it was merged.
+    samples: dict[str, list[tuple[int, bool]]] = defaultdict(list)
+    timely_counts: Counter[str] = Counter()
+    merged_sites = set()
+    for round_number, submissions in collect_timely_updates(timeline).items():
+        if not 2 <= round_number < len(timeline.members) - 1:
+            continue
+        disturbed = timeline.get_disturbed_sites(*timeline.commit_times[round_number - 2 : round_number + 1 : 2])
+        merged = {
+            timeline.members[round_number].get(update["member"]) for update in timeline.entries[round_number]["updates"]
+        }
+        merged_sites |= merged
+        undisturbed = timeline.get_member_sites(round_number) - disturbed
+        for submission in submissions:
+            if (site := submission["site"]) in undisturbed:
+                timely_counts[site] += 1
+                samples["with a fault" if disturbed else "without a fault"].append(
+                    (submission["sample_count"], site in merged)
+                )
+                if timeline.is_outbound_only(site):
+                    report.coverage["timely updates of outbound-only sites merged"] += site in merged
+    for site, update_count in timely_counts.items():
+        if update_count >= MIN_UPDATE_COUNT and site not in merged_sites:
+            report.add_violation("starved_site", timeline.end_time, f"{site} had {update_count} timely updates dropped")
+    for condition, updates in sorted(samples.items()):
+        inclusion = sum(count for count, is_merged in updates if is_merged) / sum(count for count, _ in updates)
+        summary = f"{inclusion:.1%} of the samples of {len(updates)} timely updates"
+        report.figures[f"inclusion in rounds {condition}"] = summary
+        if condition == "without a fault" and len(updates) >= MIN_UPDATE_COUNT and inclusion < MIN_INCLUSION:
+            report.add_violation("inclusion", timeline.end_time, f"rounds without a fault merged {summary}")

@@ -1,0 +1,57 @@
+"""Changes of the study's settings under load, and pauses.
+
+Every change of settings also raises `training.revision`, which each status shows. So even a restarted agent can tell
+whether a change is applied.
+"""
+
+import contextlib
+import json
+import random
+from collections.abc import Callable
+from typing import Any
+
+from checker.machine import Machine
+from checker.membership import apply_change
+from checker.settings import CheckerError
+from checker.site import Site
+
+STUDY_CHANGE_KINDS = ("merge_rule", "pause", "groups", "original_settings")
+
+
+async def apply_study_change(
+    machine: Machine, generator: random.Random, kind: str, values: dict[str, Any] | None, is_applied: Callable[[], bool]
+) -> None:
+    arguments = [f"{key}={'' if value is None else json.dumps(value)}" for key, value in (values or {}).items()]
+
+    async def propose(proposer: Site) -> None:
+        machine.record("propose", site=proposer.site_id, kind=kind, old=None, new=None, settings=values)
+        # A fault may hit the proposer at any time; the proposal is repeated.
+        with contextlib.suppress(CheckerError):
+            await machine.runner.run("study", kind, proposer.directory, *arguments)
+
+    await apply_change(machine, generator, f"`{kind}` {arguments}", propose, is_applied)
+
+
+def get_revision(machine: Machine) -> int:
+    return max((site.status["training"].get("revision", 0) for site in machine.sites if site.status), default=0)
+
+
+async def set_values(machine: Machine, generator: random.Random, revision: int, values: dict[str, Any]) -> None:
+    values = {**values, "training.revision": revision}
+    await apply_study_change(machine, generator, "set", values, lambda: get_revision(machine) >= revision)
+
+
+async def change_study(machine: Machine, generator: random.Random, change_kind: str, revision: int) -> None:
+    """Make one change on a single machine. `revision` must exceed that of every earlier call."""
+    if change_kind == "pause":
+        await apply_study_change(machine, generator, "pause", None, lambda: machine.is_paused)
+        await apply_study_change(machine, generator, "resume", None, lambda: not machine.is_paused)
+        return
+    settings = machine.settings
+    changes: dict[str, dict[str, Any]] = {
+        # An update has a norm of 0.5 to 2 times this distance, so some are clipped and some are not.
+        "merge_rule": {"merge": "clipped_mean", "clip_distance": float(round(settings.parameter_count**0.5))},
+        "groups": {"max_group_size": min(32, max(3, settings.peer_count // 2)), "min_updates": 2},
+    }
+    original_values = {key: settings.parse_study().get(key) for values in changes.values() for key in values}
+    await set_values(machine, generator, revision, changes.get(change_kind, original_values))
