@@ -107,8 +107,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def send_model(self, peer, model):
         fault = peer.download_faults.pop(0) if peer.download_faults else None
-        if fault == "commit":
+        if fault in ("commit", "prune"):
             peer.commit()
+        if fault == "prune":
+            return self.send_refusal(410, "pruned")
         body = model[:-1] + bytes([model[-1] ^ 1]) if fault == "corrupt" else model
         self.send_body(200, body, {"X-Model-Hash": hash_bytes(model)}, -3 if fault == "truncate" else None)
 

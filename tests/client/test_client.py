@@ -88,6 +88,20 @@ def test_commit_during_the_download_yields_the_newer_round(peer, client):
     assert (task.round, task.weights["count"]) == (2, 5)
 
 
+def test_newest_model_is_requested_again_if_it_was_pruned_meanwhile(peer, client):
+    peer.download_faults = ["prune"]
+    assert client.get_model().round == 1
+    peer.download_faults = ["prune"]
+    with pytest.raises(RequestError, match="pruned"):
+        client.get_model(1)
+
+
+def test_leaving_site_without_a_model_requests_that_of_its_last_round(peer, client, monkeypatch):
+    status = peer.get_status() | {"state": "leaving", "model_round": None}
+    monkeypatch.setattr(peer, "get_status", lambda: status)
+    assert client.get_model().round == 0
+
+
 def test_late_submit_returns_and_the_loop_continues_with_the_newest_model(peer, client):
     tasks = client.iter_tasks()
     task = next(tasks)

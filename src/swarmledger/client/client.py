@@ -72,7 +72,10 @@ class Client:
                 selected_round = self._get_latest_round() if round_number is None else round_number
                 return download_model(self._connection, selected_round, wait_seconds=0)
             except SwarmLedgerError as error:
-                backoff.handle_error(error)
+                # Retention can prune the newest model between the two requests.
+                is_overtaken = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
+                if not is_overtaken or backoff.is_expired:
+                    backoff.handle_error(error)
 
     def poll_task(self) -> Task | None:
         """Return the open round's task if the peer has no update for it, and otherwise None. Does not wait or retry.
@@ -146,5 +149,6 @@ class Client:
         status = self.get_status()
         if status["state"] in TERMINAL_STATES:
             # The other members may have stopped, and /v1/rounds/latest needs a majority.
-            return int(status["committed_round" if status["state"] == "finished" else "model_round"])
+            uses_held_model = status["state"] != "finished" and status["model_round"] is not None
+            return int(status["model_round" if uses_held_model else "committed_round"])
         return int(self._connection.request_json("GET", "/v1/rounds/latest")["round"])
