@@ -46,3 +46,7 @@
 | Simulator | A leaver stayed `leaving` | With several groups it dialed only one group, whose members all lacked an address | Non-members also dial the shared relays |
 | Simulator | A peer with a corrupt database could not start | A flipped bit turned a blob into invalid text, for which Python raises an error without an SQLite code | That error counts as corruption |
 | Simulator | A wiped peer's first `latest` answer was outdated | It trusted a neighbor whose majority consisted of heartbeats that a partition had held back | In one group, a neighbor's word counts only after it has lasted two failure timeouts |
+| Failing-disk library | After a failed `fsync` and a kill, a peer voted in and reported rounds that a power loss would undo | The next process appended to log frames that only the page cache held | Every start checkpoints the log ([details](library-review.md#sqlite-after-a-failed-write-or-fsync)) |
+| Source review | `keep_best = { metric = "loss" }` kept the worst model and pruned the best; a misspelled metric kept none, silently | `mode` defaulted to `max`, and nothing compared the metric with the reported ones | New settings must state `mode`; the warning `best_metric_missing` |
+| Source review | `Client.get_model()` could raise `pruned` for the newest model, and `TypeError` on a leaving site | A commit between its two requests; `model_round` can be `null` | It asks again, and falls back to the committed round |
+| Source review | `log --json` and audit bundles could contain `Infinity`, where the API has `null` | A float64 update can have an infinite distance | `null` everywhere |

@@ -33,6 +33,26 @@ Two guesses were wrong. msgspec raises `DecodeError`, not `TypeError`, for an un
 | safetensors | Gaps, overlaps and wrong sizes are refused, as the library does. The header limit is 16 MiB instead of its 100 MB. `__metadata__` is skipped without validation, and never stored. |
 | aiohttp | A proposal's body is limited to 1 MiB, and a request to 128 headers of 8,190 bytes. An update is streamed under its own limit, and is not decompressed. |
 
+## SQLite after a failed write or `fsync`
+
+`tests/storage/failing_disk.c` is preloaded into a real peer. It fails `pwrite` or `fsync` on the database and its log with `EIO`, and keeps a copy of what a power loss would leave. As on Linux, a failed `fsync` marks the dirty pages clean and leaves them readable. The study has two members, so every commit needs that peer's vote. The test compares the copy with the round that the peer reports and with the vote sequence that the other member has seen.
+
+| Fault | Then | Before the fix |
+|---|---|---|
+| Write or `fsync` fails | The peer retries | Correct. No round commits during the fault, and the copy is complete afterwards. |
+| Write fails | Killed and restarted | Correct |
+| `fsync` fails | Killed and restarted | **The peer voted in rounds 2 and 3 and reported round 3. The copy held round 1.** |
+
+The next process reads the failed transaction from the page cache and appends after it. Its own syncs succeed, but the log on the disk has a hole, and SQLite's recovery stops at the first invalid frame. The guess had been that only the failed transaction is at risk; in fact every later one was, until the next checkpoint.
+
+Every start now runs `PRAGMA wal_checkpoint(RESTART)`, which copies the cached log into the database and syncs it. The next transaction then starts a new log. The other options were reasoned, not built:
+
+- Stopping the peer at the first error makes the faulty case the usual one.
+- `TRUNCATE` gives up the log's space, which a full disk may not return.
+- `FULL` does not wait for readers, so the next transaction could still be appended after the hole.
+
+With the fix, four seeded runs with 100 fault periods, 47 kills and 1,289 rounds found no vote or round missing from the copy. They used a model of the page cache, not a failing device, and no second process read the database during a fault.
+
 ## The native decoder under sanitizers
 
 `merge/_delta.c` was built with GCC 12.2 and `-O1 -fsanitize=address,undefined -fno-sanitize-recover=all`. Each input had its own `malloc` block of the exact size, because a `bytes` object has a terminator that would hide a one-byte overrun.
@@ -41,10 +61,10 @@ One seeded run of 63 s encoded 50,000 arrays of 1 to 1,500 elements in all six f
 
 ## Not fixed
 
-- Unfinished TLS handshakes are limited to 20 s each, but not in number.
 - A former member keeps the 128 MiB frame limit and the use of relays, so it can still consume memory and bandwidth.
-- If SQLite's `fsync` fails and the process is killed before its retry, the next start may read that transaction from the page cache alone. This was reasoned, not reproduced.
 
 ## Duplication
 
 A search for repeated runs of six lines found 13 pairs, all alike in shape only, such as field lists. The one real repetition was the tuple of msgspec's decoding errors, which is now `DECODE_ERRORS`. vulture found one unread attribute, `supports_groups`.
+
+Reading the whole source found repetitions that are too short or too differently worded for that search. The client had its own readers for `peer.toml` and the token, its own chunk splitter and its own atomic write, which did not sync the directory. The cause was the import direction: the file helpers were in `site`, which the client may not import. They are now the top-level module `files`.

@@ -18,6 +18,24 @@ Peak resident memory was 808 MiB for the 763 MiB model. The hash hides behind th
 A peer can refuse an upload before reading it. A plain `sendall` would then block or fail with a reset that hides the
 refusal, so the upload waits for the socket to be writable or readable, and stops at the first response byte.
 
+## Why a 3 GB download took 10.3 s
+
+`benchmarks.operations` showed 0.88 s for 800 MB and 10.3 s for 3 GB, three times as long per byte. The size is not the cause. On the virtual machine that ran it, the first write to memory that has been free for some seconds is 10 to 45 times slower than to memory that was just freed. That fits the kernel's free page reporting, which returns such memory to the host.
+
+`Client.get_model` was timed against three idle peers, three times in each condition, on a machine under other load. Every run is listed.
+
+| Seconds | 800 MB | 3 GB |
+|---|---|---|
+| Download after at least 8 s of idling | 3.24, 3.80, 3.54 | 10.5, 11.6, 10.9 |
+| The same download directly afterwards | 1.03, 1.22, 1.42 | 4.57, 7.90, 7.07 |
+| Download into a buffer that was written before | 1.24, 1.17, 1.31 | 3.52, 5.73, 5.77 |
+| No product code: one write per page of a new array, after 8 s of idling | 2.39, 3.26, 3.74 | 8.33, 4.39, 3.99 |
+| The same directly after freeing an array | 0.10, 0.12, 0.08 | 0.20, 0.19, 0.38 |
+
+In the same condition, the time per byte is about equal: 4.4 and 3.6 s/GB after idling, 1.6 and 1.9 s/GB into a written buffer (medians). The difference between the conditions is the client's system time, 6.9 to 10.3 s against about 1 s at 3 GB. It takes about 1,700 page faults, so huge pages are in use. The benchmark's 800 MB figure matches the fast condition and its 3 GB figure the slow one. Probably the peers' start-up leaves enough recently freed memory for the smaller model only; that was not measured. In the first 20 s the peers also prepare their own memory, and a download took 4.1 and 16.4 s.
+
+The client is unchanged. It could keep one buffer for all rounds, but the arrays of a task belong to the caller and are needed for a resubmission, so that would overwrite weights or cost a second model of memory.
+
 ## Resubmitting after a peer restart
 
 Peers do not persist updates, so the client must keep one until its round commits. The options were:

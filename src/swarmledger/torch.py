@@ -111,7 +111,7 @@ class SwarmCallback:
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
         if self._get_progress().has_trained and not self.should_stop:
-            self._synchronize()
+            self._synchronize_model()
         # The loop may have trained on until the end of its epoch after the study finished.
         self._load_committed_weights()
         self.should_stop = True
@@ -138,9 +138,9 @@ class SwarmCallback:
         reserve_seconds = progress.longest_gap_seconds + self._preparation_seconds
         is_time_up = self._task is not None and self._task.seconds_left <= reserve_seconds
         if self._ranks.broadcast_flag(is_time_up or progress.step_count == self._sync_frequency):
-            self._synchronize()
+            self._synchronize_model()
 
-    def _synchronize(self) -> None:
+    def _synchronize_model(self) -> None:
         tensor_name = self._ranks.run_on_rank_zero(self._find_non_finite_tensor)
         if tensor_name is not None:
             self._recover_from_non_finite_update(tensor_name)

@@ -1,4 +1,5 @@
 import json
+import math
 import random
 
 import msgspec
@@ -13,6 +14,7 @@ from swarmledger.ledger.genesis import Predecessor, format_genesis, parse_genesi
 from swarmledger.ledger.governance import AddMember, Proposal, SetSettings
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.state import validate_committed_entry
+from swarmledger.ledger.views import describe_entry
 from swarmledger.site.founding import encode_genesis
 from tests.ledger.builders import Study
 from tests.merge.helpers import seeded
@@ -115,3 +117,11 @@ def test_no_mutation_of_the_bytes_gives_another_valid_entry():
             with pytest.raises(LedgerError):
                 validate_committed_entry(study.state, decoded)
     assert decoded_count > len(encoded) / 2
+
+
+def test_infinite_distance_is_described_as_valid_json():
+    study = Study(merge="clipped_mean", clip_distance=1)
+    committed = study.certify_entry(study.create_entry([study.create_update(0, distance=math.inf)]))
+    study.commit_entry(committed.entry)
+    description = json.loads(json.dumps(describe_entry(study.history, committed), allow_nan=False))
+    assert description["updates"][0]["distance"] is None

@@ -99,7 +99,14 @@ def test_documented_example_reproduces_the_model(rule_name, data):
     exec(re.search(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace)
     groups, base = data.draw(draw_rounds(rule_name))
     updates = [
-        ({"group": group_index, "sample_count": sample_count, "distance": distance}, model)
+        (
+            {
+                "group": group_index,
+                "sample_count": sample_count,
+                "distance": None if math.isinf(distance) else distance,
+            },
+            model,
+        )
         for group_index, group in enumerate(groups)
         for model, sample_count, distance in group
     ]

@@ -87,7 +87,7 @@ class CustomCluster(Cluster):
             self.create_site(name)
         self.found_study([self[0], self[2]])
         self.found_study([self[1]], name="another")
-        shutil.copy(self.create_site("stranger").path / "identity.key", self[2].path)
+        shutil.copy(self.create_site("non-member").path / "identity.key", self[2].path)
         self.start(self[1:3])
 
     @property

@@ -32,24 +32,24 @@ async def create_proposal(request: web.Request) -> web.Response:
     peer = request.app[PEER]
     try:
         change = _create_change(peer, msgspec.json.decode(await request.read(), type=_ProposalBody))
-        return await _respond(approvals.propose_change(peer, change))
+        return await _run_shielded(approvals.propose_change(peer, change))
     except (msgspec.DecodeError, LedgerError, OverflowError, RecursionError, UnicodeError) as error:
         raise RequestError("invalid_proposal", str(error)) from error
 
 
 async def approve_proposal(request: web.Request) -> web.Response:
-    return await _respond(approvals.approve_proposal(request.app[PEER], request.match_info["id"]))
+    return await _run_shielded(approvals.approve_proposal(request.app[PEER], request.match_info["id"]))
 
 
 async def approve_all_proposals(request: web.Request) -> web.Response:
-    return await _respond(approvals.approve_all_proposals(request.app[PEER]))
+    return await _run_shielded(approvals.approve_all_proposals(request.app[PEER]))
 
 
 async def withdraw_approval(request: web.Request) -> web.Response:
-    return await _respond(approvals.withdraw_approval(request.app[PEER], request.match_info["id"]))
+    return await _run_shielded(approvals.withdraw_approval(request.app[PEER], request.match_info["id"]))
 
 
-async def _respond(operation: Coroutine[Any, Any, object]) -> web.Response:
+async def _run_shielded(operation: Coroutine[Any, Any, object]) -> web.Response:
     """A client that disconnects must not interrupt a write between the disk and the peer's memory."""
     return create_json_response(await asyncio.shield(operation))
 

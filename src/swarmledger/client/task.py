@@ -99,18 +99,18 @@ class Task:
         if update.compute_hash() != submitted_hash:
             logger.warning("the peer lost the update for round %d, and its arrays changed after submit", self.round)
             self._retained = None
-        elif self._upload(update).state == "excluded":
+        elif self._upload_once(update).state == "excluded":
             self._retained = None
 
     def _upload_with_retries(self, update: Update, backoff: Backoff) -> Outcome:
         """Repeating an upload is harmless, also after the commit that merged it."""
         while True:
             try:
-                return self._upload(update)
+                return self._upload_once(update)
             except SwarmLedgerError as error:
                 backoff.handle_error(error)
 
-    def _upload(self, update: Update) -> Outcome:
+    def _upload_once(self, update: Update) -> Outcome:
         try:
             return Outcome("pending", update_hash=update.upload(self._connection))
         except HttpStatusError as error:

@@ -49,7 +49,9 @@ class Launcher:
             self._wait_for_peers(start_time)
             if trainer_command and self._is_running():
                 # SIGTERM lets the pool stop its own workers.
-                self._trainer_pid = _fork(partial(os.execv, trainer_command[0], list(trainer_command)), signal.SIGTERM)
+                self._trainer_pid = _fork_child(
+                    partial(os.execv, trainer_command[0], list(trainer_command)), signal.SIGTERM
+                )
             while self._is_running():
                 time.sleep(_POLL_INTERVAL_SECONDS)
             if not self._is_stopping:
@@ -70,7 +72,7 @@ class Launcher:
         for site in self._sites:
             if self._is_stopping:
                 return
-            pid = _fork(partial(_run_logged_peer, site), signal.SIGKILL)
+            pid = _fork_child(partial(_run_logged_peer, site), signal.SIGKILL)
             self._sites_by_pid[pid] = site
             (site.path / PID_NAME).write_text(f"{pid}\n")
 
@@ -137,7 +139,7 @@ def _is_answering(site: Site) -> bool:
     return False
 
 
-def _fork(run_child: Callable[[], object], parent_death_signal: int) -> int:
+def _fork_child(run_child: Callable[[], object], parent_death_signal: int) -> int:
     """Run `run_child` in a process group of its own, so that Ctrl-C reaches only the launcher."""
     launcher_pid = os.getpid()
     sys.stdout.flush()

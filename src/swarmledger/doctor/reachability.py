@@ -32,20 +32,20 @@ class Reachability(NamedTuple):
 async def check_members(
     site: Site, inspection: Inspection, timeout_seconds: float, listen_seconds: float | None
 ) -> list[Reachability]:
-    survey = _Survey(inspection, timeout_seconds)
+    test = _ConnectionTest(inspection, timeout_seconds)
     if listen_seconds is None or site.config.listen is None:
-        await survey.run(listen_seconds)
+        await test.run(listen_seconds)
     elif inspection.is_running:
         raise SwarmLedgerError("the running peer already answers probes; omit --listen")
     else:
         network = TlsNetwork(site.identity_key_path, site.config.listen)
         keys = {member.key for member in inspection.members}
-        async with answer_probes(network, inspection.study_id, keys, timeout_seconds) as survey.callers:
-            await survey.run(listen_seconds)
-    return survey.describe_targets()
+        async with answer_probes(network, inspection.study_id, keys, timeout_seconds) as test.callers:
+            await test.run(listen_seconds)
+    return test.describe_targets()
 
 
-class _Survey:
+class _ConnectionTest:
     def __init__(self, inspection: Inspection, timeout_seconds: float) -> None:
         self.callers: Collection[bytes] | None = None
         """The keys that have connected, if this process listens."""
@@ -89,10 +89,10 @@ class _Survey:
         result = self._results.get(target)
         inbound = True if has_called or target.link == "inbound" else None
         outbound = None if result is None else result.hello is not None
-        outcome, message = self._judge_target(target, result, bool(inbound))
+        outcome, message = self._evaluate_target(target, result, bool(inbound))
         return Reachability(target.name, target.address, outcome, outbound, inbound, message)
 
-    def _judge_target(self, target: Target, result: ProbeResult | None, has_inbound: bool) -> tuple[Outcome, str]:
+    def _evaluate_target(self, target: Target, result: ProbeResult | None, has_inbound: bool) -> tuple[Outcome, str]:
         if result is None:
             if has_inbound or target.link:
                 return "ok", "it only dials out, and " + ("has connected" if has_inbound else "a relay reaches it")

@@ -1,6 +1,7 @@
 """Entries and changes as the JSON objects that the HTTP API and the commands print."""
 
 import datetime
+import math
 from typing import Any
 
 from swarmledger.ledger.encoding import hash_value
@@ -99,7 +100,8 @@ def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]
         "step_count": update.step_count,
         "metrics": update.metrics,
         "base_model_metrics": update.base_model_metrics,
-        "distance": update.distance,
+        # JSON has no infinity.
+        "distance": update.distance if math.isfinite(update.distance) else None,
     }
 
 
