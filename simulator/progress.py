@@ -48,6 +48,9 @@ class ProgressChecker:
         ]
         await self._require_goal("backfill", lambda: all(task.done() for task in readers))
         if study.schedule.lasting_fault is not None:
+            # An entry that was accepted during the faults may have superseded a running data directory since the
+            # first check. Its member counts as faulty until it votes again, and the lasting fault must be the only one.
+            await self._require_goal("trust", lambda: all(map(self._is_trusted, study.members)))
             await self._check_degraded_progress(study.schedule.lasting_fault)
         if study.schedule.should_finish:
             finishing = asyncio.ensure_future(apply_change(study, SetLifecycle("finish")))
