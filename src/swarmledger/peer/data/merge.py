@@ -159,7 +159,14 @@ class RoundMerge:
         missing = collections.Counter(
             owner for index, owner in self._owners.items() if index not in self.gather.assembly.digests
         )
-        if self._half_done_at is None and 2 * len(missing) <= len(totals):
+        # A single other owner can only be compared with this peer.
+        is_ahead = (
+            len(totals) == 1
+            and context.state.members.group_count > 1
+            and bool(self._owned_chunks)
+            and all(index in self.gather.assembly.digests for index in self._owned_chunks)
+        )
+        if self._half_done_at is None and (is_ahead or 2 * len(missing) <= len(totals)):
             self._half_done_at = context.now
         if self._half_done_at is not None and not context.timing.is_overloaded:
             slack_seconds = max((self._half_done_at - self._planned_at) / 4, context.timeout_seconds / 4)
