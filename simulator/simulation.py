@@ -7,16 +7,19 @@ import gc
 import logging
 import sys
 import traceback
+from collections.abc import Awaitable, Callable
 
 from simulator.faults import FaultInjector
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.operators import run_planned_change
 from simulator.progress import ProgressChecker
-from simulator.schedule import create_schedule
+from simulator.schedule import Schedule, create_schedule
 from simulator.study import Study
 from swarmledger.peer.data import workspace
 
 logger = logging.getLogger(__name__)
+
+Scenario = Callable[[Study], Awaitable[None]]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,30 +34,38 @@ class Result:
 
 
 def run_seed(seed: int, should_log: bool = False) -> Result:
+    return run_scenario(create_schedule(seed), _run_schedule, should_log)
+
+
+def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = False) -> Result:
+    """Start the founders of `schedule`, and check the invariants until `scenario` returns."""
     # A collection finalizes objects at a moment that depends on earlier allocations.
     gc.disable()
     loop = VirtualLoop()
     _configure_logging(loop, should_log)
-    schedule = create_schedule(seed)
     if schedule.scratch_memory_bytes is not None:
         workspace._MAX_OWN_UPDATE_MEMORY_BYTES = workspace._MAX_MERGE_MEMORY_BYTES = schedule.scratch_memory_bytes
     study, invariant, message = Study(loop, schedule), None, ""
     try:
-        loop.run_simulation(_run_study(study))
+        loop.run_simulation(_run_study(study, scenario))
     except Violation as violation:
         invariant, message = violation.invariant, str(violation)
     except Exception as error:
         invariant, message = f"exception_{type(error).__name__}", traceback.format_exc()
     counters = study.checker.counters
     counters["virtual seconds"] = round(loop.now - START_TIME)
-    return Result(seed, invariant, message, study.fabric.checksum, counters)
+    return Result(schedule.seed, invariant, message, study.fabric.checksum, counters)
 
 
-async def _run_study(study: Study) -> None:
+async def _run_study(study: Study, scenario: Scenario) -> None:
     logger.info("%s", study.schedule)
-    simulator = get_current_process()
     for site in study.active_sites:
         study.start_site(site)
+    await scenario(study)
+
+
+async def _run_schedule(study: Study) -> None:
+    simulator = get_current_process()
     changes = [study.loop.start_task(simulator, run_planned_change(study, item)) for item in study.schedule.changes]
     await asyncio.gather(*(FaultInjector(study, fault).run_fault() for fault in study.schedule.faults))
     logger.info("all faults have ended")

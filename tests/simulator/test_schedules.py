@@ -26,6 +26,8 @@ REGRESSION_SEEDS = {
     "silent corruption of an old model": (48, 57, 65, 73, 342, 374, 418, 493, 588, 645, 661, 668, 680),
     "handover": (1117, 2872, 5636),
     "saturated link": (2495, 2565, 4710, 10397, 10927),
+    "slow owner in a group of two": (212121,),
+    "directory superseded after the faults": (409333, 412243),
 }
 
 

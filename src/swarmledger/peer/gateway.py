@@ -25,12 +25,15 @@ from swarmledger.peer.messages import (
     Directive,
     EntriesRequest,
     Heartbeat,
+    LatestRoundRequest,
     LeaverNotice,
     ModelChunkRequest,
     ModelManifestRequest,
     ProposalRecords,
     ProposalSyncRequest,
     Request,
+    RoundReportRequest,
+    RoundRequest,
 )
 from swarmledger.peer.tasks import TRANSIENT_ERRORS
 from swarmledger.transport.rpc import BulkReply, RpcError
@@ -77,7 +80,7 @@ class Gateway:
                 if peer.context.key not in peer.context.history.departures:
                     peer.replication.record_source(source, message.committed_round)
                 if self.may_relay(source):
-                    peer.heartbeats.record_handover(message.handed_over_round)
+                    peer.handover.record_majority_holdings(message.majority_holdings)
 
     async def handle_request(self, source: Key, body: msgspec.Raw) -> object:
         try:
@@ -102,7 +105,7 @@ class Gateway:
         if source in self._peer.context.state.members:
             return True
         if source in self._peer.pool.pending.learners:
-            return isinstance(request, EntriesRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
+            return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._peer.context.history.departures.get(source)) is None:
             return False
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
@@ -115,6 +118,10 @@ class Gateway:
             case EntriesRequest():
                 last_round = history.state.round if self._is_participant(source) else history.departures[source].round
                 return await peer.replication.serve_entries(request, last_round)
+            case RoundReportRequest():
+                return peer.latest_round.create_report()
+            case LatestRoundRequest():
+                return await peer.latest_round.serve_latest_round()
             case AcceptedEntryRequest():
                 return peer.voter.get_accepted_entry()
             case ProposalSyncRequest():
@@ -145,7 +152,7 @@ class Gateway:
         peer.voter.record_witness(source, status.voter)
         if source not in context.state.members:
             return
-        peer.heartbeats.record_handover(heartbeat.progress.handed_over_round)
+        peer.handover.record_majority_holdings(heartbeat.progress.majority_holdings)
         is_from_leader = status.led_ballot is not None and status.committed_round == context.state.round
         if is_from_leader and peer.election.led_ballot is None:
             sent_at = context.now - context.links.round_trip_seconds / 2

@@ -1,5 +1,7 @@
 """Everything that peers send to each other."""
 
+from typing import Annotated
+
 import msgspec
 
 from swarmledger.consensus.acceptor import Prepare
@@ -8,6 +10,8 @@ from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.entry import Ballot, Certificate, Entry, IncarnationClaim, UpdateHeader
 from swarmledger.ledger.governance import Declaration, Proposal
 from swarmledger.ledger.signing import Key
+
+MAX_MISSING_ROUND_COUNT = 32
 
 
 class ModelId(Record, frozen=True):
@@ -47,23 +51,26 @@ class Status(Record, frozen=True):
     software_version: str
 
 
-class Progress(Record, frozen=True):
-    """A peer's timers, estimates and counters, which are sent with each heartbeat.
+class Holdings(Record, frozen=True):
+    """The entries up to `last_round`, and their retained models except those of `missing_rounds`."""
 
-    The sender holds every retained model up to `complete_round`; a majority does so up to `handed_over_round`.
-    """
+    last_round: int
+    missing_rounds: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_MISSING_ROUND_COUNT)]
+
+
+class Progress(Record, frozen=True):
+    """A peer's timers, estimates and counters, which are sent with each heartbeat."""
 
     directive_version: tuple[Ballot, int] | None
     quorum_margin: int
-    confirmation_age_seconds: float | None
     seconds_to_deadline: float
     upload_remaining_fraction: float
     upload_seconds_left: float
     processed_chunk_count: int
     catch_up_seconds_left: float | None
     link_bytes_per_second: float | None
-    complete_round: int
-    handed_over_round: int
+    holdings: Holdings
+    majority_holdings: Holdings
     proposal_digest: bytes
     wall_time_seconds: int
 
@@ -71,6 +78,8 @@ class Progress(Record, frozen=True):
 class Heartbeat(Record, frozen=True, tag=0):
     session: bytes
     counter: int
+    sent_at: float
+    """On the sender's monotonic clock."""
     status: Status
     progress: Progress
 
@@ -114,7 +123,7 @@ class LeaverNotice(Record, frozen=True, tag=3):
     """What a former member gets instead of heartbeats."""
 
     committed_round: int
-    handed_over_round: int
+    majority_holdings: Holdings
 
 
 class EntriesRequest(Record, frozen=True, tag=10):
@@ -123,6 +132,19 @@ class EntriesRequest(Record, frozen=True, tag=10):
 
 class AcceptedEntryRequest(Record, frozen=True, tag=13):
     pass
+
+
+class RoundReportRequest(Record, frozen=True, tag=14):
+    pass
+
+
+class RoundReport(Record, frozen=True):
+    committed_round: int
+    voter: VoterReport
+
+
+class LatestRoundRequest(Record, frozen=True, tag=15):
+    """The reply is a round after which none was committed before this request arrived."""
 
 
 class ProposalRecords(Record, frozen=True, tag=11):
@@ -191,7 +213,8 @@ DataRequest = (
     | ModelChunkRequest
     | HoldingsRequest
 )
-Request = EntriesRequest | AcceptedEntryRequest | ProposalRequest | DataRequest
+RoundRequest = EntriesRequest | RoundReportRequest | LatestRoundRequest
+Request = RoundRequest | AcceptedEntryRequest | ProposalRequest | DataRequest
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

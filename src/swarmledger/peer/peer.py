@@ -12,8 +12,11 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.peer.context import Context, OpenRound, PeerConfig
+from swarmledger.peer.control.delays import Delays
 from swarmledger.peer.control.election import Election
+from swarmledger.peer.control.handover import Handover
 from swarmledger.peer.control.heartbeats import Heartbeats
+from swarmledger.peer.control.latest_round import LatestRound
 from swarmledger.peer.control.presence import Presence
 from swarmledger.peer.control.proposals import ProposalPool
 from swarmledger.peer.control.quorum import Quorum
@@ -92,12 +95,15 @@ class Peer:
         self.maintenance = DiskMaintenance(
             context, self.inventory, self.fetcher, lambda: self.workspace.is_file_reserved
         )
+        self.delays = Delays(context)
         self.quorum = Quorum(context)
         self.voter = Voter(context, self.inventory, stored.voter, stored.witnesses)
+        self.latest_round = LatestRound(context, self.quorum, self.voter)
         self.pool = ProposalPool(context, stored.declarations, stored.proposals)
         self.replication = Replication(context, self.voter, self._handle_commit)
         self.election = Election(context, self.quorum, self.voter, self.pool, self.replication)
-        self.heartbeats = Heartbeats(context, self.pool, session)
+        self.handover = Handover(context, self.inventory)
+        self.heartbeats = Heartbeats(context, self.pool, self.handover, session)
         self.timeline = Timeline(context)
         self._has_new_round = False
 
@@ -128,6 +134,7 @@ class Peer:
             self._maintain_links(lag_seconds)
         self.replication.step()
         self.quorum.step(self.dialer.has_tried_every_address)
+        self.latest_round.step()
         self.election.step()
         self.timeline.step()
         self.inventory.verify_current_models(self.voter.get_accepted_entry())
@@ -142,6 +149,7 @@ class Peer:
             is_gathering = gather is not None and not gather.is_done and not self.fetcher.is_stalled(gather)
             is_link_busy = self.upload.is_active or is_gathering
             self.maintenance.step(self.quorum.is_recovered and not self.quorum.is_behind, is_link_busy)
+        self.handover.step()
         self.heartbeats.publish_status(create_status(self), create_progress(self), self.election.expected_leader)
         context.stepped.notify()
         seconds_to_deadline = context.round.deadline - context.now
@@ -156,6 +164,7 @@ class Peer:
         context.links.announce_neighbors()
         context.rpc.check_calls(context.timeout_seconds)
         context.presence.expire_observations(context.now, context.timeout_seconds)
+        self.delays.update_late_members()
         seeds = () if self.quorum.has_quorum and self.quorum.is_recovered else context.config.seeds
         self.dialer.maintain_links(self.get_neighbors(), seeds, context.timeout_seconds / 2)
 

@@ -21,7 +21,7 @@ def get_peer_state(peer: Peer) -> str:
         departure = context.history.departures.get(context.key)
         if departure is None or context.key in peer.pool.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
-        return "removed" if peer.heartbeats.handed_over_round >= departure.round else "leaving"
+        return "removed" if peer.handover.is_released else "leaving"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
     if not quorum.is_recovered:
@@ -73,11 +73,9 @@ async def get_latest_round(peer: Peer) -> dict[str, Any]:
     context = peer.context
     if not context.state.is_finished:
         require_quorum(peer)
-        if not await context.stepped.wait_until(
-            lambda: peer.quorum.has_confirmed_latest_round, context.timeout_seconds
-        ):
+        if (start_round := await peer.latest_round.confirm_start_round()) is None:
             raise RequestError("recovering", f"round {context.round.number} may have been committed without this peer")
-        known_round = max(observation.status.committed_round for observation in context.presence.online.values())
+        known_round = max(start_round, *(seen.status.committed_round for seen in context.presence.online.values()))
         if not await context.stepped.wait_until(lambda: context.state.round >= known_round, context.timeout_seconds):
             raise RequestError("recovering", f"this peer is fetching the entries up to round {known_round}")
     return await get_round(peer, context.state.round)

@@ -3,6 +3,7 @@
 import importlib.metadata
 from typing import TYPE_CHECKING
 
+from swarmledger.peer.control.handover import create_holdings
 from swarmledger.peer.messages import Progress, Status
 
 if TYPE_CHECKING:
@@ -42,15 +43,14 @@ def create_progress(peer: "Peer") -> Progress:
     return Progress(
         directive_version=context.round.directive.version if context.round.directive else None,
         quorum_margin=peer.quorum.margin,
-        confirmation_age_seconds=peer.quorum.confirmation_age_seconds,
         seconds_to_deadline=context.round.deadline - context.now,
         upload_remaining_fraction=0.0 if peer.upload.is_waiting_for_owners else peer.upload.remaining_fraction,
         upload_seconds_left=peer.upload.estimate_remaining_seconds(),
         processed_chunk_count=context.round.processed_chunk_count,
         catch_up_seconds_left=peer.fetcher.estimate_catch_up_seconds(),
         link_bytes_per_second=peer.upload.estimate_link_rate(),
-        complete_round=peer.inventory.complete_round,
-        handed_over_round=peer.heartbeats.handed_over_round,
+        holdings=create_holdings(context.state.round, peer.inventory.missing),
+        majority_holdings=peer.handover.majority_holdings,
         proposal_digest=peer.pool.pending.digest,
         wall_time_seconds=int(context.runtime.get_wall_time()),
     )

@@ -94,7 +94,7 @@ class Dialer:
     def close_surplus_links(self, keys: Iterable[Key]) -> None:
         """Close links that this peer dialed on demand, once a relay can replace them. `keys` are always kept."""
         required_keys, opened_before = set(keys), self._loop.time() - _MIN_SURPLUS_LINK_AGE_SECONDS
-        relays = [link for key, link in self._links.by_key.items() if key in required_keys]
+        relays = [link for key, link in self._links.by_key.items() if key in required_keys and not link.was_late]
         for key, link in list(self._links.by_key.items()):
             if link.connection.is_outbound and key not in required_keys and link.opened_at < opened_before:
                 if any(relay.is_live and key in relay.neighbors for relay in relays):

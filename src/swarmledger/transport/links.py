@@ -47,6 +47,10 @@ class Link:
     opened_at: float
     session: bytes | None = None
     is_live: bool = True
+    is_late: bool = False
+    """Whether messages wait so long on this link that the other end must not relay."""
+    was_late: bool = False
+    """Whether `is_late` was ever set. Such a link is timely while it is idle, so it is the last choice of relay."""
     is_authorized: bool = False
     neighbors: frozenset[Key] = frozenset()
     announced_neighbors: tuple[Key, ...] | None = None
@@ -106,6 +110,14 @@ class Links:
         self.version += 1
         for link in self.by_key.values():
             self._authorize_link(link)
+
+    def set_late_keys(self, keys: set[Key]) -> None:
+        for key, link in self.by_key.items():
+            if link.is_late != (key in keys):
+                link.is_late, link.was_late = key in keys, True
+                self.version += 1
+                if link.is_late:
+                    self.on_link_lost(key)
 
     def check_links(self, failure_timeout_seconds: float) -> None:
         """Suspect silent links, close those that stay silent, and send pings, which also serve as keepalives."""

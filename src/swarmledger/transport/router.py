@@ -32,7 +32,10 @@ class Router:
         if self._routes_version != self.links.version:
             self._routes_version, self._routes = self.links.version, {}
             may_relay = self.links.delegate.may_relay
-            self._relays = [link for key, link in self.links.by_key.items() if link.is_live and may_relay(key)]
+            self._relays = [
+                link for key, link in self.links.by_key.items() if link.is_live and not link.is_late and may_relay(key)
+            ]
+            self._relays.sort(key=lambda link: link.was_late)
         if key not in self._routes:
             self._routes[key] = next((relay for relay in self._relays if key in relay.neighbors), None)
         return self._routes[key]

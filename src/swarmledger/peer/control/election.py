@@ -53,6 +53,9 @@ class Election:
     def handle_directive(self, directive: Directive) -> None:
         """Follow the highest ballot, or a lower one if its proposer is the live leader."""
         context, previous = self._context, self._context.round.directive
+        if directive.prepare.ballot.proposer in context.presence.late_keys and self.leader is not None:
+            # Its ballot is based on outdated statuses, and would depose the leader that replaced it.
+            return
         if directive.prepare.round > context.round.number:
             self._early_directive = directive
         elif directive.prepare.round == context.round.number:

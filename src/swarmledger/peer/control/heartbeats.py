@@ -2,16 +2,16 @@
 
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.context import Context
+from swarmledger.peer.control.handover import Handover
 from swarmledger.peer.control.proposals import ProposalPool
 from swarmledger.peer.messages import Heartbeat, LeaverNotice, Progress, Status
 
 
 class Heartbeats:
-    def __init__(self, context: Context, pool: ProposalPool, session: bytes) -> None:
-        self.handed_over_round = -1
-        """The last round whose certificate and retained models a majority of the later members holds."""
+    def __init__(self, context: Context, pool: ProposalPool, handover: Handover, session: bytes) -> None:
         self._context = context
         self._pool = pool
+        self._handover = handover
         self._session = session
         self._counter = 0
         self._status: Status | None = None
@@ -24,13 +24,10 @@ class Heartbeats:
         self._new_neighbors[key] = None
         self._context.wake()
 
-    def record_handover(self, handed_over_round: int) -> None:
-        self.handed_over_round = max(self.handed_over_round, handed_over_round)
-
     def publish_status(self, status: Status, progress: Progress, expected_leader: Key) -> None:
         context, previous, self._status = self._context, self._status, status
         self._counter += 1
-        heartbeat = Heartbeat(self._session, self._counter, status, progress)
+        heartbeat = Heartbeat(self._session, self._counter, context.now, status, progress)
         if context.presence.record_heartbeat(context.key, heartbeat, context.now):
             context.wake()
         coordinators = self._find_coordinators(expected_leader)
@@ -41,7 +38,7 @@ class Heartbeats:
             self._next_broadcast_at = context.now + context.timing.heartbeat_seconds * (
                 1 + context.timing.is_overloaded
             )
-            self._update_handover()
+            self._handover.count_holders()
             is_coordinating = _is_coordinator(status) or (previous is not None and _is_coordinator(previous))
             everyone = (*context.state.members.keys, *context.presence.online) if is_coordinating else ()
             destinations += [*coordinators, *self._get_group(), *context.links.by_key, *everyone]
@@ -59,7 +56,7 @@ class Heartbeats:
         context, members, learners = self._context, self._context.state.members, self._pool.pending.learners
         context.rpc.send_message([key for key in destinations if key in members or key in learners], heartbeat)
         if leavers := [key for key in destinations if key in context.history.departures and key not in learners]:
-            context.rpc.send_message(leavers, LeaverNotice(context.state.round, self.handed_over_round))
+            context.rpc.send_message(leavers, LeaverNotice(context.state.round, self._handover.majority_holdings))
 
     def _get_group(self) -> tuple[Key, ...]:
         members = self._context.state.members
@@ -74,14 +71,6 @@ class Heartbeats:
             if _is_coordinator(seen.status) and seen.status.committed_round >= committed_round
         ]
         return keys or [expected_leader]
-
-    def _update_handover(self) -> None:
-        state, members = self._context.state, self._context.get_online_members()
-        complete_rounds = sorted(
-            (observation.progress.complete_round for observation in members.values()), reverse=True
-        )
-        if len(complete_rounds) >= state.members.majority:
-            self.record_handover(min(complete_rounds[state.members.majority - 1], state.round))
 
 
 def _is_coordinator(status: Status) -> bool:

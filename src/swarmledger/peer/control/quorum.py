@@ -6,9 +6,9 @@ that gets them from a majority.
 
 import logging
 import statistics
-from collections.abc import Collection
 
 from swarmledger.consensus.proposer import name_incarnations
+from swarmledger.ledger.signing import Key
 from swarmledger.peer.context import Context
 from swarmledger.peer.control.presence import Observation
 from swarmledger.peer.timing import ensure_minimum_window
@@ -26,16 +26,12 @@ class Quorum:
         self.has_direct_quorum = False
         self.is_behind = False
         """Whether an online peer has committed a later round."""
-        self.confirmation_age_seconds: float | None = None
-        """The age of the heartbeats that show a majority in which nobody has committed or accepted a later entry."""
-        self.has_confirmed_latest_round = False
-        """Whether this peer or a member at the same round has had such heartbeats since this peer started."""
+        self.reporters: dict[Key, Observation] = {}
         self.margin = 0
         """How many more voters may fail before rounds stall."""
         self.started_at = context.now
         self.gained_at = context.now
         self._context = context
-        self._unreported_at = context.now
         self._confirmed_at: float | None = None
 
     def step(self, has_tried_every_address: bool) -> None:
@@ -45,15 +41,15 @@ class Quorum:
         reports = {key: observation.status.voter for key, observation in members.items()}
         self.has_direct_quorum = name_incarnations(state, reports) is not None
         self.is_behind = any(other.status.committed_round > state.round for other in context.presence.online.values())
-        reporters = [
-            observation
+        self.reporters = {
+            key: observation
             for key, observation in members.items()
             if key != context.key
             and observation.status.has_quorum
             and observation.status.committed_round >= state.round
-        ]
+        }
+        reporters = self.reporters.values()
         self._update_quorum(self.has_direct_quorum or bool(reporters))
-        self._confirm_latest_round(members.values(), reporters)
         if was_catching_up and reporters and not self.is_behind:
             # This peer did not see the round open, and its trainer asks for the time left before the next heartbeat.
             deadlines = (reporter.received_at + reporter.progress.seconds_to_deadline for reporter in reporters)
@@ -68,30 +64,6 @@ class Quorum:
         if not self.is_recovered and (has_caught_up or state.is_finished):
             self.is_recovered = True
             logger.info("caught up with a majority at round %d", state.round)
-
-    def _confirm_latest_round(self, members: Collection[Observation], reporters: list[Observation]) -> None:
-        """An accepted entry may have been reported already, by a peer that is now unreachable."""
-        committed_round = self._context.state.round
-        has_vote = any(
-            seen.status.voter.acceptance and seen.status.committed_round == committed_round for seen in members
-        )
-        self.confirmation_age_seconds = None
-        if self.is_behind or has_vote:
-            return
-        if self.has_direct_quorum:
-            self.confirmation_age_seconds = self._context.now - min(seen.received_at for seen in members)
-        # A reporter may be reading heartbeats that a partition held back. Those expire within two failure timeouts.
-        context = self._context
-        is_fully_connected = context.state.members.group_count == 1 and context.key in context.state.members
-        if not reporters:
-            self._unreported_at = context.now
-        if is_fully_connected and context.now - self._unreported_at < 2 * context.timeout_seconds:
-            reporters = []
-        self.has_confirmed_latest_round |= self.has_direct_quorum or any(
-            reporter.received_at - age_seconds > self.started_at
-            for reporter in reporters
-            if (age_seconds := reporter.progress.confirmation_age_seconds) is not None
-        )
 
     def _update_quorum(self, is_confirmed: bool) -> None:
         context, now = self._context, self._context.now

@@ -44,10 +44,6 @@ class Inventory:
         self._prunable = dict.fromkeys(self._pinned_rounds)
         self._find_newest()
 
-    @property
-    def complete_round(self) -> int:
-        return min(self.missing, default=self._context.round.number) - 1
-
     def get_model(self, model_hash: bytes) -> StoredModel | None:
         """Return the model if it is verified."""
         return opened[0] if (opened := self._open_models.get(model_hash)) else None

@@ -1,0 +1,55 @@
+"""Scripted scenarios in the simulator. Unlike a seed, a script keeps its meaning when the product's timing changes."""
+
+import asyncio
+import multiprocessing
+import os
+
+from simulator.schedule import Schedule
+from simulator.simulation import run_scenario
+
+
+def assert_scenario_passes(scenario, founder_count, joiner_count=0, parameter_count=500, seed=0, **settings):
+    """Set SIMULATOR_LOG=1 and pass `-s` to pytest to see the peers' logs."""
+    schedule = Schedule(
+        seed=seed,
+        founder_count=founder_count,
+        site_count=founder_count + joiner_count,
+        outbound_only_indices=(),
+        settings={"name": "scenario", "round_interval_seconds": 4.0, "close_early": False, "min_updates": 1} | settings,
+        parameter_count=parameter_count,
+        latency_seconds=0.002,
+        job_seconds=0.0005,
+        is_compute_inline=True,
+        is_loopback=False,
+        changes=(),
+        faults=(),
+        should_finish=False,
+    )
+    context = multiprocessing.get_context("fork")
+    receiver, sender = context.Pipe(duplex=False)
+    should_log = "SIMULATOR_LOG" in os.environ
+    process = context.Process(target=lambda: sender.send(run_scenario(schedule, scenario, should_log)))
+    process.start()
+    sender.close()
+    result = receiver.recv()
+    process.join()
+    assert result.invariant is None, f"{result.invariant}: {result.message}"
+
+
+async def wait_until(study, predicate, description, timeout_seconds=60):
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            await study.wait_until(predicate)
+    except TimeoutError:
+        raise AssertionError(f"{description}: not reached within {timeout_seconds} s") from None
+
+
+async def wait_for_more_rounds(study, round_count, timeout_seconds=60):
+    last_round = study.checker.state.round + round_count
+    await wait_until(study, lambda: study.checker.state.round >= last_round, f"round {last_round}", timeout_seconds)
+
+
+async def wait_for_leader(study, site):
+    """Return when `site` has just started to lead a round."""
+    await wait_until(study, lambda: site.peer and site.peer.election.led_ballot is None, "another leader")
+    await wait_until(study, lambda: site.peer.election.led_ballot, f"a ballot of {site.name}", 20 * len(study.sites))

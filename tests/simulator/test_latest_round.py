@@ -1,0 +1,83 @@
+"""A restarted peer never calls a round the latest that was superseded before its start."""
+
+import asyncio
+import collections
+
+import pytest
+
+from swarmledger.errors import RequestError
+from swarmledger.peer.messages import LatestRoundRequest, RoundReportRequest
+from swarmledger.peer.queries import get_latest_round
+from swarmledger.transport.rpc import Rpc
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
+
+
+async def request_latest_round(study, site):
+    """Return None if the peer refuses."""
+
+    async def send_request():
+        try:
+            return (await get_latest_round(site.peer))["round"]
+        except RequestError:
+            return None
+
+    await wait_until(study, lambda: site.peer, f"the start of {site.name}")
+    return await study.loop.start_task(site.process, send_request())
+
+
+@pytest.mark.parametrize("max_group_size", [3, 64], ids=["two_groups", "one_group"])
+def test_heartbeats_that_a_partition_held_back_do_not_confirm_a_round(max_group_size):
+    async def run_scenario(study):
+        neighbor, restarted, *majority = study.sites
+        await wait_for_leader(study, majority[0])
+        await asyncio.sleep(0.5)
+        restarted.stop_process(loses_power=False)
+        paths = [(restarted.host, site.host) for site in majority]
+        paths += [path[::-1] for path in paths]
+        study.fabric.block_paths(paths)
+        # The neighbor's links fall silent for less than the time that closes them, and then deliver their backlog.
+        draw_delay, hosts = study.fabric.draw_delay, {site.host for site in majority}
+        study.fabric.draw_delay = lambda *pair: (
+            draw_delay(*pair) + 13 * (neighbor.host in pair and not hosts.isdisjoint(pair))
+        )
+        await wait_for_more_rounds(study, 1)
+        start_round, started_at = study.checker.state.round, study.loop.now
+        study.start_site(restarted)
+        has_trusted_neighbor = False
+        while study.loop.now < started_at + 15:
+            assert await request_latest_round(study, restarted) in (None, *range(start_round, start_round + 10))
+            peer = restarted.peer
+            has_trusted_neighbor |= peer.quorum.is_recovered and peer.context.state.round < start_round
+            await asyncio.sleep(0.05)
+        assert has_trusted_neighbor, "the held-back heartbeats did not reach the restarted peer"
+        study.fabric.draw_delay = draw_delay
+        study.fabric.unblock_paths(paths)
+        await wait_for_more_rounds(study, 5)
+        assert await request_latest_round(study, restarted) >= start_round
+
+    assert_scenario_passes(run_scenario, 5, max_group_size=max_group_size)
+
+
+def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch):
+    member_count, request_counts, call = 32, collections.Counter(), Rpc.call
+
+    def count_call(rpc, destination, request, reply_type):
+        request_counts[type(request)] += 1
+        return call(rpc, destination, request, reply_type)
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        restarted_sites = [site for site in study.sites if not site.peer.election.led_ballot][-12:]
+        start_round = study.checker.state.round
+        request_counts.clear()
+        for site in restarted_sites:
+            site.stop_process(loses_power=False)
+            study.start_site(site)
+        await wait_for_more_rounds(study, 2)
+        for site in restarted_sites:
+            assert await request_latest_round(study, site) >= start_round
+        assert request_counts[LatestRoundRequest] >= len(restarted_sites)
+        assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
+
+    monkeypatch.setattr(Rpc, "call", count_call)
+    assert_scenario_passes(run_scenario, member_count, max_group_size=8)

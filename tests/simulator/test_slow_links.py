@@ -1,0 +1,104 @@
+"""One member on a slow link does not set the pace of the rounds, and a delay that is bounded deposes nobody."""
+
+import math
+
+import msgspec
+import pytest
+
+from swarmledger.peer.messages import Heartbeat
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
+
+
+def get_latest_entry(study):
+    return study.checker.entries[study.checker.state.round]
+
+
+async def assert_no_member_is_replaced(study, round_count):
+    last_round, ballot_count = (
+        study.checker.state.round + round_count,
+        study.checker.counters["ballots after the first"],
+    )
+
+    def is_finished():
+        assert not any(site.peer.context.presence.late_keys for site in study.sites)
+        return study.checker.state.round >= last_round
+
+    await wait_until(study, is_finished, f"round {last_round}", timeout_seconds=600)
+    assert study.checker.counters["ballots after the first"] == ballot_count
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_second", "max_group_size"),
+    [
+        (1000, 64),
+        (3000, 6),
+        *(pytest.param(*case, marks=pytest.mark.slow) for case in [(100, 6), (1000, 6), (3000, 64)]),
+    ],
+)
+def test_leader_on_a_saturated_link_is_replaced_and_rejoins(bytes_per_second, max_group_size):
+    async def run_scenario(study):
+        leader, *others = study.sites
+        await wait_for_more_rounds(study, 1)
+        await wait_for_leader(study, leader)
+        study.fabric.set_bandwidth(leader.host, bytes_per_second)
+        await wait_for_more_rounds(study, 1, timeout_seconds=45)
+        await wait_for_more_rounds(study, 10)
+        assert len(get_latest_entry(study).updates) >= len(others) - 2
+        study.fabric.set_bandwidth(leader.host, math.inf)
+        await wait_until(study, lambda: not get_latest_entry(study).excluded, "a round with every update")
+
+    assert_scenario_passes(
+        run_scenario, 9, parameter_count=12_000, round_interval_seconds=1.0, max_group_size=max_group_size
+    )
+
+
+def test_member_with_a_slow_monotonic_clock_is_not_late():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        rpc = study.sites[0].peer.context.rpc
+        send_message, started_at = rpc.send_message, study.loop.now
+
+        def send_with_slow_clock(destinations, message):
+            if isinstance(message, Heartbeat):
+                message = msgspec.structs.replace(message, sent_at=(started_at + message.sent_at) / 2)
+            send_message(destinations, message)
+
+        rpc.send_message = send_with_slow_clock
+        await assert_no_member_is_replaced(study, round_count=20)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_late_member_stays_online_if_the_quorum_needs_it():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        for site in study.sites[3:]:
+            site.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 2)
+        # The delay of the site's frames grows slowly enough for its links to stay live.
+        draw_delay, host, started_at = study.fabric.draw_delay, study.sites[0].host, study.loop.now
+        study.fabric.draw_delay = lambda source, destination: (
+            draw_delay(source, destination) + (source is host) * min((study.loop.now - started_at) / 2, 40)
+        )
+        peer = study.sites[1].peer
+
+        def is_very_late():
+            assert peer.quorum.has_quorum
+            observation = peer.context.presence.observations[host.key]
+            return study.loop.now - observation.sent_at > 3.5 * peer.context.timeout_seconds
+
+        await wait_until(study, is_very_late, "a delay of 3.5 failure timeouts", timeout_seconds=200)
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+def test_slow_owner_in_a_group_of_two_is_excluded():
+    async def run_scenario(study):
+        slow_site = study.sites[2]
+        await wait_for_more_rounds(study, 1)
+        study.fabric.set_bandwidth(slow_site.host, 10_000)
+        study.stragglers.append(slow_site)
+        await wait_for_more_rounds(study, 6, timeout_seconds=30)
+        assert study.checker.counters["owner exclusions"] > 0
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=40_000, max_group_size=2, close_early=True)
