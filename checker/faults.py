@@ -28,6 +28,9 @@ LINK_SCENARIOS = (
     *("partition", "partition_leader", "split"),
     *("one_way", "pairwise", "wipe_voter", "isolate_reporter", "flap"),
 )
+# The last kind of disk loss in each scenario. A concurrent change or an earlier loss can leave it without a site.
+DISK_LOSS_KINDS = {"wipe": "wipe", "restore": "restore", "clone": "original", "corrupt": "corrupt"}
+MAX_ATTEMPT_COUNT = 3
 
 
 def get_site_ids(sites: Iterable[Site]) -> list[str]:
@@ -43,6 +46,7 @@ class FaultInjector:
         restart_suffix = f"/{previous_event_count}" if previous_event_count else ""
         self.random = random.Random(f"{self.settings.seed}/faults/{machine.host_index}{restart_suffix}")
         self.fault_ids = itertools.count(previous_event_count)
+        self.missing_loss_kinds = set(DISK_LOSS_KINDS.values()) if len(self.settings.hosts) == 1 else set()
 
     async def run_scenarios(self, names: list[str], end_time: float, gap_seconds: float) -> None:
         """Run shuffled passes over `names`. On a single machine the first pass is completed even after `end_time`."""
@@ -50,7 +54,10 @@ class FaultInjector:
             for name in self.random.sample(names, len(names)):
                 if get_time() > end_time and (pass_index > 0 or len(self.settings.hosts) > 1):
                     return
-                await getattr(self, f"inject_{name}")()
+                for _ in range(MAX_ATTEMPT_COUNT):
+                    await getattr(self, f"inject_{name}")()
+                    if DISK_LOSS_KINDS.get(name) not in self.missing_loss_kinds:
+                        break
                 self.machine.record("scenario", name=name)
                 # Most recoveries get time to be judged; the others overlap with the next fault.
                 await self.machine.wait_for_rounds(self.random.choice((0, 1, 5, 5)))
@@ -166,6 +173,7 @@ class FaultInjector:
                 if not site.is_started:
                     site.has_lost_disk = True
                     self.machine.record("disk_loss", site=site.site_id, kind=kind)
+                    self.missing_loss_kinds.discard(kind)
                     await asyncio.to_thread(disks.OPERATIONS[kind], site.directory / "data", self.get_backup_path(site))
 
     def get_backup_path(self, site: Site) -> Path:

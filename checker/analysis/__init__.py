@@ -5,6 +5,7 @@ from typing import Any
 from checker.analysis import availability, durability, inclusion, ledger, updates
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
+from checker.faults import DISK_LOSS_KINDS
 from checker.history import Event
 
 REQUIRED_COVERAGE = {
@@ -12,16 +13,14 @@ REQUIRED_COVERAGE = {
     "rounds reported by several peers": 3,
     "models read": 3,
     "merges recomputed": 2,
+    "timely updates": 1,
     "rounds checked on a majority of disks": 1,
 }
 # What a run on a single machine must have shown if it included the scenario.
 SCENARIO_COVERAGE = {
     "audit": "rounds checked on disks stopped before the next round",
     "partition": "refusals without a majority",
-    "wipe": "disk losses: wipe",
-    "restore": "disk losses: restore",
-    "clone": "disk losses: original",
-    "corrupt": "disk losses: corrupt",
+    **{name: f"disk losses: {kind}" for name, kind in DISK_LOSS_KINDS.items()},
     "kill": "recoveries judged",
     "membership": "membership changes",
     "settings": "study changes: set",

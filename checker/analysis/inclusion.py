@@ -42,6 +42,7 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
         for submission in submissions:
             if (site := submission["site"]) in undisturbed:
                 timely_counts[site] += 1
+                report.coverage["timely updates"] += 1
                 samples["with a fault" if disturbed else "without a fault"].append(
                     (submission["sample_count"], site in merged)
                 )

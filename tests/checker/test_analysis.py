@@ -352,7 +352,7 @@ def test_settings_that_nobody_proposed_fail(history):
 
 def test_pause_excuses_stall():
     history = History(lambda round_number, site: round_number != 4)
-    for answer in history.find("answer"):
+    for answer in history.find("answer")[9:12]:
         answer["seconds_left"] = None
     history.delay_events(132, 100)
     assert history.get_failed_checks() == {"stall"}
@@ -388,7 +388,7 @@ def test_dropped_timely_updates_fail():
     assert history.get_failed_checks() == {"inclusion"}
     for answer in history.find("answer"):
         answer["seconds_left"] = -1
-    assert history.get_failed_checks() == set()
+    assert history.get_failed_checks() == {"vacuous"}
 
 
 def test_starved_site_fails_while_another_is_disturbed():
