@@ -50,3 +50,7 @@
 | Source review | `keep_best = { metric = "loss" }` kept the worst model and pruned the best; a misspelled metric kept none, silently | `mode` defaulted to `max`, and nothing compared the metric with the reported ones | New settings must state `mode`; the warning `best_metric_missing` |
 | Source review | `Client.get_model()` could raise `pruned` for the newest model, and `TypeError` on a leaving site | A commit between its two requests; `model_round` can be `null` | It asks again, and falls back to the committed round |
 | Source review | `log --json` and audit bundles could contain `Infinity`, where the API has `null` | A float64 update can have an infinite distance | `null` everywhere |
+| Scripted simulation | With several groups, a restarted peer's first `latest` answer was outdated just after a partition | Held-back heartbeats look new on arrival | A majority must reply to a poll ([details](latest-round.md)) |
+| Simulator | A leader on a link of 3 kB/s or less stalled its round | Its queued heartbeats kept arriving, ever later | A member whose heartbeats are three timeouts old counts as offline ([details](late-members.md)) |
+| Simulator | A leaver stayed `leaving` for ever after a retained model was lost on every disk | It waited for a majority to hold every retained model | It waits only for the models that it holds |
+| Simulator | A slow owner in a group of two set the pace of every round | An owner lagged only relative to other owners | With one other owner, a member compares it with itself |

@@ -23,7 +23,7 @@ python -m simulator --bug wiped_voter_trusted --seeds 0:100
 | Agreement | An entry is decided once a majority has voted, even if no peer has collected the votes | Comparing only reports misses a fork whose first branch nobody reported |
 | Durability | At a round's first report, the synced state of every disk is read | Waiting for a power loss to expose it needs a second coincidence |
 
-Seeds from 10,000 add write errors, clean shutdowns, trainer restarts, address changes, larger models, chunks that spill to the disk, and a lasting minority fault under which rounds must go on. A test pins the drawn schedules, but a change in the product's timing still changes what a seed does: seed 853 stopped failing before its bug was fixed. A regression seed is therefore weaker than a scripted test.
+Seeds from 10,000 add write errors, clean shutdowns, trainer restarts, address changes, larger models, chunks that spill to the disk, and a lasting minority fault under which rounds must go on. A test pins the drawn schedules, but a change in the product's timing still changes what a seed does: seed 853 stopped failing before its bug was fixed. A regression seed is therefore weaker than a scripted test, which `tests/simulator/scenarios.py` runs under the same invariants.
 
 Replay was exact from the first run, across processes and `PYTHONHASHSEED` values. A checksum over every frame header and its virtual time shows it.
 
@@ -41,11 +41,12 @@ More than 36,000 distinct schedules ran while the product was changing, and then
 | 200,000 to 219,999, at 947b7aa | 20,000 | 4: 201233 and 213130, fixed; 210982 and 212121 |
 | 400,000 to 419,999, at fd9abc5 | 20,000 | 2: 409333 and 412243 |
 
-Four of those seeds were not fixed and the simulator was not changed for them, so they are not regression tests. All four fail a progress check, and none a safety check:
+The last four failed a progress check, and none a safety check. Two were defects of the product:
 
-- 210982: the model of round 0 was corrupted on both members. A leaver then stays `leaving`, because no majority can ever hold that retained model.
-- 212121: with groups of at most two, one throttled site made rounds slower than the check allows. Rounds kept committing. The cause was not traced.
-- 409333 and 412243: an original ran in place of its copy and so lost its vote, and a lasting fault then removed another member. Fewer than a majority could vote, so the stall is by design, but the schedule expects progress.
+- 210982: the model of round 0 was corrupted on both members. A leaver stayed `leaving`, because no majority could ever hold that retained model. Members now report which retained rounds they lack, and a leaver waits only for the models that it holds. The first version took the union of all counts, and a scripted test showed that an old count then hid a model that the members had lost since.
+- 212121: a throttled owner in a group of two set the pace, at about 30 s per round. An owner was reported as lagging only after half of the other owners had finished, which never happens with one. A member of such a group now compares that owner with itself. In a scripted case, six rounds take 15 s instead of 42 s.
+
+409333 and 412243 were an error of the check. A copy's claim was in an accepted entry when its original started again. The original was still trusted, so the check that every member votes passed. Then that entry committed and superseded the original, and the lasting fault began before the next round had recorded its new incarnation. Of four members, one or two could not vote and one was down, so the stall was required. The check now waits for every member to vote again just before the lasting fault. Its limits are the same, and with that change alone both seeds pass.
 
 Each earlier failure is fixed or listed under the limits. Of the two at 3e51404, be203af fixes one and the other was the stall after a destroyed model (see the review below). The rows overlap in seeds 30,000 to 31,999. A schedule costs about 0.5 s of CPU; the run of 12,000 took 557 s with 12 processes.
 
@@ -95,11 +96,8 @@ Seeds 0 to 99, at commit be203af. `history-checker.md` has the black-box checker
 
 ## Limits found
 
-The first two failed a schedule and were not fixed. The simulator excuses the first, and no longer generates the second.
-
-- A leaver believes only the members that it knows. If it is offline until all of them are gone, it stays `leaving` (seed 5636).
-- Heartbeats queue without limit. A leader on a link slower than its own heartbeats (1 kB/s) is heard late but never declared dead, and stalls the round (seeds 10397 and 10927). The lasting throttle was raised to 10 kB/s for this reason.
-- With several groups, a restarted peer takes a neighbor's word for the latest round. Heartbeats that a partition held back could make that word outdated. The simulator does not excuse this.
+- A leaver believes only the members that it knows. If it is offline until all of them are gone, it stays `leaving` (seed 5636). The simulator excuses this.
+- A leader on a link slower than its own heartbeats (1 kB/s) was never declared dead (seeds 10397 and 10927), and the lasting throttle was raised to 10 kB/s for this reason. `late-members.md` has the fix, and the reason why the throttle stays.
 
 ## Review of the checks that changed after a failure
 
@@ -109,7 +107,7 @@ The reviewer wrote none of these changes.
 |---|---|---|
 | Simulator: a stall was excused if the only copy of an accepted model was destroyed in a round with copied directories (seeds 26955, 27276 and 40936) | It hid a permanent stall within the fault model. | Fixed in the product (`model-check.md`). The excuse is deleted, and the three seeds pass. |
 | Simulator: a leaver may stay `leaving` if every member that it knows is gone | Accepted. `removed` permits erasing the disk, so it must not rest on an unknown key's word. The excuse applies only in that condition, and rounds are unaffected. | The limit is in `docs/guarantees.md`. |
-| Simulator: the lasting throttle is always 10 kB/s | It excludes a real defect of progress. Of 32 schedules that reached a lasting throttle, 10 stalled at 1 kB/s and 1 at 3 kB/s (seed 11615). None broke a safety invariant, and temporary throttles still use all three rates. | Not fixed; the limit is in `docs/guarantees.md`. A fix needs the age of a heartbeat. Closing a link with late ping replies would also cut off a slow site's chunks. |
+| Simulator: the lasting throttle is always 10 kB/s | It excludes a real defect of progress. Of 32 schedules that reached a lasting throttle, 10 stalled at 1 kB/s and 1 at 3 kB/s (seed 11615). None broke a safety invariant, and temporary throttles still use all three rates. | Fixed later, except for a slow owner of a model with few chunks (`late-members.md`). |
 | Fault test: the rsync backup is taken after a kill | Accepted, because the newer write-ahead log does hold the votes. But the added test for the mixed files passed in any state, and restarted the witness at once. | That test now requires either every round and progress without the witness, or a stall. |
 | Fault test: each holder's link is limited, not the joiner's | Accepted. The total rate and all assertions are the same, and a single source still fails. | None |
 | Fault test: the deadline after a restart is compared with the test's clock | The new reference is better, but the failure was a real defect: a survivor counted the wait for a dead owner as upload time (fixed in 95aa8fe). The new test had no lower bound, and could not see it. | The test now bounds the deadline from both sides, on the survivors too. |
