@@ -33,10 +33,15 @@ Two conditions keep the rule from causing a stall:
 
 ## Results
 
-In `tests/simulator/test_slow_links.py`, the leader of nine members is throttled to 100, 1,000 or 3,000 B/s, in one group and in four. Four of the six cases stalled before, and none does now.
+In `tests/simulator/test_slow_links.py`, the leader of nine members is throttled to 100, 1,000 or 3,000 B/s, in one group and in four. Four of the six cases failed before, three of them without any commit in 45 s. All pass now.
 
 In `tests/faults/test_busy_links.py`, five real peers merge 25 MB models over 30 Mbit/s links with the lowest failure timeout, 2 s. The limit is then 6 s, and nobody is late. With the limit at 0.6 s the test fails, with ages that round to 1 s.
 
 ## What remains
 
-The five failures at 1 kB/s have models of 1 to 5 kB, which is one to five chunks. In those that were traced, the throttled member's heartbeats stay timely on most of its links, and it owns chunks: the model is too small for a measured link rate. Rounds then take 20 s to 2 minutes, more than the check allows. The simulator's lasting throttle therefore stays at 10 kB/s.
+At 3 kB/s, 2 of 330 schedules fail (seeds 16135 and 23528, both with groups of at most two). The five failures at 1 kB/s have models of one to five chunks, too small for a measured link rate, so the throttled member owns chunks. With a limit of 10 minutes, three of them pass, with up to 78 s for a round. Two still stall:
+
+- 10535: the model is one chunk, and the throttled member merged it. Its heartbeats are timely, but the chunk does not get through. The leaders change, and each proposes the same result, which only that member holds.
+- 12417: with three members in two groups, the throttled one is the only relay between the others. Each of them sees two late members out of three, and excludes nobody. A direct dial to any late member would solve it, but an overloaded leader of 1,000 members would then dial hundreds.
+
+The simulator's lasting throttle therefore stays at 10 kB/s.
