@@ -127,3 +127,16 @@ def test_study_is_paused_resumed_and_finished(create_cluster, cli):
         peer.wait_for_state(state)
     notes = [change["type"] for entry in cli.get_json("log", peer.path)["entries"] for change in entry["changes"]]
     assert notes == ["pause", "resume", "finish"]
+
+
+def test_change_that_cannot_take_effect_is_refused(create_cluster, cli):
+    (peer,) = start_ready_cluster(create_cluster, 1)
+
+    def apply_settings(*assignments):
+        wait_until(lambda: cli.get_json("study", "set", peer.path, *assignments)["state"] == "applied")
+
+    for assignments in (["clip_distance=1"], ["merge=clipped_mean"], ["merge=mean", "clip_distance="]):
+        apply_settings(*assignments)
+    assert "needs clip_distance" in cli.get_error("study", "set", peer.path, "merge=clipped_mean")
+    apply_settings("max_rounds=1")
+    assert "the study finished" in cli.get_error("study", "set", peer.path, "max_rounds=1000")

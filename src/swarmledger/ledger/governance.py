@@ -111,6 +111,23 @@ def apply_proposal(configuration: Configuration, proposal: Proposal) -> Configur
     return dataclasses.replace(configuration, settings=settings, members=member_set, generations=generations)
 
 
+def is_in_effect(configuration: Configuration, change: Change) -> bool:
+    """Return whether `configuration` already is what `change` asks for."""
+    match change:
+        case AddMember(member):
+            return member.key in configuration.members
+        case RemoveMember(_, key):
+            return key not in configuration.members
+        case ReplaceMember(_, key, member):
+            return key not in configuration.members and member.key in configuration.members
+        case SetSettings(values):
+            return update_settings(configuration.settings, values) == configuration.settings
+        case SetLifecycle("finish"):
+            return configuration.is_finished
+        case _:
+            return configuration.is_paused == (change.action == "pause")
+
+
 def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:
     member_set = MemberSet(list(members), settings.max_group_size)
     if len(member_set) > MAX_MEMBER_COUNT:

@@ -4,7 +4,7 @@ from typing import Any
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.governance import Change, Proposal, apply_proposal, compute_proposal_id
+from swarmledger.ledger.governance import Change, Proposal, apply_proposal, compute_proposal_id, is_in_effect
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_change
@@ -33,11 +33,13 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, str]:
     state = peer.context.state
     proposal = Proposal(change, state.configuration.get_generation(change))
     try:
+        if proposal.generation and is_in_effect(state.configuration, change):
+            return _describe_state(peer, compute_proposal_id(state.study_id, Proposal(change, proposal.generation - 1)))
+        if state.is_finished:
+            raise LedgerError(f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`")
         apply_proposal(state.configuration, proposal)
     except LedgerError as error:
-        if not proposal.generation:
-            raise RequestError("invalid_proposal", str(error)) from error
-        return _describe_state(peer, compute_proposal_id(state.study_id, Proposal(change, proposal.generation - 1)))
+        raise RequestError("invalid_proposal", str(error)) from error
     proposal_id, pending = compute_proposal_id(state.study_id, proposal), peer.pool.pending.proposals
     if proposal_id not in pending and len(pending) >= MAX_PENDING_PROPOSALS:
         raise RequestError("too_many_requests", f"{len(pending)} proposals are pending; approve or withdraw some first")
