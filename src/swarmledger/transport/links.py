@@ -135,12 +135,15 @@ class Links:
         self.round_trip_seconds = statistics.median(round_trips) if round_trips else 0.0
 
     def announce_neighbors(self) -> None:
-        """A link that closed is left out once, even if it is back, so that calls relayed over it fail at once."""
-        links = {key: link for key, link in self.by_key.items() if link.is_authorized and link.is_live}
-        keys, header = tuple(key for key in links if key not in self._recently_closed), b""
+        """Tell each neighbor which links are live, so that it also learns when its own frames do not arrive.
+
+        A link that closed is left out once, even if it is back, so that calls relayed over it fail at once.
+        """
+        live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
+        keys, header = tuple(key for key in live_keys if key not in self._recently_closed), b""
         self._recently_closed.clear()
-        for link in links.values():
-            if link.announced_neighbors != keys:
+        for link in self.by_key.values():
+            if link.is_authorized and link.announced_neighbors != keys:
                 header = header or encode_frame(Neighbors(keys))
                 link.announced_neighbors = keys
                 link.connection.send_frame(header)

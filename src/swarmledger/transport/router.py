@@ -27,18 +27,21 @@ class Router:
     def find_route(self, key: Key) -> Link | None:
         """Return the first link on the way to `key`."""
         link = self.links.by_key.get(key)
-        if link is not None and link.is_live:
-            return link
+        direct_link = link if link is not None and link.is_live else None
+        if direct_link is not None and self._is_delivering(direct_link):
+            return direct_link
         if self._routes_version != self.links.version:
             self._routes_version, self._routes = self.links.version, {}
             may_relay = self.links.delegate.may_relay
             self._relays = [
-                link for key, link in self.links.by_key.items() if link.is_live and not link.is_late and may_relay(key)
+                link
+                for key, link in self.links.by_key.items()
+                if link.is_live and not link.is_late and self._is_delivering(link) and may_relay(key)
             ]
             self._relays.sort(key=lambda link: link.was_late)
         if key not in self._routes:
             self._routes[key] = next((relay for relay in self._relays if key in relay.neighbors), None)
-        return self._routes[key]
+        return self._routes[key] or direct_link
 
     def send_packet(self, destinations: Iterable[Key], kind: PacketKind, call_id: int, body: object) -> None:
         encoded_body, direct_header = msgspec.Raw(encode_frame(body)), b""
@@ -65,6 +68,10 @@ class Router:
         destinations = () if link.connection.remote_key == caller else (caller,)
         packet = Packet(kind, call_id, msgspec.Raw(encode_frame(body)), destinations)
         link.connection.send_frame(encode_frame(packet), payload)
+
+    def _is_delivering(self, link: Link) -> bool:
+        """TCP can stall in one direction. The other end then leaves this peer out of its neighbors."""
+        return not link.neighbors or self.links.key in link.neighbors
 
     def _handle_packet(self, link: Link, packet: Packet, payload: Buffer) -> None:
         sender = link.connection.remote_key

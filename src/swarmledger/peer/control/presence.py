@@ -71,4 +71,10 @@ class Presence:
         if link is None and observation.link_closed_at is not None:
             if now - observation.link_closed_at > _CLOSED_LINK_TIMEOUTS * timeout_seconds:
                 return True
-        return now - observation.received_at > timeout_seconds * (2 if link is not None and link.is_live else 1)
+        silent_timeouts = (now - observation.received_at) / timeout_seconds
+        return silent_timeouts > 2 or (silent_timeouts > 1 and (link is None or not self._has_live_route(key)))
+
+    def _has_live_route(self, key: Key) -> bool:
+        """If one connection stalls, the peer needs time to notice that and to switch to a relay."""
+        links = self._links.by_key.items()
+        return any(link.is_live and (neighbor == key or key in link.neighbors) for neighbor, link in links)
