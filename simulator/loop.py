@@ -110,9 +110,12 @@ class VirtualLoop(asyncio.BaseEventLoop):
         """Run until `coroutine` returns, or raise the first exception of any callback."""
         asyncio._set_running_loop(self)
         main_task = self.start_task(Process("simulator"), coroutine)
-        while not main_task.done():
-            self._advance_time()
-            self._run_instant()
+        try:
+            while not main_task.done():
+                self._advance_time()
+                self._run_instant()
+        finally:
+            asyncio._set_running_loop(None)
         main_task.result()
 
     def _advance_time(self) -> None:

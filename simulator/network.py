@@ -89,6 +89,9 @@ class SimulatedConnection:
         self._drained_at = 0.0
         self._fabric.connections[self] = None
 
+    def count_unacknowledged_bytes(self) -> int:
+        return sum(len(payload) for _, _, payload in self.remote.inbox)
+
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._on_frame, self._on_close = on_frame, on_close
         self.schedule_delivery(self._loop.now)

@@ -64,6 +64,9 @@ class FramedConnection:
     def is_receiving_frame(self) -> bool:
         return self._lengths is not None or bool(self._payload)
 
+    def count_unacknowledged_bytes(self) -> int:
+        return self._bulk_byte_count + self.stream.count_unacknowledged_bytes()
+
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._on_frame, self._on_close = on_frame, on_close
 

@@ -37,6 +37,9 @@ class Connection(Protocol):
     def is_receiving_frame(self) -> bool:
         """Whether part of a frame has arrived."""
 
+    def count_unacknowledged_bytes(self) -> int:
+        """Return how many sent bytes the other machine has not confirmed yet."""
+
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None: ...
     def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
         """Queue a frame without blocking. Frames on a closed connection are dropped."""

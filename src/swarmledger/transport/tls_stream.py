@@ -5,9 +5,12 @@ over 2 MB per link. See journal/scale.md.
 """
 
 import asyncio
+import fcntl
 import ipaddress
 import socket
 import ssl
+import sys
+import termios
 from typing import Protocol, cast
 
 from swarmledger.merge.schema import Buffer
@@ -43,6 +46,13 @@ class TlsStream(asyncio.BufferedProtocol):
     @property
     def queued_byte_count(self) -> int:
         return self._transport.get_write_buffer_size() if self._transport else 0
+
+    def count_unacknowledged_bytes(self) -> int:
+        """Only Linux reports the length of a socket's send queue this way."""
+        if self._transport is None or self._transport.is_closing() or sys.platform != "linux":
+            return self.queued_byte_count
+        kernel_count = fcntl.ioctl(self._transport.get_extra_info("socket"), termios.TIOCOUTQ, bytes(4))
+        return self.queued_byte_count + int.from_bytes(kernel_count, sys.byteorder)
 
     def write(self, *pieces: Buffer) -> None:
         for piece in pieces:
