@@ -102,3 +102,18 @@ def test_slow_owner_in_a_group_of_two_is_excluded():
         assert study.checker.counters["owner exclusions"] > 0
 
     assert_scenario_passes(run_scenario, 3, parameter_count=40_000, max_group_size=2, close_early=True)
+
+
+def test_group_whose_only_member_is_slow_is_left_out():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        members = study.checker.state.members
+        (slow_site,) = (
+            site for site in study.sites if members.get_group(members.get_group_index(site.key)) == (site.key,)
+        )
+        study.fabric.set_bandwidth(slow_site.host, 10_000)
+        study.stragglers.append(slow_site)
+        # With that group, a round takes 30 s.
+        await wait_for_more_rounds(study, 6, timeout_seconds=60)
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=40_000, max_group_size=2, close_early=True)

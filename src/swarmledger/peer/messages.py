@@ -195,6 +195,12 @@ class HoldingsRequest(Record, frozen=True, tag=25):
     model_hashes: tuple[bytes, ...]
 
 
+class ProbeRequest(Record, frozen=True, tag=26):
+    """The reply is `padding` itself."""
+
+    padding: bytes
+
+
 class ChunkReply(Record, frozen=True):
     """The header of a payload of concatenated chunks. `digests` are those of the decoded chunks."""
 
@@ -212,6 +218,7 @@ DataRequest = (
     | ModelManifestRequest
     | ModelChunkRequest
     | HoldingsRequest
+    | ProbeRequest
 )
 RoundRequest = EntriesRequest | RoundReportRequest | LatestRoundRequest
 Request = RoundRequest | AcceptedEntryRequest | ProposalRequest | DataRequest

@@ -26,6 +26,7 @@ from swarmledger.peer.data.fetcher import ModelFetcher
 from swarmledger.peer.data.inventory import Inventory
 from swarmledger.peer.data.maintenance import DiskMaintenance
 from swarmledger.peer.data.merge import RoundMerge
+from swarmledger.peer.data.probe import LinkProbe
 from swarmledger.peer.data.server import ChunkServer
 from swarmledger.peer.data.transfers import Transfers
 from swarmledger.peer.data.upload import Upload
@@ -89,6 +90,7 @@ class Peer:
         self.transfers = Transfers(context, self.inventory, network.traffic)
         self.workspace = Workspace(context, self.inventory)
         self.upload = Upload(context, self.transfers.link_rate, self.workspace)
+        self.probe = LinkProbe(context, network.traffic, self.upload)
         self.fetcher = ModelFetcher(context, self.inventory, self.transfers)
         self.merge = self._create_merge()
         self.server = ChunkServer(context, self.inventory, self.fetcher, self.upload, lambda: self.merge)
@@ -139,6 +141,8 @@ class Peer:
         self.timeline.step()
         self.inventory.verify_current_models(self.voter.get_accepted_entry())
         self.voter.step(self.quorum.is_recovered)
+        has_model = self.inventory.get_model(context.state.model_hash) is not None
+        self.probe.step(self.quorum.is_recovered and self.quorum.has_quorum and has_model)
         self.merge.step(is_tick)
         backfill = self.maintenance.backfill
         self.fetcher.step(self.is_far_behind, backfill.target.model_hash if backfill and backfill.target else None)

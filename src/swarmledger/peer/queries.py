@@ -12,6 +12,7 @@ from swarmledger.storage.models import CorruptModelError, StoredModel
 
 _STREAM_BLOCK_BYTES = 2 * 1024 * 1024
 _MAX_STREAM_BLOCK_CHUNKS = 16
+_UPLOAD_MARGIN_FACTOR = 1.1
 
 
 def get_peer_state(peer: Peer) -> str:
@@ -31,6 +32,8 @@ def get_peer_state(peer: Peer) -> str:
         return "no_quorum"
     if not has_model or peer.is_far_behind:
         return "catching_up"
+    if peer.probe.is_pending:
+        return "recovering"
     return "paused" if state.configuration.is_paused else "ready"
 
 
@@ -40,7 +43,7 @@ def get_training_seconds(peer: Peer) -> float | None:
     if not state.is_training or context.key not in state.members:
         return None
     margin_seconds = min(state.settings.round_interval_seconds / 20, 2.0) + context.links.round_trip_seconds
-    delivery_seconds = upload.submit_seconds + upload.estimate_total_seconds()
+    delivery_seconds = upload.submit_seconds + _UPLOAD_MARGIN_FACTOR * upload.estimate_total_seconds()
     return max(0.0, context.round.deadline - context.now - delivery_seconds - margin_seconds)
 
 

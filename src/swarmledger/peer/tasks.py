@@ -6,7 +6,6 @@ safe because every start is a recovery.
 
 import asyncio
 import contextlib
-import logging
 import sqlite3
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -19,8 +18,6 @@ ResultT = TypeVar("ResultT")
 
 TRANSIENT_ERRORS = (RpcError, CorruptModelError, ScratchReleasedError, OSError, sqlite3.OperationalError)
 _RETRY_SECONDS = 0.25
-
-logger = logging.getLogger(__name__)
 
 
 class Tasks:

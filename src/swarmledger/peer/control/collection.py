@@ -5,7 +5,6 @@ be completed in time is dropped, and the shorter list is a new merge that uses n
 """
 
 import logging
-import statistics
 from collections.abc import Iterable, Mapping
 
 from swarmledger.ledger.encoding import LedgerError
@@ -13,6 +12,7 @@ from swarmledger.ledger.entry import ExclusionReason, UpdateHeader, compute_merg
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import check_update_header
 from swarmledger.peer.context import Context
+from swarmledger.peer.control.cutoff import UploadCutoff
 from swarmledger.peer.control.ownership import can_own_chunks
 from swarmledger.peer.control.presence import Observation
 from swarmledger.peer.timing import get_grace_seconds
@@ -29,13 +29,13 @@ class Collection:
         self.announced: dict[Key, UpdateHeader] = {}
         self.is_unmergeable = False
         """Whether the round may commit without updates, if a change is waiting."""
-        self.upload_started_at = 0.0
-        """When the sealed updates last got new destinations."""
+        self.cutoff = UploadCutoff(context)
         self._context = context
         self._state = context.state
         self._validity: dict[bytes, bool] = {}
         self._drop_reasons: dict[Key, ExclusionReason] = {}
         self._delivered_at: dict[Key, float] = {}
+        self._sealed_at = 0.0
         self._reseal_count = 0
         self._next_review_at = 0.0
         self._last_overdue_at: float | None = None
@@ -46,10 +46,11 @@ class Collection:
     def was_deadline_extended(self) -> bool:
         return self._extended_until is not None
 
-    def step(self, current: Mapping[Key, Observation], has_unseen_members: bool) -> None:
+    def step(self, current: Mapping[Key, Observation], has_unseen_members: bool, dropped_groups: set[int]) -> None:
         """`has_unseen_members` is true while a new leader still expects first reports."""
-        updates = (current[key].status.update for key in self._find_mergeable_members(current))
+        updates = (current[key].status.update for key in self._find_mergeable_members(current, dropped_groups))
         self.announced = {update.signer: update for update in updates if update and self._is_valid(update)}
+        self.cutoff.record_announcements(self.announced)
         if self.sealed:
             if self._context.now >= self._next_review_at:
                 self._review_sealed(current)
@@ -70,14 +71,14 @@ class Collection:
             return ExclusionReason.CATCHING_UP
         return ExclusionReason.DEADLINE_MISSED if self.sealed or key not in self.announced else ExclusionReason.NO_MERGE
 
-    def _find_mergeable_members(self, current: Mapping[Key, Observation]) -> Iterable[Key]:
+    def _find_mergeable_members(self, current: Mapping[Key, Observation], dropped_groups: set[int]) -> Iterable[Key]:
         """An update is summed inside its group, so a group in which nobody can own chunks cannot be merged."""
         members, online = self._state.members, self._context.get_online_members()
         if members.group_count == 1:
             return current
         owned_groups = {
             members.get_group_index(key) for key, seen in online.items() if can_own_chunks(seen, self._state.round)
-        }
+        } - dropped_groups
         return [key for key in current if members.get_group_index(key) in owned_groups]
 
     def _collect(self, current: Mapping[Key, Observation]) -> None:
@@ -103,7 +104,7 @@ class Collection:
             is_gathering = self._last_overdue_at is not None and now < self._last_overdue_at + grace_seconds
             is_due = (is_complete or not (is_receiving or is_gathering)) and not self._extend_deadline()
         if is_due:
-            self.upload_started_at = now
+            self._sealed_at = now
             self._seal(self._drop_slow_uploads(self.announced, current))
 
     def _review_sealed(self, current: Mapping[Key, Observation]) -> None:
@@ -114,11 +115,13 @@ class Collection:
                 is_delivered = not observation.progress.upload_remaining_fraction
                 self._delivered_at[update.signer] = self._context.now if is_delivered else -1
                 updates[update.signer] = self.announced[update.signer]
-            elif update.signer not in current and self._delivered_at.get(update.signer, -1) > self.upload_started_at:
+            elif update.signer not in current and self._delivered_at.get(update.signer, -1) > self.cutoff.planned_at:
                 # The owners hold this update. A slow site often falls silent while the gather floods its link.
                 updates[update.signer] = update
             else:
                 self._drop_reasons[update.signer] = ExclusionReason.UPLOAD_INCOMPLETE
+                name = self._context.get_name(update.signer)
+                logger.info("round %d excludes %s: its upload is incomplete", self._context.round.number, name)
         if not self._can_merge(len(updates)):
             self._drop_reasons.clear()
             self.sealed, self.merge_id = (), b""
@@ -137,19 +140,7 @@ class Collection:
     def _drop_slow_uploads(
         self, updates: dict[Key, UpdateHeader], current: Mapping[Key, Observation]
     ) -> dict[Key, UpdateHeader]:
-        """An upload may take until the grace period ends, or twice as long as the median one, whichever is later."""
-        context, started_at = self._context, self.upload_started_at
-        end_times = {
-            key: max(context.now, observation.received_at + observation.progress.upload_seconds_left)
-            if (observation := current.get(key)) and observation.progress.upload_remaining_fraction
-            else started_at
-            for key in updates
-        }
-        slack_seconds = max(get_grace_seconds(self._state.settings), context.timeout_seconds / 2)
-        cutoff = (
-            max(context.round.deadline, 2 * statistics.median_high(end_times.values()) - started_at) + slack_seconds
-        )
-        slow_keys = sorted((key for key in updates if end_times[key] > cutoff), key=end_times.__getitem__, reverse=True)
+        context, slow_keys = self._context, self.cutoff.find_slow_uploads(updates, current, self._sealed_at)
         dropped_keys = slow_keys[: len(updates) - self._state.settings.min_updates]
         for key in dropped_keys:
             self._drop_reasons[key] = ExclusionReason.UPLOAD_TOO_SLOW

@@ -111,9 +111,9 @@ class Leadership:
         collection, ownership = self._collection, self._ownership
         was_sealed, previous_plan = bool(collection.sealed), (ownership.weights, ownership.excluded)
         has_unseen_members = self._has_unseen_members()
-        collection.step(current, has_unseen_members)
+        collection.step(current, has_unseen_members, ownership.dropped_groups)
         if not has_unseen_members:
-            ownership.step(current, has_uploads=bool(collection.announced))
+            ownership.step(current, bool(collection.announced), collection.sealed)
         if collection.sealed and not was_sealed:
             ownership.handle_seal(current, collection.sealed)
         chunk_count = sum(observation.progress.processed_chunk_count for observation in current.values())
@@ -124,7 +124,8 @@ class Leadership:
             ownership.concentrate_owners(current)
             self._is_concentrated, self._progress = True, None
         if (ownership.weights, ownership.excluded) != previous_plan:
-            collection.upload_started_at = self._context.now
+            collection.cutoff.planned_at = self._context.now
+            self._context.log_phase(f"planned owner weights {list(ownership.weights)} without {ownership.excluded}")
 
     def _select_changes(self, model: ModelId) -> ChangeSet | None:
         """Return the changes to propose, or None while the next members are storing `model`.

@@ -8,6 +8,7 @@ from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import FULL_OWNER_WEIGHT
+from swarmledger.merge.plan import MergePlan
 from swarmledger.peer.context import Context
 from swarmledger.peer.control.presence import Observation
 
@@ -50,11 +51,15 @@ class Ownership:
         previous = context.round.directive
         self.weights = previous.owner_weights if previous else context.state.owner_weights
         self.excluded = previous.excluded_owners if previous else ()
+        self.dropped_groups: set[int] = set()
+        """The groups that the sealed merge leaves out, because their only owner is too slow."""
         self._context = context
         self._members = context.state.members
         self._has_address = has_address
 
-    def step(self, current: Mapping[Key, Observation], has_uploads: bool) -> None:
+    def step(self, current: Mapping[Key, Observation], has_uploads: bool, sealed: tuple[UpdateHeader, ...]) -> None:
+        if not sealed:
+            self.dropped_groups.clear()
         if not has_uploads:
             self._reset_weights()
             return
@@ -65,8 +70,10 @@ class Ownership:
             if not can_own_chunks(context.presence.online.get(members.keys[index]), context.state.round)
         ]
         self.excluded += tuple(failed)
-        self._exclude_spare_owners(self._find_lagging_owners(current))
-        owned_groups = {index % members.group_count for index in self._get_active_owners()}
+        if reports := collections.Counter(index for seen in current.values() for index in seen.status.lagging_owners):
+            self._exclude_spare_owners(self._find_lagging_owners(current, reports))
+            self._drop_lagging_group(reports, sealed)
+        owned_groups = {index % members.group_count for index in self._get_active_owners()} | self.dropped_groups
         if len(owned_groups) < members.group_count:
             weights = compute_owner_weights(context, members, self._has_address)
             if any(weight and index % members.group_count not in owned_groups for index, weight in enumerate(weights)):
@@ -98,7 +105,7 @@ class Ownership:
             if candidates := [key for key in group if can_own_chunks(current.get(key), context.state.round)]:
                 owner = min(candidates, key=lambda key: (key != context.key, key not in context.links.by_key))
                 weights[self._members.indices[owner]] = FULL_OWNER_WEIGHT
-        self.weights, self.excluded = bytes(weights), ()
+        self.weights, self.excluded, self.dropped_groups = bytes(weights), (), set()
 
     def _is_bound_by_links(self, current: Mapping[Key, Observation]) -> bool:
         """Among peers that share processors, moving chunks only adds work. Loopback peers have no link rate."""
@@ -107,10 +114,13 @@ class Ownership:
 
     def _reset_weights(self) -> None:
         self.weights, self.excluded = compute_owner_weights(self._context, self._members, self._has_address), ()
+        self.dropped_groups.clear()
+
+    def _create_plan(self) -> MergePlan:
+        return MergePlan(self._context.layout.chunk_count, self._members.group_count, self.weights, self.excluded)
 
     def _get_active_owners(self) -> list[int]:
-        excluded = set(self.excluded)
-        return [index for index, weight in enumerate(self.weights) if weight and index not in excluded]
+        return self._create_plan().active_owners
 
     def _exclude_spare_owners(self, indices: list[int]) -> None:
         """Exclude the owners among `indices`, but leave a quarter of each group's owners."""
@@ -125,13 +135,19 @@ class Ownership:
                 owner_counts[index % group_count] -= 1
                 self.excluded += (index,)
 
-    def _find_lagging_owners(self, current: Mapping[Key, Observation]) -> list[int]:
-        """Return the owners that half of their group is waiting for."""
-        reports = collections.Counter(
-            index for observation in current.values() for index in observation.status.lagging_owners
-        )
-        if not reports:
-            return []
+    def _drop_lagging_group(self, reports: Mapping[int, int], sealed: tuple[UpdateHeader, ...]) -> None:
+        """Exclude the only owner of a group, and with it the group's updates, if most owners are waiting for it."""
+        members, plan = self._members, self._create_plan()
+        for index in sorted(plan.sole_owners):
+            groups = self.dropped_groups | {index % members.group_count}
+            update_count = sum(members.get_group_index(update.signer) not in groups for update in sealed)
+            is_awaited = 2 * reports.get(index, 0) > len(plan.active_owners)
+            if is_awaited and update_count >= self._context.state.settings.min_updates:
+                self.excluded, self.dropped_groups = (*self.excluded, index), groups
+                return
+
+    def _find_lagging_owners(self, current: Mapping[Key, Observation], reports: Mapping[int, int]) -> list[int]:
+        """Return the owners that half of their group is waiting for. `reports` counts the members that wait."""
         members = self._members
         group_sizes = collections.Counter(members.get_group_index(key) for key in current)
         return sorted(

@@ -29,8 +29,12 @@ class LinkRate:
 
     @property
     def capacity_bytes_per_second(self) -> float:
-        """The highest rate in either direction, forgotten slowly. It is 0 until a round has filled the link."""
+        """The highest rate in either direction, forgotten slowly. It is 0 until a probe or a round fills the link."""
         return max(self._capacity, self._peaks[1]) if self._capacity else 0.0
+
+    def record_probe(self, bytes_per_second: float) -> None:
+        self._peaks[0] = max(self._peaks[0], bytes_per_second)
+        self._capacity = max(self._capacity, *self._peaks)
 
     def record_upload(self, bytes_per_second: float) -> None:
         """One slow download must not limit later uploads."""

@@ -1,7 +1,5 @@
 """This peer's part in the open round's merge: scatter, reduce and gather, as the leader's directive requires."""
 
-import collections
-
 from swarmledger.ledger.entry import UpdateHeader, compute_merge_id
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.plan import MergePlan
@@ -9,6 +7,7 @@ from swarmledger.peer.context import Context
 from swarmledger.peer.data.download import ModelDownload
 from swarmledger.peer.data.fetcher import ModelFetcher
 from swarmledger.peer.data.inventory import Inventory
+from swarmledger.peer.data.lag import LagDetector
 from swarmledger.peer.data.reduction import Reduction
 from swarmledger.peer.data.scatter import Scatter
 from swarmledger.peer.data.transfers import Transfers
@@ -44,8 +43,7 @@ class RoundMerge:
         self._sealed: tuple[UpdateHeader, ...] = ()
         self._group_updates: list[UpdateHeader] = []
         self._merge_id = b""
-        self._planned_at = context.now
-        self._half_done_at: float | None = None
+        self._lag = LagDetector(context, {}, [])
 
     def step(self, is_tick: bool) -> None:
         context, directive = self._context, self._context.round.directive
@@ -78,7 +76,7 @@ class RoundMerge:
             )
             self._apply_plan()
         if is_tick:
-            self._find_lagging_owners()
+            self.lagging_owners = self._find_lagging_owners()
 
     def close(self) -> None:
         """The gather belongs to the fetcher, and continues if its model was committed."""
@@ -127,7 +125,7 @@ class RoundMerge:
         self._apply_plan()
 
     def _apply_plan(self) -> None:
-        self._planned_at, self._half_done_at, self.lagging_owners = self._context.now, None, ()
+        self._lag, self.lagging_owners = LagDetector(self._context, self._owners, self._owned_chunks), ()
         if self.gather is not None and self.reduction is not None:
             self.gather.set_owners(self._owners, self._combiners)
             self.reduction.set_plan(self._plan, self._owned_chunks, self._combined_chunks)
@@ -149,27 +147,13 @@ class RoundMerge:
         self.reduction = self.gather = None
         self.lagging_owners = ()
 
-    def _find_lagging_owners(self) -> None:
-        """Report the owners that have not delivered half of their chunks well after most owners have finished."""
-        context = self._context
-        if self.gather is None or self.gather.assembly is None or self.gather.is_done:
-            self.lagging_owners = ()
-            return
-        totals = collections.Counter(self._owners.values())
-        missing = collections.Counter(
-            owner for index, owner in self._owners.items() if index not in self.gather.assembly.digests
-        )
-        # A single other owner can only be compared with this peer.
-        is_ahead = (
-            len(totals) == 1
-            and context.state.members.group_count > 1
-            and bool(self._owned_chunks)
-            and all(index in self.gather.assembly.digests for index in self._owned_chunks)
-        )
-        if self._half_done_at is None and (is_ahead or 2 * len(missing) <= len(totals)):
-            self._half_done_at = context.now
-        if self._half_done_at is not None and not context.timing.is_overloaded:
-            slack_seconds = max((self._half_done_at - self._planned_at) / 4, context.timeout_seconds / 4)
-            if context.now > self._half_done_at + slack_seconds:
-                indices = context.state.members.indices
-                self.lagging_owners = tuple(indices[key] for key, count in missing.items() if 2 * count > totals[key])
+    def _find_lagging_owners(self) -> tuple[int, ...]:
+        context, gather, reduction = self._context, self.gather, self.reduction
+        if gather is None or gather.assembly is None or gather.is_done or reduction is None:
+            return ()
+        digests, indices = gather.assembly.digests, context.state.members.indices
+        awaited_keys = {*reduction.awaited_owners, *(key for i, key in self._combiners.items() if i not in digests)}
+        awaited_sole_owners = (key for key in awaited_keys if indices[key] in self._plan.sole_owners)
+        keys = self._lag.find_group_owners(digests)
+        keys += self._lag.find_sole_owners(awaited_sole_owners, reduction.is_reduced)
+        return () if context.timing.is_overloaded else tuple(sorted({indices[key] for key in keys}))

@@ -115,7 +115,7 @@ class Pull:
 
 
 class PullWindow:
-    def __init__(self, context: Context, link_rate: LinkRate, should_yield: Callable[[], bool] = bool) -> None:
+    def __init__(self, context: Context, link_rate: LinkRate, should_yield: Callable[[], bool] = lambda: False) -> None:
         """This window issues no requests while `should_yield` is true."""
         self._should_yield = should_yield
         self._recent_bytes, self._recent_at = 0.0, 0.0

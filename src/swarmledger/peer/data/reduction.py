@@ -56,6 +56,15 @@ class Reduction:
         for task in self._tasks:
             task.add_done_callback(self._abort_after_failure)
 
+    @property
+    def is_reduced(self) -> bool:
+        return not self._unreduced
+
+    @property
+    def awaited_owners(self) -> set[Key]:
+        """The owners in other groups whose partial sums are missing."""
+        return set(filter(None, self._pull.missing.values()))
+
     def set_plan(self, plan: MergePlan, owned_chunks: list[int], combined_chunks: list[int]) -> None:
         assert self._download.assembly is not None
         merged, keys, group_count = self._download.assembly.digests, self._state.members.keys, plan.group_count

@@ -23,6 +23,7 @@ from swarmledger.peer.messages import (
     ModelChunkRequest,
     ModelManifestRequest,
     PartialSumRequest,
+    ProbeRequest,
     UpdateChunkRequest,
     UpdateManifestRequest,
 )
@@ -72,6 +73,8 @@ class ChunkServer:
                 return await self._serve_model_chunks(request)
             case HoldingsRequest():
                 return [model_hash in self._inventory.held for model_hash in request.model_hashes]
+            case ProbeRequest():
+                return request.padding
 
     def _get_update(self, manifest_hash: bytes) -> UpdateChunks:
         update = self._upload.update

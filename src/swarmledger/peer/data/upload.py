@@ -37,7 +37,7 @@ class Upload:
         self._started_at = self._last_sent_at = 0.0
         self._sent_count = 0
         self._is_sampled = False
-        self._pacer = Pacer(link_rate)
+        self._pacer = Pacer(link_rate, context.links)
         self._encoded_chunk_bytes = float(context.layout.chunk_size)
         self._seconds_per_chunk: float | None = None
 
@@ -92,6 +92,10 @@ class Upload:
             self._record_sample()
             if self._seconds_per_chunk and self._last_sent_at - self._started_at > _MIN_UPLINK_SAMPLE_SECONDS:
                 self._link_rate.record_upload(self._encoded_chunk_bytes / self._seconds_per_chunk)
+
+    def record_probe(self, bytes_per_second: float) -> None:
+        self._link_rate.record_probe(bytes_per_second)
+        self._seconds_per_chunk = self._seconds_per_chunk or self._context.layout.chunk_size / bytes_per_second
 
     def estimate_remaining_seconds(self) -> float:
         elapsed_seconds = self._context.now - self._started_at
