@@ -40,8 +40,9 @@ More than 36,000 distinct schedules ran while the product was changing, and then
 | 100,000 to 119,999, at e7ab07c | 20,000 | 1: 110379, fixed |
 | 200,000 to 219,999, at 947b7aa | 20,000 | 4: 201233 and 213130, fixed; 210982 and 212121 |
 | 400,000 to 419,999, at fd9abc5 | 20,000 | 2: 409333 and 412243 |
+| 600,000 to 602,999 and 610,000 to 613,999, with the code of 6be7468 | 7,000 | 0 |
 
-The last four failed a progress check, and none a safety check. Two were defects of the product:
+210982, 212121, 409333 and 412243 failed a progress check, and none a safety check. Two were defects of the product:
 
 - 210982: the model of round 0 was corrupted on both members. A leaver stayed `leaving`, because no majority could ever hold that retained model. Members now report which retained rounds they lack, and a leaver waits only for the models that it holds. The first version took the union of all counts, and a scripted test showed that an old count then hid a model that the members had lost since.
 - 212121: a throttled owner in a group of two set the pace, at about 30 s per round. An owner was reported as lagging only after half of the other owners had finished, which never happens with one. A member of such a group now compares that owner with itself. In a scripted case, six rounds take 15 s instead of 42 s.
