@@ -41,6 +41,7 @@ More than 36,000 distinct schedules ran while the product was changing, and then
 | 200,000 to 219,999, at 947b7aa | 20,000 | 4: 201233 and 213130, fixed; 210982 and 212121 |
 | 400,000 to 419,999, at fd9abc5 | 20,000 | 2: 409333 and 412243 |
 | 600,000 to 602,999 and 610,000 to 613,999, with the code of 6be7468 | 7,000 | 0 |
+| 620,000 to 623,999, at ec8076e | 4,000 | 0 |
 
 210982, 212121, 409333 and 412243 failed a progress check, and none a safety check. Two were defects of the product:
 
