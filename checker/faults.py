@@ -59,6 +59,8 @@ class FaultInjector:
                     if DISK_LOSS_KINDS.get(name) not in self.missing_loss_kinds:
                         break
                 self.machine.record("scenario", name=name)
+                if get_time() > end_time and len(self.settings.hosts) > 1:
+                    return
                 # Most recoveries get time to be judged; the others overlap with the next fault.
                 await self.machine.wait_for_rounds(self.random.choice((0, 1, 5, 5)))
                 remaining_seconds = max(0, end_time - get_time())
