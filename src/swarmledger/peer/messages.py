@@ -64,6 +64,7 @@ class Progress(Record, frozen=True):
     directive_version: tuple[Ballot, int] | None
     quorum_margin: int
     seconds_to_deadline: float
+    submit_seconds: float
     upload_remaining_fraction: float
     upload_seconds_left: float
     processed_chunk_count: int

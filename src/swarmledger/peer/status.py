@@ -44,6 +44,7 @@ def create_progress(peer: "Peer") -> Progress:
         directive_version=context.round.directive.version if context.round.directive else None,
         quorum_margin=peer.quorum.margin,
         seconds_to_deadline=context.round.deadline - context.now,
+        submit_seconds=peer.upload.submit_seconds,
         upload_remaining_fraction=0.0 if peer.upload.is_waiting_for_owners else peer.upload.remaining_fraction,
         upload_seconds_left=peer.upload.estimate_remaining_seconds(),
         processed_chunk_count=context.round.processed_chunk_count,

@@ -1,7 +1,6 @@
 """The leader's choice of chunk owners. One slow or failed site must never set the pace of the commit."""
 
 import collections
-import statistics
 from collections.abc import Callable, Mapping
 
 from swarmledger.ledger.entry import UpdateHeader
@@ -11,12 +10,11 @@ from swarmledger.ledger.state import FULL_OWNER_WEIGHT
 from swarmledger.merge.plan import MergePlan
 from swarmledger.peer.context import Context
 from swarmledger.peer.control.presence import Observation
+from swarmledger.peer.control.relief import find_late_owners
 
 # Link rates relative to the group's upper quartile. The bands are wide, because measured rates of equal links differ.
 _FULL_WEIGHT_RATE_RATIO = 0.4
 _MIN_OWNER_RATE_RATIO = 0.2
-_LATE_UPLOAD_FRACTION = 0.3
-_FINISHED_UPLOAD_FRACTION = 0.05
 
 
 def can_own_chunks(observation: Observation | None, committed_round: int) -> bool:
@@ -80,17 +78,13 @@ class Ownership:
                 self._reset_weights()
 
     def handle_seal(self, current: Mapping[Key, Observation], sealed: tuple[UpdateHeader, ...]) -> None:
-        """Relieve owners that are still busy with the base model or, unlike most sites, with their own upload.
-
-        The uplink of the last site to submit then carries its update once, and no merged chunks.
-        """
+        """Relieve the owners that are still busy with the base model, and those that would finish last."""
         context, indices = self._context, self._members.indices
-        remaining = {update.signer: current[update.signer].progress.upload_remaining_fraction for update in sealed}
-        late_keys = []
-        if statistics.median(remaining.values()) < _FINISHED_UPLOAD_FRACTION and self._is_bound_by_links(current):
-            late_keys = [key for key, fraction in remaining.items() if fraction > _LATE_UPLOAD_FRACTION]
-            late_keys.sort(key=remaining.__getitem__, reverse=True)
-            del late_keys[len(self._get_active_owners()) // 4 :]
+        owner_keys = {self._members.keys[index] for index in self._get_active_owners()}
+        sites = {update.signer: current[update.signer].progress for update in sealed}
+        late_keys = (
+            [] if context.timing.is_overloaded else find_late_owners(sites, owner_keys, context.layout.data_size)
+        )
         online = context.get_online_members()
         behind_keys = [
             key for key, observation in online.items() if observation.status.model_round < context.state.round
@@ -106,11 +100,6 @@ class Ownership:
                 owner = min(candidates, key=lambda key: (key != context.key, key not in context.links.by_key))
                 weights[self._members.indices[owner]] = FULL_OWNER_WEIGHT
         self.weights, self.excluded, self.dropped_groups = bytes(weights), (), set()
-
-    def _is_bound_by_links(self, current: Mapping[Key, Observation]) -> bool:
-        """Among peers that share processors, moving chunks only adds work. Loopback peers have no link rate."""
-        has_link_rates = any(observation.progress.link_bytes_per_second for observation in current.values())
-        return has_link_rates and not self._context.timing.is_overloaded
 
     def _reset_weights(self) -> None:
         self.weights, self.excluded = compute_owner_weights(self._context, self._members, self._has_address), ()

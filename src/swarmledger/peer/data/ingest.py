@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES, SchemaError, parse_header_length
+from swarmledger.merge.schema import HEADER_PREFIX_BYTES, SchemaError, describe_tensor, parse_header_length
 from swarmledger.merge.validation import check_chunk
 from swarmledger.peer.context import Context
 from swarmledger.peer.data.inventory import Inventory
@@ -93,7 +93,7 @@ class UpdateReader:
         if not splitter.is_complete:
             missing_index = min(set(range(context.layout.chunk_count)) - set(self._handles))
             tensor, _ = context.layout.find_element(sum(context.layout.get_chunk_range(missing_index)) - 1)
-            raise SchemaError(f"the file is truncated: data is missing in or before tensor {tensor.name!r}")
+            raise SchemaError(f"the file is truncated: data is missing in or before {describe_tensor(tensor.name)}")
         manifest = b"".join(self._digests[index] for index in range(context.layout.chunk_count))
         distance = math.sqrt(math.fsum(self._squared_distances))
         return IngestedUpdate(self._body_hash.digest(), manifest, distance, self._scratch, self._handles)

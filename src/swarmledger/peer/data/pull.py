@@ -30,7 +30,7 @@ _MIN_SOURCE_LIMIT = 2
 _MAX_DUPLICATES = 4
 _TIMER_SECONDS = 0.1
 _RECENT_SECONDS = 0.25
-_BUSY_LINK_FRACTION = 0.5
+_BUSY_FRACTION = 0.5
 _MAX_RETRY_SECONDS = 1.0
 
 
@@ -146,11 +146,13 @@ class PullWindow:
         for pull in self._pulls:
             pull.close()
 
-    def is_filling_link(self) -> bool:
+    def is_saturated(self) -> bool:
+        """Whether this peer's link or processor limits the transfer, and not the sources."""
         rate, now = self._link_rate.bytes_per_second, self._context.tasks.loop.time()
         if rate is None or not any(pull.queues for pull in self._pulls):
             return False
-        return self._decay_recent_bytes(now) / _RECENT_SECONDS > _BUSY_LINK_FRACTION * rate
+        is_link_busy = self._decay_recent_bytes(now) / _RECENT_SECONDS > _BUSY_FRACTION * rate
+        return is_link_busy or self._timely_bytes > _BUSY_FRACTION * self._get_window_bytes()
 
     def _decay_recent_bytes(self, now: float) -> float:
         self._recent_bytes *= math.exp((self._recent_at - now) / _RECENT_SECONDS)

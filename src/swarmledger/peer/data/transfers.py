@@ -50,7 +50,7 @@ class Transfers:
         self.update_window = PullWindow(context, self.link_rate, lambda: context.now < self._submitting_until)
         self.cross_group_window = PullWindow(context, self.link_rate)
         # All peers wait for an owner's scatter, but a commit needs only a majority's gather.
-        self.model_window = PullWindow(context, self.link_rate, self.update_window.is_filling_link)
+        self.model_window = PullWindow(context, self.link_rate, self.update_window.is_saturated)
         self._context = context
         self._inventory = inventory
 
