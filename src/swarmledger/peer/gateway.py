@@ -24,6 +24,7 @@ from swarmledger.peer.messages import (
     Commit,
     Directive,
     EntriesRequest,
+    ForwardedRequest,
     Heartbeat,
     LatestRoundRequest,
     LeaverNotice,
@@ -102,8 +103,9 @@ class Gateway:
         return key in self._peer.context.state.members or key in self._peer.pool.pending.learners
 
     def _is_permitted(self, source: Key, request: Request) -> bool:
-        if source in self._peer.context.state.members:
-            return True
+        members = self._peer.context.state.members
+        if source in members:
+            return not isinstance(request, ForwardedRequest) or request.caller in members
         if source in self._peer.pool.pending.learners:
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._peer.context.history.departures.get(source)) is None:
@@ -129,6 +131,10 @@ class Gateway:
             case ProposalRecords():
                 await peer.pool.store_records(request)
                 return True
+            case ForwardedRequest() if request.destination != peer.context.key:
+                return await peer.transfers.forwarding.forward_request(request)
+            case ForwardedRequest():
+                return await peer.server.handle_request(request.caller, request.request)
             case ModelChunkRequest() if not self._is_participant(source):
                 # A delta against a later model would reveal that model.
                 return await peer.server.handle_request(source, msgspec.structs.replace(request, base_hash=b""))

@@ -89,7 +89,7 @@ class Directive(Record, frozen=True, tag=1):
     """The leader's complete instructions. A higher `sequence` in the same ballot supersedes a lower one.
 
     `updates` is the sealed list. `handover_model` asks the next round's members to store the merged model.
-    `entry` is Paxos phase 2a, and replaces both.
+    `entry` is Paxos phase 2a, and replaces both. `successor` campaigns first if the leader fails.
     """
 
     prepare: Prepare
@@ -99,6 +99,7 @@ class Directive(Record, frozen=True, tag=1):
     updates: tuple[UpdateHeader, ...] = ()
     handover_model: ModelId | None = None
     entry: Entry | None = None
+    successor: Key | None = None
 
     @property
     def version(self) -> tuple[Ballot, int]:
@@ -221,8 +222,18 @@ DataRequest = (
     | HoldingsRequest
     | ProbeRequest
 )
+
+
+class ForwardedRequest(Record, frozen=True, tag=27):
+    """A request of `caller` that the leader passes on to `destination`. The reply is that of `request`."""
+
+    caller: Key
+    destination: Key
+    request: DataRequest
+
+
 RoundRequest = EntriesRequest | RoundReportRequest | LatestRoundRequest
-Request = RoundRequest | AcceptedEntryRequest | ProposalRequest | DataRequest
+Request = RoundRequest | AcceptedEntryRequest | ProposalRequest | DataRequest | ForwardedRequest
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

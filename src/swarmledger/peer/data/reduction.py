@@ -37,6 +37,7 @@ class Reduction:
         self.partial_stored = Signal()
         self._context = context
         self._inventory = inventory
+        self._forwarding = transfers.forwarding
         self._scatter = scatter
         self._download = download
         self._state = state = context.state
@@ -172,6 +173,6 @@ class Reduction:
         """All items of one source belong to its group."""
         group_count = self._state.members.group_count
         request = PartialSumRequest(self._download.merge_id, [item // group_count for item in items])
-        partials, _ = await self._context.rpc.call(source, request, list[bytes])
+        partials, _ = await self._forwarding.send_request(source, request, list[bytes])
         for item, partial in zip(items, partials, strict=True):
             await self._store_partial(*divmod(item, group_count), 2, functools.partial(bytes, partial))

@@ -10,6 +10,7 @@ from swarmledger.merge.delta import IS_DELTA_CODING_AVAILABLE, decode_delta
 from swarmledger.merge.manifest import DIGEST_SIZE, get_digest, hash_chunk, hash_manifest
 from swarmledger.merge.schema import Buffer, SchemaError
 from swarmledger.peer.context import Context
+from swarmledger.peer.data.forwarding import Forwarding
 from swarmledger.peer.data.inventory import Inventory
 from swarmledger.peer.data.link_rate import LinkRate
 from swarmledger.peer.data.pull import PullWindow
@@ -46,6 +47,7 @@ class Transfers:
 
     def __init__(self, context: Context, inventory: Inventory, traffic: Traffic) -> None:
         self.link_rate = LinkRate(traffic, context.layout.data_size)
+        self.forwarding = Forwarding(context)
         self._submitting_until = 0.0
         self.update_window = PullWindow(context, self.link_rate, lambda: context.now < self._submitting_until)
         self.cross_group_window = PullWindow(context, self.link_rate)
@@ -69,7 +71,7 @@ class Transfers:
             self.update_window.issue_requests()
 
     async def fetch_manifest(self, source: Key, request: DataRequest, manifest_hash: bytes) -> bytes:
-        manifest, _ = await self._context.rpc.call(source, request, bytes)
+        manifest, _ = await self.forwarding.send_request(source, request, bytes)
         if hash_manifest(manifest) != manifest_hash or len(manifest) != DIGEST_SIZE * self._context.layout.chunk_count:
             raise RpcError("the manifest has another hash")
         return manifest
@@ -90,7 +92,7 @@ class Transfers:
         self, source: Key, order: ChunkOrder[ResultT], base: StoredModel | None
     ) -> list[tuple[bytes, ResultT]]:
         layout, request = self._context.layout, order.create_request(order.indices, base.model_hash if base else b"")
-        reply, payload = await self._context.rpc.call(source, request, ChunkReply)
+        reply, payload = await self.forwarding.send_request(source, request, ChunkReply)
         if not len(reply.digests) == len(reply.byte_counts) == len(order.indices):
             raise RpcError(f"the reply does not have {len(order.indices)} chunks")
 
