@@ -8,13 +8,15 @@ from simulator.schedule import Schedule
 from simulator.simulation import run_scenario
 
 
-def assert_scenario_passes(scenario, founder_count, joiner_count=0, parameter_count=500, seed=0, **settings):
+def assert_scenario_passes(
+    scenario, founder_count, joiner_count=0, parameter_count=500, seed=0, outbound_only_indices=(), **settings
+):
     """Set SIMULATOR_LOG=1 and pass `-s` to pytest to see the peers' logs."""
     schedule = Schedule(
         seed=seed,
         founder_count=founder_count,
         site_count=founder_count + joiner_count,
-        outbound_only_indices=(),
+        outbound_only_indices=outbound_only_indices,
         settings={"name": "scenario", "round_interval_seconds": 4.0, "close_early": False, "min_updates": 1} | settings,
         parameter_count=parameter_count,
         latency_seconds=0.002,

@@ -110,8 +110,10 @@ class Election:
         self.leader = leader
 
     def _pass_turn(self, previous_leader: Key) -> None:
-        order = rotate_members(self._context.state.members, previous_leader)
-        self._first_candidate, self._leaderless_since = order[1 % len(order)], self._context.now
+        context, directive = self._context, self._context.round.directive
+        order = rotate_members(context.state.members, previous_leader)
+        successor = directive.successor if directive and directive.prepare.ballot.proposer == previous_leader else None
+        self._first_candidate, self._leaderless_since = successor or order[1 % len(order)], context.now
 
     def _is_own_turn(self) -> bool:
         context, members = self._context, self._context.state.members
@@ -121,12 +123,23 @@ class Election:
         if members.group_count == 1:
             started_at = max(started_at, self._quorum.gained_at)
         leaderless_seconds, turn_seconds = context.now - started_at, context.timeout_seconds / 2
-        if leaderless_seconds < turn_seconds and self._is_available(self._first_candidate):
-            return self._first_candidate == context.key
-        candidates = [key for key in rotate_members(members, self._first_candidate) if self._is_available(key)]
+        order = rotate_members(members, self._first_candidate)
+        first_candidate = next((key for key in order if not any(self._rank_candidate(key))), order[0])
+        if leaderless_seconds < turn_seconds and self._is_available(first_candidate):
+            return first_candidate == context.key
+        candidates = sorted(filter(self._is_available, order), key=self._rank_candidate)
         # A candidate with a direct quorum keeps campaigning, so that its turn does not end before the pre-vote does.
         is_continuing = self.is_candidate and self._quorum.has_direct_quorum
         return is_continuing or is_campaign_turn(candidates, context.key, leaderless_seconds, turn_seconds)
+
+    def _rank_candidate(self, key: Key) -> tuple[bool, bool]:
+        """Return whether `key` is known not to vote, and whether it is outbound-only. Such members campaign last.
+
+        A peer that cannot vote either keeps the member order, because an all-member ballot may need it as leader.
+        """
+        state, observation = self._context.state, self._context.presence.online.get(key)
+        is_non_voter = observation is not None and not state.is_trusted(key, observation.status.voter.incarnation)
+        return is_non_voter and self._voter.is_trusted, self._pool.get_address(key) is None
 
     def _is_available(self, key: Key) -> bool:
         context = self._context

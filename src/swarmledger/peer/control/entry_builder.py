@@ -29,8 +29,11 @@ def build_entry(
     def is_voting(key: Key) -> bool:
         return key in online and online[key].status.voter.incarnation == next_members.get_member(key).incarnation
 
-    def is_voting_owner(key: Key) -> bool:
-        return weights[next_members.indices[key]] > 0 and is_voting(key)
+    def is_dialable_voter(key: Key) -> bool:
+        return is_voting(key) and has_address(key)
+
+    def is_dialable_owner(key: Key) -> bool:
+        return weights[next_members.indices[key]] > 0 and is_dialable_voter(key)
 
     return Entry(
         format_version=LEDGER_FORMAT_VERSION,
@@ -49,7 +52,7 @@ def build_entry(
         proposals=tuple(changes.proposals.values()),
         approvals=select_approvals(state, pending, changes),
         incarnation_claims=changes.claims,
-        next_leader=choose_next_leader(next_members, context.key, is_voting_owner, is_voting),
+        next_leader=choose_next_leader(next_members, context.key, is_dialable_owner, is_dialable_voter, is_voting),
         owner_weights=weights,
         was_deadline_extended=collection.was_deadline_extended,
     )

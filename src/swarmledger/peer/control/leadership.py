@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from swarmledger.consensus.acceptor import Prepare
+from swarmledger.consensus.election import choose_next_leader
 from swarmledger.consensus.proposer import Acceptance, Proposer
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry
@@ -179,10 +180,20 @@ class Leadership:
             updates=() if entry else self._collection.sealed,
             handover_model=None if entry else self._handover_model,
             entry=entry,
+            successor=self._choose_successor(),
         )
         if directive != previous:
             self._directive = msgspec.structs.replace(directive, sequence=previous.sequence + 1)
             self._context.wake()
+
+    def _choose_successor(self) -> Key:
+        """With several groups, only the leader knows which members can vote."""
+        context, state, online = self._context, self._context.state, self._context.presence.online
+
+        def is_voter(key: Key) -> bool:
+            return key != context.key and key in online and state.is_trusted(key, online[key].status.voter.incarnation)
+
+        return choose_next_leader(state.members, context.key, lambda key: is_voter(key) and self._has_address(key))
 
     def _send_directive(self) -> None:
         """Send the directive to each online peer once, and again while its heartbeats show an older one."""

@@ -1,0 +1,86 @@
+"""Routes and leaders in studies with several groups, outbound-only sites or members that cannot vote."""
+
+import itertools
+import random
+
+import pytest
+
+from simulator.disk import SimulatedDisk
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
+
+# Eight groups, of which four have only outbound-only members.
+GRID = {
+    "founder_count": 12,
+    "outbound_only_indices": tuple(range(1, 12, 2)),
+    "max_group_size": 4,
+    "round_interval_seconds": 1.5,
+    "parameter_count": 12_000,
+}
+
+
+def cut_links(study, index_pairs):
+    pairs = [(study.sites[first].host, study.sites[second].host) for first, second in index_pairs]
+    study.fabric.block_paths([*pairs, *(pair[::-1] for pair in pairs)])
+
+
+def test_owners_without_a_link_or_a_relay_are_merged_through_the_leader():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        # Site 4 keeps the outbound-only sites 1 and 5 as neighbors, which cannot reach 3 and 7.
+        cut_links(study, [(4, index) for index in (0, 2, 3, 6, 7, 8, 10)])
+        await wait_for_more_rounds(study, 4, timeout_seconds=20)
+        first_round = study.checker.state.round + 1
+        await wait_for_more_rounds(study, 12, timeout_seconds=24)
+        assert any(not study.checker.entries[first_round + offset].excluded for offset in range(12))
+
+    assert_scenario_passes(run_scenario, **GRID)
+
+
+@pytest.mark.parametrize("has_outbound_only_sites", [True, False])
+@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))])
+def test_rounds_commit_while_half_of_the_links_of_a_minority_are_cut(seed, has_outbound_only_sites):
+    async def run_scenario(study):
+        generator = random.Random(seed)
+        await wait_for_more_rounds(study, generator.randint(2, 8))
+        pairs = itertools.product(generator.sample(range(12), 4), range(12))
+        cut_links(study, [pair for pair in pairs if generator.random() < 0.5])
+        for _ in range(15):
+            await wait_for_more_rounds(study, 1, timeout_seconds=12)
+
+    overrides = {} if has_outbound_only_sites else {"outbound_only_indices": ()}
+    assert_scenario_passes(run_scenario, seed=seed, **GRID | overrides)
+
+
+@pytest.mark.parametrize("max_group_size", [4, 64])
+def test_outbound_only_sites_lead_neither_in_turn_nor_as_successors(max_group_size):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        await wait_for_leader(study, study.sites[4])
+        study.sites[4].stop_process(loses_power=True)
+        await wait_for_more_rounds(study, 8)
+        leaders = {entry.leader for entry in study.checker.entries.values()}
+        assert leaders == {site.key for site in study.sites if site.host.address}
+
+    assert_scenario_passes(run_scenario, **GRID | {"max_group_size": max_group_size})
+
+
+@pytest.mark.parametrize("max_group_size", [8, 64])
+def test_successor_does_not_wait_for_members_that_lost_their_disks(max_group_size):
+    async def run_scenario(study):
+        leader, *wiped_sites, successor = study.sites[1:10]
+        await wait_for_leader(study, leader)
+        for site in wiped_sites:
+            assert study.record_damage(site)
+            site.stop_process(loses_power=False)
+            site.disk = SimulatedDisk(site.generator)
+            study.start_site(site)
+        await wait_until(
+            study, lambda: all(site.peer and site.peer.quorum.is_recovered for site in wiped_sites), "recovery"
+        )
+        assert leader.peer.election.led_ballot is not None
+        timeout_seconds = successor.peer.context.timeout_seconds
+        leader.stop_process(loses_power=True)
+        await wait_until(study, lambda: successor.peer.election.led_ballot, "a new ballot", 2 * timeout_seconds)
+        await wait_for_more_rounds(study, 2)
+
+    assert_scenario_passes(run_scenario, 20, max_group_size=max_group_size, round_interval_seconds=20.0)
