@@ -44,7 +44,28 @@ A killed process keeps its page cache, so the two planted `fsync` bugs need [rea
 
 Two more runs failed with restarted or new peers that could not download any model. The editable checkout had changed its chunk requests at that moment, so old and new code were mixed. Both seeds passed on a fixed copy. Run long checks from a copy that does not change.
 
-On fd9abc5, 250 peers on 32 cores passed with `setup` and `agent` (seed 88124, 8 s interval, all six local faults): 46 rounds, 10 disk losses, and 23 recoveries of at most one round. A run of 250 peers with a membership batch on 8 cores was overloaded and was abandoned after 11 minutes without an analysis. `checker run` with 200 peers exceeded the file limit in its proxies.
+On fd9abc5, 250 peers on 32 cores passed with `setup` and `agent` (seed 88124, 8 s interval, all six local faults): 46 rounds, 10 disk losses, and 23 recoveries of at most one round. A run of 250 peers with a membership batch on 8 cores was overloaded and was abandoned after 11 minutes without an analysis.
+
+## A second list of promises
+
+Another model listed 41 promises from the documentation before it read the checker. The largest gap was inclusion: a peer that merged one update per round and gave the others a reason would have passed.
+
+| Gap | Options | Choice and reason |
+|---|---|---|
+| Inclusion | Compare with the deadline; compare with the peer's own `seconds_left` | `seconds_left` is what a trainer is told, and it allows for the upload. The 90% limit was set before the first run. Rounds without a fault then had 100% in every run. Rounds with a fault are reported and not judged, because a cut link may cost a healthy site its update. |
+| Wrong clocks | A fake clock for each peer; step the machine's clock and let the agent keep the time from `CLOCK_BOOTTIME` | The second also reaches TLS and needs no library. libfaketime 0.9.10 made `time.sleep` fail in Python 3.11, which looked like failures of the peer. The agent was tested with a preloaded library that shifts only the wall clock, not yet with `date -s`. |
+| Changes of settings | A loop of their own; alternate with the changes of members | Alternate. `cluster approve --all` of one loop would approve the other's proposal early, and hide a change that needs only one approval. |
+| 200 peers exceeded 20,000 file descriptors | Raise the limit; proxies in several processes; no proxies above 64 peers | No proxies. The hard limit cannot be raised without privileges, and one core could not carry that traffic either. Link faults at that size need separate machines. |
+
+| Run | Finding |
+|---|---|
+| 0d519ab, 12 peers in groups of 4, half of them outbound-only, `pairwise`, seed 71105 | Three of three faults stalled the merge for 33 s, until the links were healed. With one group the worst gap was 3.6 s, and without outbound-only sites 22 s. On d780b34, that seed and three others had worst waits of 15, 11, 7 and 6 s. |
+| The same without a fault, also on d780b34 | With several groups, outbound-only sites take regular turns as leader. |
+| 2bed828, 40 agents on loopback addresses, groups of 16, seed 71140 | Passed, but a paused leader whose five successors had lost their disks was replaced only after 17 s. |
+
+Runs of 4 to 90 peers with clones, corrupt databases, changes of settings and clock steps of up to 11 years found no fork, lost round or wrong merge. One run was vacuous because `restore` had chosen sites that were just wiped, so a disk scenario without effect is now repeated.
+
+Scripts that used only the commands and `Client` checked the following once on 0d519ab, and found no failure: SIGTERM and SIGINT under load, backups of a running peer, a declared snapshot, a move of all directories, a copy that runs beside its original, a corrupt model file, a full disk, `keep_every` and `keep_best` after a wipe, a withdrawn approval, a new address, the finish, a successor study, and nine of the warnings.
 
 ## Runs on separate machines
 
