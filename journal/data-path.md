@@ -89,10 +89,27 @@ With faults in consecutive rounds, the benchmark printed 8.6 s for a paused lead
 | e7ab07c, 600 s | 73 s, 20 of 40 updates, inclusion 0.50 | Stopped after 160 s without a commit |
 | fd9abc5, 150 s | 107 s, 6 of 40 updates, inclusion 0.27 | 37 s, 33 of 40 updates; the 30 Mbit/s sites cannot fit this interval |
 
-In the second round on e7ab07c, all 36 updates were sealed at the deadline, and most owners had reduced 2 s later. The leader then dropped one site, and the three 30 Mbit/s sites as too slow. It sealed nine more lists in the next 95 s, down to 22 updates. Those drops logged no reason, which in the code means that the site was silent or had withdrawn while its upload counted as incomplete. Three 100 Mbit/s sites were reducing again after 90 to 150 s, two of them receiving at their link rate, so they had become owners. The likely loop: the gather floods a slow link, its heartbeats arrive late, the leader drops it or moves chunks, and the new list restarts the merge and the gather. This was not confirmed. That commit still moved chunks by reduce rate, and the 600 s workload was not repeated without that rule.
+In the second round on e7ab07c, all 36 updates were sealed at the deadline, and most owners had reduced 2 s later. The leader then dropped one site, and the three 30 Mbit/s sites as too slow. It sealed nine more lists in the next 95 s, down to 22 updates. In the first round on fd9abc5, the leader dropped 21 updates within 0.1 s of the seal, 16 of them from 1,000 Mbit/s sites. [uneven-links.md](uneven-links.md) has the causes and the fixes.
 
-The first round on fd9abc5 shows a separate defect in `Collection._drop_slow_uploads`. Without link estimates, the trainers submit about a second before the deadline. The leader dropped 6 updates at the seal, 13 more 3 ms later and 2 more after 0.1 s, and 16 of those 21 came from 1,000 Mbit/s sites. Their uploads were a second old, so the estimates meant little, and each drop lowered the median from which the next cutoff is computed. Not yet tried: no drop before an upload has run for the grace period, and a cutoff computed once over all announced updates.
+## A slow machine
+
+Several of 40 virtual machines were up to three times slower than the rest, and not the same ones in every round. One had 30% steal time. In nearly every round, the machine with the slowest submission was also the last to reduce, up to 6 s after the median. These runs followed each other on the same machines, all sites submitting at once:
+
+| Change | First round | Steady commits | Last adoptions |
+|---|---|---|---|
+| None, before that machine slowed further | 21.2 | 11.9, 13.3, 14.8, 15.2 | 16.2 to 19.2 |
+| (a) An owner does not gather while its scatter window is full | 21.3 | 16.2, 16.8, 15.3, 16.0 | 24.0 to 25.7 |
+| None | 18.8 | 16.8, 18.8, 20.6, 19.0 | 24.5 to 26.8 |
+| (a), and (b) no chunks for a machine whose submission was slow in the previous round | 16.9 | 14.1, 16.4, 12.6, 14.9 | 17.5 to 24.9 |
+| (b) alone | 21.2 | 11.9, 15.3, 20.5, 16.6 | 16.0 to 23.2 |
+| (a), and (c) move its chunks at the seal if this round's submission was slow | 12.2 | 12.4, 13.1, 12.8, 12.9, 12.3, 12.0 | 16.3 to 18.3 |
+
+(a) and (c) are kept. (b) assumed that a slow machine stays slow: it relieved the machines of the previous round, and another one was last. The code of (b) was not committed; it was a filter in `compute_owner_weights` with the thresholds that `relief.py` has now. Unlike the reduce rate, which failed as a signal (above), the submission is the same work on every machine, and a move does not change it. (c) moved the chunks of three to seven owners per round.
+
+With spread submissions, (c) only added traffic to a gather that is bound by the link: 7.5, 7.8 and 8.3 s. It now applies only while most uploads are still running.
+
+Every move makes every site upload those chunks again. One owner of 22 costs a 30 Mbit/s site 6 s, so a move is made only if it saves more time than it costs the slowest link.
 
 ## What is left
 
-The slowest machine's processor sets the pace: the median owner has reduced after about 6.5 s, and the last after 9 s. The submission (1.1 s) cannot overlap the scatter, because the signed header needs the update's hashes.
+The submission (1.1 s, and 3 s on a slow machine) cannot overlap the scatter, because the signed header needs the update's hashes. A machine that is three times slower than the rest still adopts the model last.

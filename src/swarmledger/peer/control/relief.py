@@ -24,7 +24,11 @@ def find_late_owners(sites: Mapping[Key, Progress], owner_keys: Collection[Key],
     rates = [progress.link_bytes_per_second for progress in sites.values() if progress.link_bytes_per_second]
     if not rates or not owner_keys:
         return []
-    delays = _find_slow_machines(sites, model_bytes / max(rates)) | _find_late_uploads(sites)
+    if statistics.median(site.upload_remaining_fraction for site in sites.values()) < _FINISHED_UPLOAD_FRACTION:
+        # A slow machine has received most of its inputs by now.
+        delays = _find_late_uploads(sites)
+    else:
+        delays = _find_slow_machines(sites, model_bytes / max(rates))
     keys = sorted((key for key in delays if key in owner_keys), key=delays.__getitem__, reverse=True)
     del keys[int(_MAX_RELIEVED_FRACTION * len(owner_keys)) :]
     move_seconds = model_bytes / len(owner_keys) / min(rates)
@@ -32,9 +36,7 @@ def find_late_owners(sites: Mapping[Key, Progress], owner_keys: Collection[Key],
 
 
 def _find_late_uploads(sites: Mapping[Key, Progress]) -> dict[Key, float]:
-    """Return the remaining seconds of the uploads that, unlike most, have far to go."""
-    if statistics.median(site.upload_remaining_fraction for site in sites.values()) >= _FINISHED_UPLOAD_FRACTION:
-        return {}
+    """Return the remaining seconds of the uploads that have far to go."""
     return {
         key: site.upload_seconds_left
         for key, site in sites.items()
