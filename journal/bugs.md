@@ -54,3 +54,6 @@
 | Simulator | A leader on a link of 3 kB/s or less stalled its round | Its queued heartbeats kept arriving, ever later | A member whose heartbeats are three timeouts old counts as offline ([details](late-members.md)) |
 | Simulator | A leaver stayed `leaving` for ever after a retained model was lost on every disk | It waited for a majority to hold every retained model | It waits only for the models that it holds |
 | Simulator | A slow owner in a group of two set the pace of every round | An owner lagged only relative to other owners | With one other owner, a member compares it with itself |
+| History checker | With several groups and cut links, rounds stalled although a majority was fully connected | Two members that the leader heard had neither a link nor a common relay | Their data requests pass through the leader ([details](routes-and-successors.md)) |
+| History checker | With several groups, outbound-only sites led | They own chunks in a group without open ports, and the next leader was any owner | The next leader and the successors prefer sites with an address |
+| History checker | A successor began its ballot after 17 s | Each running member without a vote used up a turn | The directive names a voting successor, and known non-voters campaign last |

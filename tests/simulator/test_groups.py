@@ -36,8 +36,9 @@ def test_owners_without_a_link_or_a_relay_are_merged_through_the_leader():
     assert_scenario_passes(run_scenario, **GRID)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_outbound_only_sites", [True, False])
-@pytest.mark.parametrize("seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))])
+@pytest.mark.parametrize("seed", range(20))
 def test_rounds_commit_while_half_of_the_links_of_a_minority_are_cut(seed, has_outbound_only_sites):
     async def run_scenario(study):
         generator = random.Random(seed)
