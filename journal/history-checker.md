@@ -55,7 +55,7 @@ Another model listed 41 promises from the documentation before it read the check
 | Inclusion | Compare with the deadline; compare with the peer's own `seconds_left` | `seconds_left` is what a trainer is told, and it allows for the upload. The 90% limit was set before the first run. Rounds without a fault then had 100% in every run. Rounds with a fault are reported and not judged, because a cut link may cost a healthy site its update. |
 | Wrong clocks | A fake clock for each peer; step the machine's clock and let the agent keep the time from `CLOCK_BOOTTIME` | The second also reaches TLS and needs no library. libfaketime 0.9.10 made `time.sleep` fail in Python 3.11, which looked like failures of the peer. The agent was tested with a preloaded library that shifts only the wall clock, not yet with `date -s`. |
 | Changes of settings | A loop of their own; alternate with the changes of members | Alternate. `cluster approve --all` of one loop would approve the other's proposal early, and hide a change that needs only one approval. |
-| 200 peers exceeded 20,000 file descriptors | Raise the limit; proxies in several processes; no proxies above 64 peers | No proxies. The hard limit cannot be raised without privileges, and one core could not carry that traffic either. Link faults at that size need separate machines. |
+| 200 peers exceeded 20,000 file descriptors | Raise the limit; proxies in several processes; no proxies above 64 peers | No proxies. The hard limit cannot be raised without privileges, and one core could not carry that traffic either. Link faults at that size need separate machines. 200 peers then passed with `audit,kill` on 10 cores (d780b34, seed 71118), with about 1,000 descriptors. |
 
 | Run | Finding |
 |---|---|
