@@ -57,3 +57,4 @@
 | History checker | With several groups and cut links, rounds stalled although a majority was fully connected | Two members that the leader heard had neither a link nor a common relay | Their data requests pass through the leader ([details](routes-and-successors.md)) |
 | History checker | With several groups, outbound-only sites led | They own chunks in a group without open ports, and the next leader was any owner | The next leader and the successors prefer sites with an address |
 | History checker | A successor began its ballot after 17 s | Each running member without a vote used up a turn | The directive names a voting successor, and known non-voters campaign last |
+| Simulator | With several groups, a healthy site was excluded in place of a slow one, and rounds took 30 s (seed 700936) | Members also reported the combiners that were themselves waiting for the slow group | A member that lacks partial sums reports only their owners |

@@ -28,6 +28,7 @@ REGRESSION_SEEDS = {
     "saturated link": (2495, 2565, 4710, 10397, 10927),
     "slow owner in a group of two": (212121,),
     "directory superseded after the faults": (409333, 412243),
+    "combiner that waits for a slow group": (700936,),
 }
 
 

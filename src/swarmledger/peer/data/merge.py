@@ -152,7 +152,8 @@ class RoundMerge:
         if gather is None or gather.assembly is None or gather.is_done or reduction is None:
             return ()
         digests, indices = gather.assembly.digests, context.state.members.indices
-        awaited_keys = {*reduction.awaited_owners, *(key for i, key in self._combiners.items() if i not in digests)}
+        # While this peer lacks a partial sum, the other combiners probably wait for the same owner, and are not slow.
+        awaited_keys = reduction.awaited_owners or {key for i, key in self._combiners.items() if i not in digests}
         awaited_sole_owners = (key for key in awaited_keys if indices[key] in self._plan.sole_owners)
         keys = self._lag.find_group_owners(digests)
         keys += self._lag.find_sole_owners(awaited_sole_owners, reduction.is_reduced)
