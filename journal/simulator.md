@@ -42,6 +42,8 @@ More than 36,000 distinct schedules ran while the product was changing, and then
 | 400,000 to 419,999, at fd9abc5 | 20,000 | 2: 409333 and 412243 |
 | 600,000 to 602,999 and 610,000 to 613,999, with the code of 6be7468 | 7,000 | 0 |
 | 620,000 to 623,999, at ec8076e | 4,000 | 0 |
+| 700,000 to 702,999, at b030cbb | 3,000 | 1: 700936, fixed |
+| 700,000 to 705,999, at 32894b4 | 6,000 | 0 |
 
 210982, 212121, 409333 and 412243 failed a progress check, and none a safety check. Two were defects of the product:
 
@@ -110,6 +112,7 @@ The reviewer wrote none of these changes.
 | Simulator: a stall was excused if the only copy of an accepted model was destroyed in a round with copied directories (seeds 26955, 27276 and 40936) | It hid a permanent stall within the fault model. | Fixed in the product (`model-check.md`). The excuse is deleted, and the three seeds pass. |
 | Simulator: a leaver may stay `leaving` if every member that it knows is gone | Accepted. `removed` permits erasing the disk, so it must not rest on an unknown key's word. The excuse applies only in that condition, and rounds are unaffected. | The limit is in `docs/guarantees.md`. |
 | Simulator: the lasting throttle is always 10 kB/s | It excludes a real defect of progress. Of 32 schedules that reached a lasting throttle, 10 stalled at 1 kB/s and 1 at 3 kB/s (seed 11615). None broke a safety invariant, and temporary throttles still use all three rates. | Fixed later, except for a slow owner of a model with few chunks (`late-members.md`). |
+| Simulator: a lasting fault starts only after every member votes again (seeds 409333 and 412243) | Accepted. In the replays only one or two of four members could vote and reach each other, so a stall was required. The added wait is itself a goal with the same timeout, and no other goal changed. | None |
 | Fault test: the rsync backup is taken after a kill | Accepted, because the newer write-ahead log does hold the votes. But the added test for the mixed files passed in any state, and restarted the witness at once. | That test now requires either every round and progress without the witness, or a stall. |
 | Fault test: each holder's link is limited, not the joiner's | Accepted. The total rate and all assertions are the same, and a single source still fails. | None |
 | Fault test: the deadline after a restart is compared with the test's clock | The new reference is better, but the failure was a real defect: a survivor counted the wait for a dead owner as upload time (fixed in 95aa8fe). The new test had no lower bound, and could not see it. | The test now bounds the deadline from both sides, on the survivors too. |
