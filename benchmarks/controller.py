@@ -69,6 +69,10 @@ class Controller:
 
     def _wait_for_sites(self, event_type: str) -> None:
         scenario = self._scenario
+        # A host whose only site is recovering waits for nothing, and must still learn that the site has caught up.
+        while events := self._pool.receive_events(0):
+            for event in events:
+                self._handle_event(event)
         now = time.monotonic()
         deadline = now + scenario.timeout_seconds + scenario.spread_seconds + (scenario.interval or 0)
         check_time = now + _PROCESS_CHECK_INTERVAL_SECONDS
