@@ -28,6 +28,7 @@ _MAX_QUEUE_SECONDS = 0.15
 class LinkProbe:
     def __init__(self, context: Context, traffic: Traffic, upload: Upload) -> None:
         self.is_pending = context.layout.data_size >= _MIN_MODEL_BYTES
+        """Whether the trainer has to wait for its `seconds_left`."""
         self._context = context
         self._traffic = traffic
         self._upload = upload
@@ -57,15 +58,21 @@ class LinkProbe:
                 stream.cancel()
 
     async def _sample_rate(self) -> float:
-        """Return the rate of the probe's second half. The probe ends early once a model's size has arrived."""
-        context, traffic = self._context, self._traffic
-        duration_seconds = min(_MAX_SECONDS, get_grace_seconds(context.state.settings))
+        """Return the rate of the probe's second half. It ends early after a model's size, or for this site's upload."""
+        context, traffic, model_bytes = self._context, self._traffic, self._context.layout.data_size
+        grace_seconds = get_grace_seconds(context.state.settings)
         samples = [(context.now, traffic.remote_bytes_received)]
-        while len(samples) <= _SAMPLE_COUNT and samples[-1][1] - samples[0][1] < context.layout.data_size:
-            await asyncio.sleep(duration_seconds / _SAMPLE_COUNT)
+        while True:
+            await asyncio.sleep(min(_MAX_SECONDS, grace_seconds) / _SAMPLE_COUNT)
             samples.append((context.now, traffic.remote_bytes_received))
-        (first_time, first_count), (last_time, last_count) = samples[(len(samples) - 1) // 2], samples[-1]
-        return (last_count - first_count) / (last_time - first_time)
+            (first_time, first_count), (last_time, last_count) = samples[(len(samples) - 1) // 2], samples[-1]
+            rate = (last_count - first_count) / (last_time - first_time)
+            if len(samples) > _SAMPLE_COUNT or last_count - samples[0][1] >= model_bytes or self._upload.update:
+                return rate
+            if self.is_pending and rate * grace_seconds / 2 >= model_bytes:
+                # The grace period covers the error of this early rate.
+                self._upload.record_probe(rate)
+                self.is_pending = False
 
     async def _exchange_padding(self, key: Key) -> None:
         context, byte_count, min_seconds = self._context, _MIN_PADDING_BYTES, float("inf")

@@ -95,7 +95,7 @@ class Upload:
 
     def record_probe(self, bytes_per_second: float) -> None:
         self._link_rate.record_probe(bytes_per_second)
-        self._seconds_per_chunk = self._seconds_per_chunk or self._context.layout.chunk_size / bytes_per_second
+        self._seconds_per_chunk = self._context.layout.chunk_size / bytes_per_second
 
     def estimate_remaining_seconds(self) -> float:
         elapsed_seconds = self._context.now - self._started_at
