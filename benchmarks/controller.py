@@ -1,6 +1,7 @@
 """One host's sequence of steps in a run. All hosts move from round to round together.
 
-A step waits for every local site except the victim of a fault, which is awaited again once it has caught up.
+A step waits for every local site except the victim of a fault, which is awaited again once it has caught up, and
+before the next fault.
 """
 
 import collections
@@ -52,7 +53,7 @@ class Controller:
             yield self._gather_events()
 
     def _finish_round(self) -> None:
-        if self._round == self._scenario.rounds:
+        if self._round == self._scenario.rounds or self._scenario.get_fault(self._round + 1):
             self._recovering_sites.clear()
         self._pool.announce_step("finished", self._round)
         self._wait_for_sites("prepared")
