@@ -117,3 +117,29 @@ def test_group_whose_only_member_is_slow_is_left_out():
         await wait_for_more_rounds(study, 6, timeout_seconds=60)
 
     assert_scenario_passes(run_scenario, 3, parameter_count=40_000, max_group_size=2, close_early=True)
+
+
+def test_update_of_a_silent_owner_is_dropped_once_its_chunks_have_moved():
+    """Its last heartbeat says that the upload is complete, which was true only for the previous owners."""
+
+    def find_delivered_follower(study):
+        if any(site.peer.upload.update is None for site in study.sites):
+            for site in study.sites:
+                peer, directive = site.peer, site.peer.context.round.directive
+                if directive and not peer.election.led_ballot:
+                    (leader,) = (other.peer for other in study.sites if other.key == directive.prepare.ballot.proposer)
+                    seen = leader.context.presence.online[site.key]
+                    if seen.status.update and not seen.progress.upload_remaining_fraction:
+                        return site
+        return None
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        await wait_until(study, lambda: find_delivered_follower(study), "a complete upload before the seal")
+        silent_host = find_delivered_follower(study).host
+        paths = [pair for site in study.sites for pair in ((site.host, silent_host), (silent_host, site.host))]
+        study.fabric.block_paths(paths)
+        # The leader's last resort, after four failure timeouts without progress, would take longer.
+        await wait_for_more_rounds(study, 1, timeout_seconds=15)
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=40_000, close_early=True)

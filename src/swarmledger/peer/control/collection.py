@@ -113,7 +113,9 @@ class Collection:
             if update.signer in self.announced:
                 observation = current[update.signer]
                 is_delivered = not observation.progress.upload_remaining_fraction
-                self._delivered_at[update.signer] = self._context.now if is_delivered else -1
+                # A report says nothing about owners that the site did not know of when it sent the report.
+                reported_at = observation.received_at - self._context.links.round_trip_seconds
+                self._delivered_at[update.signer] = reported_at if is_delivered else -1
                 updates[update.signer] = self.announced[update.signer]
             elif update.signer not in current and self._delivered_at.get(update.signer, -1) > self.cutoff.planned_at:
                 # The owners hold this update. A slow site often falls silent while the gather floods its link.
