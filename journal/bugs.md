@@ -58,3 +58,5 @@
 | History checker | With several groups, outbound-only sites led | They own chunks in a group without open ports, and the next leader was any owner | The next leader and the successors prefer sites with an address |
 | History checker | A successor began its ballot after 17 s | Each running member without a vote used up a turn | The directive names a voting successor, and known non-voters campaign last |
 | Simulator | With several groups, a healthy site was excluded in place of a slow one, and rounds took 30 s (seed 700936) | Members also reported the combiners that were themselves waiting for the slow group | A member that lacks partial sums reports only their owners |
+| Benchmark on three hosts | A round took 22 s after an owner was killed at the seal | Its last heartbeat, which reported a complete upload, counted as delivery to the owners that took over its chunks | Only a heartbeat that is newer than the plan proves delivery |
+| Benchmark on 40 machines | The benchmark's own checks failed when one site was the victim of two faults | A host whose only site was recovering read no events, and paused that site after the commit | The host reads pending events, and waits for a recovery before the next fault |

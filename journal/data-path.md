@@ -79,6 +79,19 @@ After the pacing fix (fd9abc5), the two steady rounds of the spread workload at 
 
 With faults in consecutive rounds, the benchmark printed 8.6 s for a paused leader, less than a fault-free round. The previous victim had submitted 11.8 s late, which moved the origin of the measurement. From the common start, that round took 20.4 s. Leave a round between faults.
 
+### The spread of the submissions
+
+The 100 Mbit/s workload was first timed with a spread of 15 s, to save time, and its last adoption took 2.11 s. With 40 sites, that leaves four or five uploads running at the seal, and each of those sites gives up its chunks. With the specified 60 s, one does, and the last adoption takes 1.69 s against a target of 1.65.
+
+The remaining tail is the gather of a few sites, which finish 0.3 to 0.4 s after the median and whose downlinks drop packets. Three changes, six to eight rounds each, stayed within the noise:
+
+| Change | Last adoption |
+|---|---|
+| None | 1.66 to 1.85 |
+| The gather yields only to a busy link, not to a full scatter window | 1.65 to 1.86 |
+| The gather never yields | 1.59 to 1.81 |
+| A minimum window of 1.6 MB instead of 1 MB | 1.71 to 1.84 |
+
 ## Uneven links at full size
 
 40 machines, 800 MB, 22 links of 1,000 Mbit/s, 14 of 100 and 4 of 30, 10% stragglers. The scaled workload (20 MB, 15 s, no delay) meets its targets and predicted none of this.
@@ -106,7 +119,7 @@ Several of 40 virtual machines were up to three times slower than the rest, and 
 
 (a) and (c) are kept. (b) assumed that a slow machine stays slow: it relieved the machines of the previous round, and another one was last. The code of (b) was not committed; it was a filter in `compute_owner_weights` with the thresholds that `relief.py` has now. Unlike the reduce rate, which failed as a signal (above), the submission is the same work on every machine, and a move does not change it. (c) moved the chunks of three to seven owners per round.
 
-With spread submissions, (c) only added traffic to a gather that is bound by the link: 7.5, 7.8 and 8.3 s. It now applies only while most uploads are still running.
+With spread submissions, (c) only added traffic to a gather that is bound by the link: 7.5, 7.8 and 8.3 s. It now applies only while most uploads are still running: 7.3, 7.9 and 7.2 s.
 
 Every move makes every site upload those chunks again. One owner of 22 costs a 30 Mbit/s site 6 s, so a move is made only if it saves more time than it costs the slowest link.
 

@@ -31,6 +31,8 @@ The first peer has the merged model 20 to 25 s after the submissions start. The 
 
 Of the interpreter's time, 14% sends heartbeats, 21% is the rest of the step function, and 10% validates entries, apart from the signature checks themselves.
 
+On 8fd2764, one run took 36.8 s with 1.1 CPU seconds per peer, against 56.8 s and 1.6 on 947b7aa. No change in between aimed at this workload, and the two runs did not alternate, so the difference may be the host's. The busiest peer of the first round sent 21.7 model sizes instead of 13.1; that was not traced.
+
 ## Not done
 
 Voters could check only their own group's update signatures, which would save about 0.15 s per peer. It was rejected, because a certificate would then no longer prove that a majority saw valid updates.

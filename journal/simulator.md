@@ -44,6 +44,7 @@ More than 36,000 distinct schedules ran while the product was changing, and then
 | 620,000 to 623,999, at ec8076e | 4,000 | 0 |
 | 700,000 to 702,999, at b030cbb | 3,000 | 1: 700936, fixed |
 | 700,000 to 705,999, at 32894b4 | 6,000 | 0 |
+| 800,000 to 811,999, at 8fd2764 | 12,000 | 0 |
 
 210982, 212121, 409333 and 412243 failed a progress check, and none a safety check. Two were defects of the product:
 

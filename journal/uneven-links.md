@@ -18,6 +18,8 @@ Every site owned chunks, and `seconds_left` allowed no time for the upload.
 
 The probe measured 3.0 MB/s on the 30 Mbit/s links, 10.1 on those with 100, and 82 to 123 on those with 1,000, where later rounds measured 3.5, 12.5 and 110 to 125. With it and a 10% margin on the upload time, the first round at 100 MB committed 1.6 s after the deadline with every punctual site. It costs each start at most 3 s and about one model of traffic, and is skipped below 4 MB and on loopback.
 
+The first version kept the peer in `recovering` for the whole probe. A restart at 800 MB and 1,000 Mbit/s then took 4.5 s instead of 1.6 s, and a catch-up 10.6 s instead of 7.7 s. The peer is now ready as soon as the rate so far fits an upload into half of the grace period, and the probe continues behind it.
+
 ## The leader dropped updates on estimates one second old
 
 Each drop also lowered the median from which the next cutoff was computed. `cutoff.py` now keeps dropped uploads in the median, judges an upload only after a third of the grace period, and discounts the estimate by 20%. With the probe in place, no run reached the old cascade again, so this change was checked only in `tests/peer/test_cutoff.py`.
@@ -47,4 +49,4 @@ The changed timing moved the throttle of simulator seed 212121 to a site that is
 
 ## Result
 
-At 800 MB with 600 s rounds, the first round committed 13.0 s after the deadline and the second 7.4 s, both with every punctual site. With the order of the members reversed (200 MB), a 30 Mbit/s site led the first round, which committed after 2.5 s.
+At 800 MB with 600 s rounds, the first round committed 13.0 s after the deadline and the second 7.4 s, both with every punctual site. On 8fd2764, with other machines and stragglers, they took 19.0 and 10.1 s; one submission of the first round took 9.4 s. With the order of the members reversed (200 MB), a 30 Mbit/s site led the first round, which committed after 2.5 s.
