@@ -34,7 +34,8 @@ class Workload:
             "decoder.weight": values[split_index:],
             "float64": generator.standard_normal((7, 11)),
             "float16": generator.standard_normal(129).astype(np.float16),
-            "bfloat16": generator.standard_normal(131).astype(ml_dtypes.bfloat16),
+            # Releases of ml_dtypes round float64 differently, and the analysis must regenerate the same bytes.
+            "bfloat16": round_to_dtype(generator.standard_normal(131), np.dtype(ml_dtypes.bfloat16)),
             "batch_count": np.array(generator.integers(2**40), dtype=np.int64),
             "mask": generator.random(33) < 0.05,
         }
