@@ -94,6 +94,21 @@ Kills include those for wipes and restores. The first run's partitions were two 
 
 A last run on fd9abc5 (seed 60161, 200 s under faults, 45 rounds) used 4-core machines with a 50 ms round trip, and five links of 30 or 100 Mbit/s. It had one power loss of all machines, 20 kills, 15 pauses, 14 disk losses, four joins and four leaves. It passed, with 61 recoveries of at most one round and a worst commit gap of 17.6 s.
 
+### The release runs
+
+These used the second list of promises: outbound-only sites, clones, corrupt databases, changes of settings and members, and on separate machines also wrong clocks, a partition and power losses of all machines. The machines had 30 to 1,000 Mbit/s. The two later commits used 1.1M parameters there, so that the link probe runs.
+
+| Commit | Peers | Seed | Rounds | Disk losses | Recoveries judged | Longest wait with a majority | Result |
+|---|---|---|---|---|---|---|---|
+| 8fd2764 | 40 machines | 71240 | 47 | 68 | 129 | 20.7 s | passed |
+| 8fd2764 | 250 on one machine | 71250 | 42 | 115 | 362 | 14.4 s | passed |
+| 1ea0783 | 40 machines | 93240 | 43 | 60 | 124 | 15.6 s | failed `merge` in one round |
+| 1ea0783 | 250 on one machine | 93250 | 40 | 80 | 344 | 22.2 s | passed |
+| b7c4ad2 | 40 machines | 93240 | 42 | 52 | 119 | 22.8 s | passed |
+| b7c4ad2 | 250 on one machine | 93250 | 42 | 112 | 372 | 13.6 s | passed |
+
+Every judged recovery took at most one round. The failure was the checker's: its agents had ml_dtypes 0.6.0 and its analysis 0.7.0, which cast 15 of 2,000,000 float64 values to another bfloat16, so the analysis regenerated an update that nobody had sent. The same records passed with 0.6.0. The workload now rounds by itself. The product's rounding gives the same bytes with both releases.
+
 ### 1,000 peers on 20 machines
 
 Eight cores each, 5M parameters, a 30 s interval and `keep_last=2`. The site directories were on disks that keep unsynced writes, so these runs do not test `fsync`. The table has the commit gaps from the fault on; without a fault they were 22 to 41 s.
