@@ -118,7 +118,7 @@ class Collection:
                 self._delivered_at[update.signer] = reported_at if is_delivered else -1
                 updates[update.signer] = self.announced[update.signer]
             elif update.signer not in current and self._delivered_at.get(update.signer, -1) > self.cutoff.planned_at:
-                # The owners hold this update. A slow site often falls silent while the gather floods its link.
+                # The owners hold this update, so the merge does not need its site.
                 updates[update.signer] = update
             else:
                 self._drop_reasons[update.signer] = ExclusionReason.UPLOAD_INCOMPLETE
