@@ -52,7 +52,7 @@ def describe_members(peer: Peer) -> list[dict[str, Any]]:
                 "address": peer.pool.get_address(member.key),
                 "online": is_member_online(peer, member.key),
                 "link": _describe_link(peer, member.key),
-                "voting": observation and state.is_trusted(member.key, observation.status.voter.incarnation),
+                "voting": context.can_vote(member.key),
                 "version": observation and observation.status.software_version,
             }
         )

@@ -99,6 +99,11 @@ class Context:
             if observation.status.committed_round == committed_round and key in indices
         }
 
+    def can_vote(self, key: Key) -> bool | None:
+        """Return whether the ledger trusts the member's data directory, or None if the member is not online here."""
+        observation = self.presence.online.get(key)
+        return None if observation is None else self.state.is_trusted(key, observation.status.voter.incarnation)
+
     def get_name(self, key: Key) -> str:
         members = self.state.members
         return members.get_member(key).name if key in members else key[:4].hex()

@@ -199,10 +199,7 @@ def check_clocks(peer: Peer) -> Iterator[Alert]:
 
 
 def _find_untrusted(peer: Peer) -> list[Key]:
-    state, online = peer.context.state, peer.context.get_online_members()
-    return [
-        key for key, observation in online.items() if not state.is_trusted(key, observation.status.voter.incarnation)
-    ]
+    return [key for key in peer.context.get_online_members() if not peer.context.can_vote(key)]
 
 
 def _find_refusal(peer: Peer, key: Key) -> str | None:

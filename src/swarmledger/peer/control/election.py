@@ -137,8 +137,7 @@ class Election:
 
         A peer that cannot vote either keeps the member order, because an all-member ballot may need it as leader.
         """
-        state, observation = self._context.state, self._context.presence.online.get(key)
-        is_non_voter = observation is not None and not state.is_trusted(key, observation.status.voter.incarnation)
+        is_non_voter = self._context.can_vote(key) is False
         return is_non_voter and self._voter.is_trusted, self._pool.get_address(key) is None
 
     def _is_available(self, key: Key) -> bool:

@@ -188,12 +188,12 @@ class Leadership:
 
     def _choose_successor(self) -> Key:
         """With several groups, only the leader knows which members can vote."""
-        context, state, online = self._context, self._context.state, self._context.presence.online
+        context = self._context
 
-        def is_voter(key: Key) -> bool:
-            return key != context.key and key in online and state.is_trusted(key, online[key].status.voter.incarnation)
+        def is_eligible(key: Key) -> bool:
+            return key != context.key and context.can_vote(key) is True and self._has_address(key)
 
-        return choose_next_leader(state.members, context.key, lambda key: is_voter(key) and self._has_address(key))
+        return choose_next_leader(context.state.members, context.key, is_eligible)
 
     def _send_directive(self) -> None:
         """Send the directive to each online peer once, and again while its heartbeats show an older one."""
