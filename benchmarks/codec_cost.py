@@ -14,13 +14,13 @@ from collections.abc import Callable
 import numpy as np
 
 from swarmledger.api.process_tuning import tune_process
+from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.lanes import add_payload
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, TensorSpec
-from swarmledger.protocol.masking import Mask
 from swarmledger.round.secure.masks import apply_masks
 
 ENCODINGS = (*COMPRESSION_NAMES, "secure")

@@ -18,10 +18,10 @@ from swarmledger.ledger.entry import Ballot, Certificate, CommittedEntry, Entry,
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
-    Declaration,
     Proposal,
     RemoveMember,
     ReplaceMember,
+    SignedApprovals,
     compute_proposal_id,
 )
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
@@ -112,14 +112,14 @@ class _LedgerBuilder:
             membership_hash=state.membership_hash,
         )
 
-    def _sign_approvals(self, proposals: Sequence[Proposal]) -> tuple[Declaration, ...]:
+    def _sign_approvals(self, proposals: Sequence[Proposal]) -> tuple[SignedApprovals, ...]:
         study_id, members, ids_by_key = self.state.study_id, self.state.members, dict[Key, list[bytes]]()
         for proposal in proposals:
             change = proposal.change
             for key in (change.key,) if isinstance(change, RemoveMember) else members.keys[: members.majority]:
                 ids_by_key.setdefault(key, []).append(compute_proposal_id(study_id, proposal))
         return tuple(
-            _get_signer(self._private_keys[key], study_id).sign_record(Declaration(b"", b"", 1, None, tuple(ids)))
+            _get_signer(self._private_keys[key], study_id).sign_record(SignedApprovals(b"", b"", 1, None, tuple(ids)))
             for key, ids in ids_by_key.items()
         )
 

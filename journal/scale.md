@@ -77,7 +77,7 @@ Verifying declarations only when they are used was rejected: an invalid one with
 
 ## Work per step and per round
 
-At 200 peers, py-spy showed 18% of the interpreter's samples in the merge's progress report, which every step built although few steps send a heartbeat. A step now builds it only when one is due. The sealed list goes to each peer once (`protocol/directives.py`), and a commit reuses the validation of its proposal. These gains were not measured separately. The entry is still encoded and hashed several times per round, and fsyncs are unchanged.
+At 200 peers, py-spy showed 18% of the interpreter's samples in the merge's progress report, which every step built although few steps send a heartbeat. A step now builds it only when one is due. The sealed list goes to each peer once (`replica/directives.py`), and a commit reuses the validation of its proposal. These gains were not measured separately. The entry is still encoded and hashed several times per round, and fsyncs are unchanged.
 
 ## Failover with several groups
 

@@ -17,7 +17,7 @@ from swarmledger.consensus.proposer import Proposer, VoterReport
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.peer import driver, submission
-from swarmledger.protocol import voter
+from swarmledger.replica import voter
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.secure.session import SecureSession
 from swarmledger.storage import data_directory
@@ -122,7 +122,7 @@ def plant_sealed_list_unmasked() -> None:
 
     @_wrap_function(SecureSession, "_get_decided_list")
     def take_sealed_list(get_decided_list: Any, session: Any) -> Any:
-        if (decided := get_decided_list(session)) or not (session._reducer and session.secured_plan_id):
+        if (decided := get_decided_list(session)) or not (session._reducer and session.stored_plan_id):
             return decided
         return MaskedList(session._reducer.updates, (), session._scale, *session._assignment.plan_inputs)
 

@@ -61,7 +61,9 @@ def test_package_imports_only_lower_packages(package):
     assert [(path, parts) for path, parts in imports if allowed.isdisjoint(parts[1:2])] == []
 
 
-@pytest.mark.parametrize("package", sorted({"ledger", "consensus", "merge", "protocol", *PURE_PACKAGES}))
+@pytest.mark.parametrize(
+    "package", sorted({"ledger", "consensus", "merge", "protocol", "planning", "replica", *PURE_PACKAGES})
+)
 def test_core_package_has_no_io_clock_or_randomness(package):
     assert [(path, parts) for path, parts in iterate_imports(package) if not IO_MODULES.isdisjoint(parts[:2])] == []
 
@@ -77,7 +79,7 @@ def test_no_modules_import_each_other():
             candidates = [module for stem in stems for module in (stem.with_suffix(".py"), stem / "__init__.py")]
             sorter.add(path, *[module for module in candidates if module.exists()][:1])
     order = list(sorter.static_order())
-    assert order.index(SOURCE_DIRECTORY / "protocol/replica.py") < order.index(SOURCE_DIRECTORY / "peer/peer.py")
+    assert order.index(SOURCE_DIRECTORY / "replica/replica.py") < order.index(SOURCE_DIRECTORY / "peer/peer.py")
 
 
 def test_peer_process_does_not_import_pytorch():

@@ -13,8 +13,8 @@ from swarmledger.ledger.state import validate_committed_entry
 from tests.ledger.builders import Study, hash_text
 
 
-def name_incarnations(state, reports):
-    return QuorumCounter(state, reports).name_incarnations()
+def find_quorum_incarnations(state, reports):
+    return QuorumCounter(state, reports).find_quorum_incarnations()
 
 
 class Scenario:
@@ -156,7 +156,7 @@ def test_wiped_voter_cannot_complete_a_majority_that_misses_the_commit():
     entry = scenario.create_entry("first")
     assert scenario.run_ballot(entry, [0, 1], [0, 1])[1] is not None
     scenario.distrust_voters([1], DistrustCause.EMPTY)
-    assert name_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
+    assert find_quorum_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
     assert scenario.evaluate_promises(scenario.start_ballot([2, 1]), [1, 2]) is None
     assert scenario.voters[1].promised is None
 
@@ -167,7 +167,7 @@ def test_all_member_ballot_recovers_the_commit_after_a_wipe_and_a_copy():
     scenario.run_ballot(entry, [0, 1], [0, 1])
     scenario.distrust_voters([0], DistrustCause.EMPTY)
     scenario.distrust_voters([1], DistrustCause.UNCONFIRMED)
-    proposer = scenario.start_ballot(indices, name_incarnations(scenario.state, scenario.get_reports(indices)))
+    proposer = scenario.start_ballot(indices, find_quorum_incarnations(scenario.state, scenario.get_reports(indices)))
     assert scenario.evaluate_promises(proposer, [0, 2]) is None
     assert scenario.evaluate_promises(proposer, indices).constraint.value_hash == hash_value(entry)
     proposer.propose_value(entry)
@@ -178,7 +178,7 @@ def test_all_member_ballot_recovers_the_commit_after_a_wipe_and_a_copy():
 
 def run_all_member_phase_one(scenario, lost_model_hash):
     indices = list(range(len(scenario.voters)))
-    named_incarnations = name_incarnations(scenario.state, scenario.get_reports(indices))
+    named_incarnations = find_quorum_incarnations(scenario.state, scenario.get_reports(indices))
     assert named_incarnations
     return scenario.evaluate_promises(scenario.start_ballot(indices, named_incarnations), indices, [lost_model_hash])
 
@@ -212,16 +212,16 @@ def test_no_ballot_starts_after_a_majority_lost_its_state():
     scenario = Scenario(3)
     scenario.distrust_voters([0, 1], DistrustCause.EMPTY)
     scenario.distrust_voters([0, 1], DistrustCause.UNCONFIRMED)
-    assert name_incarnations(scenario.state, scenario.get_reports(range(3))) is None
+    assert find_quorum_incarnations(scenario.state, scenario.get_reports(range(3))) is None
 
 
 def test_original_of_a_copy_cannot_complete_an_ordinary_ballot_after_an_all_member_ballot():
     scenario, indices = Scenario(3), [0, 1, 2]
     original = scenario.voters[0]
     scenario.distrust_voters([0, 1], DistrustCause.UNCONFIRMED)
-    scenario.start_ballot(indices, name_incarnations(scenario.state, scenario.get_reports(indices)))
+    scenario.start_ballot(indices, find_quorum_incarnations(scenario.state, scenario.get_reports(indices)))
     scenario.voters[0] = original
-    assert name_incarnations(scenario.state, scenario.get_reports([0, 2])) is None
+    assert find_quorum_incarnations(scenario.state, scenario.get_reports([0, 2])) is None
     assert scenario.evaluate_promises(scenario.start_ballot([0, 2]), [0, 2]) is None
 
 
@@ -229,9 +229,9 @@ def test_original_that_promises_a_later_all_member_ballot_still_lacks_the_votes_
     scenario, indices = Scenario(3), [0, 1, 2]
     original = scenario.voters[0]
     scenario.distrust_voters([0, 1], DistrustCause.UNCONFIRMED)
-    scenario.start_ballot(indices, name_incarnations(scenario.state, scenario.get_reports(indices)))
+    scenario.start_ballot(indices, find_quorum_incarnations(scenario.state, scenario.get_reports(indices)))
     scenario.voters[0] = original
-    scenario.start_ballot(indices, name_incarnations(scenario.state, scenario.get_reports(indices)))
+    scenario.start_ballot(indices, find_quorum_incarnations(scenario.state, scenario.get_reports(indices)))
     for _ in range(2):
         assert scenario.evaluate_promises(scenario.start_ballot([0, 2]), [0, 2]) is None
     scenario.voters[1] = confirm_disk(scenario.voters[1], scenario.state, scenario.keys[1])
@@ -245,12 +245,12 @@ def test_confirmed_disks_form_an_ordinary_quorum_that_recovers_the_commit():
     scenario.run_ballot(entry, [0, 1], [0, 1])
     scenario.distrust_voters([1, 2], DistrustCause.UNCONFIRMED)
     for index in (1, 2):
-        assert name_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
+        assert find_quorum_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
         scenario.voters[index] = confirm_disk(scenario.voters[index], scenario.state, scenario.keys[index])
-    assert name_incarnations(scenario.state, scenario.get_reports([1, 2])) == {}
+    assert find_quorum_incarnations(scenario.state, scenario.get_reports([1, 2])) == {}
     assert scenario.evaluate_promises(scenario.start_ballot([2, 1]), [1, 2]).constraint.value_hash == hash_value(entry)
     scenario.distrust_voters([1], DistrustCause.UNCONFIRMED)
-    assert name_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
+    assert find_quorum_incarnations(scenario.state, scenario.get_reports([1, 2])) is None
 
 
 def test_promises_of_an_earlier_instance_do_not_count_for_the_same_ballot():

@@ -61,7 +61,7 @@ def test_round_ends_without_a_merge_if_an_outlier_leaves_too_few_updates(create_
     assert len(commit_round(cluster, 2)["updates"]) == 3
 
 
-def test_revert_outlasts_retention_and_reaches_a_wiped_member(create_cluster, tmp_path):
+def test_revert_persists_after_retention_and_reaches_a_wiped_member(create_cluster, tmp_path):
     cluster = create_cluster(3, min_updates=3, max_distance_ratio=0, retention={"keep_last": 2}, **SETTINGS)
     good_hash = commit_round(cluster, 1)["model_hash"]
     commit_round(cluster, 2, cluster[2])

@@ -55,7 +55,7 @@ def test_rolled_back_snapshot_stalls_until_the_witness_returns(create_study, is_
 
 
 @pytest.mark.slow
-def test_declared_rollback_outlasts_a_restart_and_a_reboot(create_study):
+def test_declared_rollback_persists_after_a_restart_and_a_reboot(create_study):
     cluster = create_study(3)
     witness, restored, absent = cluster
     roll_back_with_one_witness(cluster)
@@ -144,7 +144,7 @@ def test_reboot_is_recorded_without_discarding_submitted_updates(create_study):
         assert line in cluster[0].log_path.read_text()
 
 
-def test_two_certificates_stop_every_peer_for_good(create_study):
+def test_two_certificates_stop_every_peer_permanently(create_study):
     """A false `confirm-disk` is outside the fault model, and is the simplest way to cause a fork."""
     cluster = create_study(3)
     witness, restored, absent = cluster

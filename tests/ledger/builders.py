@@ -17,7 +17,7 @@ from swarmledger.ledger.entry import (
     sign_vote,
 )
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Declaration, Proposal, Revert, compute_proposal_id
+from swarmledger.ledger.governance import Proposal, Revert, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.settings import parse_settings
@@ -77,7 +77,7 @@ class Study:
 
     def create_approvals(self, proposals, site_indices):
         proposal_ids = tuple(compute_proposal_id(self.state.study_id, proposal) for proposal in proposals)
-        declaration = Declaration(b"", b"", 1, None, proposal_ids)
+        declaration = SignedApprovals(b"", b"", 1, None, proposal_ids)
         return tuple(self.signers[index].sign_record(declaration) for index in site_indices)
 
     def create_claim(self, site_index, incarnation):

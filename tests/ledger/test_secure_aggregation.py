@@ -8,10 +8,10 @@ from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.ledger.masked_sums import EarlierSum, select_summable_updates
 from swarmledger.ledger.state import validate_decision, validate_entry
 from swarmledger.ledger.views import describe_entry
+from swarmledger.masking.ring import check_decided_scale
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import RingScale, encode_scale
 from swarmledger.merge.schema import TensorSpec
-from swarmledger.protocol.ring import check_decided_scale
 from tests.ledger.builders import Study
 
 

@@ -3,9 +3,9 @@
 from types import SimpleNamespace
 
 from swarmledger.ledger.entry import compute_merge_id
+from swarmledger.planning.planner import Planner
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import MergeProgress, compute_plan_id
-from swarmledger.protocol.planner import Planner
 from tests.ledger.builders import Study
 
 UPDATE_BYTES = 800_000_000
@@ -17,7 +17,7 @@ STATUS = {
     "is_receiving_update": False,
     "update": None,
     "merge_result": None,
-    "secured_plan_id": b"",
+    "stored_plan_id": b"",
     "silent_members": (),
     "model_round": 0,
     "can_store_model": True,
@@ -89,7 +89,7 @@ class Leader:
             if index not in self.stopped_indices:
                 fields["processed_chunk_count"] += 1
                 heartbeat = SimpleNamespace(
-                    session=b"session",
+                    process_id=b"process",
                     counter=fields["processed_chunk_count"],
                     sent_at=self.now - self.delays.get(index, 0),
                     status=SimpleNamespace(**{name: fields[name] for name in STATUS}),

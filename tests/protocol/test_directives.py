@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from swarmledger.consensus.acceptor import Prepare
 from swarmledger.ledger.entry import Ballot, Entry, UpdateHeader
-from swarmledger.protocol.directives import abbreviate_directive, expand_directive
 from swarmledger.protocol.messages import MESSAGE_DECODER, Directive
+from swarmledger.replica.directives import abbreviate_directive, expand_directive
 
 UPDATES = tuple(UpdateHeader(b"key", bytes([index]) * 64, 1, b"", b"", b"", 1, None, {}, {}, 0.0) for index in range(9))
 SEALED = Directive(Prepare((1, 0), Ballot(1, b"key", b""), {}), 1, b"", (), UPDATES)

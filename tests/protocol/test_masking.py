@@ -5,8 +5,8 @@ import nacl.exceptions
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from swarmledger.protocol.masking import Keyring, write_keystream
-from swarmledger.protocol.secret_sharing import PRIME, combine_shares, split_secret
+from swarmledger.masking.secret_sharing import PRIME, combine_shares, split_secret
+from swarmledger.masking.seeds import Keyring, write_keystream
 from tests.ledger.builders import Study
 
 

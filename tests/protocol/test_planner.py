@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.planning.owners import Owners
+from swarmledger.planning.secure_planner import SecurePlanner
 from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
-from swarmledger.protocol.owners import Owners
-from swarmledger.protocol.secure_planner import SecurePlanner
 from tests.protocol.leader import UPDATE_BYTES, Leader
 
 ALL = list(range(10))

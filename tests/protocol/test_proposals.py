@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from swarmledger.ledger.governance import Declaration, Proposal, SetSettings, compute_proposal_id
+from swarmledger.ledger.governance import Proposal, SetSettings, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.history import History
 from swarmledger.protocol.proposals import PendingProposals, list_records
 from tests.ledger.builders import Study
@@ -14,7 +14,7 @@ PROPOSALS = [Proposal(SetSettings({"min_updates": count}), 0) for count in (2, 3
 
 def create_declaration(study, index, sequence, proposals):
     ids = sorted(compute_proposal_id(study.state.study_id, proposal) for proposal in proposals)
-    return study.signers[index].sign_record(Declaration(b"", b"", sequence, None, tuple(ids)))
+    return study.signers[index].sign_record(SignedApprovals(b"", b"", sequence, None, tuple(ids)))
 
 
 def add_records(pending, records):

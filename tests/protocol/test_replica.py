@@ -2,9 +2,9 @@ import random
 
 import pytest
 
-from swarmledger.protocol.actions import Send, Write
 from swarmledger.protocol.messages import Commit, Directive, Heartbeat
 from swarmledger.protocol.status_table import StatusTable
+from swarmledger.replica.actions import Send, Write
 from tests.protocol.replica_cluster import ReplicaCluster
 
 
@@ -71,7 +71,7 @@ def test_status_table_equals_one_that_is_built_anew_and_reads_only_changes(monke
             for table in (expected, replica.table):
                 table.record_changes()
             assert [getattr(replica.table, name) for name in names] == [getattr(expected, name) for name in names]
-            assert replica.table.counter.name_incarnations() == expected.counter.name_incarnations()
+            assert replica.table.counter.find_quorum_incarnations() == expected.counter.find_quorum_incarnations()
     cluster.run_for(20)
     monkeypatch.setattr(StatusTable, "_index_status", lambda *arguments: pytest.fail("an unchanged status was read"))
     cluster.run_for(3)

@@ -15,11 +15,11 @@ import numpy as np
 from simulator.network import SimulatedConnection
 from simulator.site import Site
 from swarmledger.ledger.signing import Signer
+from swarmledger.masking.secret_sharing import combine_shares
+from swarmledger.masking.seeds import Keyring, Mask
 from swarmledger.merge.ring.lanes import LANE_BYTES
 from swarmledger.merge.ring.scale import encode_scale
-from swarmledger.protocol.masking import Keyring, Mask
 from swarmledger.protocol.messages import REQUEST_DECODER, ChunkReply, RoundChunkRequest, SharesRequest
-from swarmledger.protocol.secret_sharing import combine_shares
 from swarmledger.round.secure.masks import apply_masks
 from swarmledger.round.secure.seeds import compute_masked_id
 from swarmledger.round.secure.update import StagedSubmission

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from swarmledger.protocol.masking import Keyring, Mask
-from swarmledger.protocol.secret_sharing import SECRET_SIZE
+from swarmledger.masking.secret_sharing import SECRET_SIZE
+from swarmledger.masking.seeds import Keyring, Mask
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_until
 
 

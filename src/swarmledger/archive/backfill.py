@@ -4,8 +4,8 @@ import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Iterator
 
+from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.archive.replicas import ReplicaTracker
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ModelId
@@ -25,7 +25,7 @@ class Backfill:
         history: History,
         database: Database,
         store: ModelStore,
-        replicas: ReplicaTracker,
+        replicas: ModelCopyTracker,
         download_model: DownloadModel,
         runtime: Runtime,
         tasks: Tasks,

@@ -51,7 +51,7 @@ class CatchUp:
         if (download := self.download) is None or self.download_seconds is None:
             return None
         is_newest = download.target is not None and download.target.model_hash == self._history.state.model_hash
-        chunk_count = self._chunk_count if download.result else download.chunk_count
+        chunk_count = self._chunk_count if download.result else download.received_chunk_count
         return self.download_seconds * ((1 if is_newest else 2) - chunk_count / self._chunk_count)
 
     def handle_commit(self, entry: Entry, download: Download | None) -> None:
@@ -70,13 +70,15 @@ class CatchUp:
             self._recent_models.clear()
         if (download := self.download) is not None:
             self._measure_download(download)
-            if self._history.state.model_hash in self._store.held or (is_far_behind and not download.chunk_count):
+            if self._history.state.model_hash in self._store.held or (
+                is_far_behind and not download.received_chunk_count
+            ):
                 download.cancel()
         if self._history.state.model_hash in self._store.held or is_far_behind or self._get_time() < self._retry_at:
             return
         round_number, target = self._choose_target()
         if download is None or (download.target != target and self._should_switch(download)):
-            self._discarded_chunk_count += download.chunk_count if download else 0
+            self._discarded_chunk_count += download.received_chunk_count if download else 0
             self._replace_download(
                 self._downloader.start_download(Download(round_number, target.model_hash.hex(), target))
             )
@@ -94,7 +96,7 @@ class CatchUp:
     def _should_switch(self, download: Download) -> bool:
         """Leave an outdated model if the newest one will arrive within its round, until too much was discarded."""
         # The first download may precede the first fetched entry, and ask for a model that the others have pruned.
-        if download.round_number == self._start_round and not download.chunk_count:
+        if download.round_number == self._start_round and not download.received_chunk_count:
             return True
         is_fast = self.download_seconds is not None and not self.is_link_too_slow
         may_discard = self._discarded_chunk_count < tuning.MAX_DISCARDED_FRACTION * self._chunk_count
@@ -102,8 +104,8 @@ class CatchUp:
 
     def _measure_download(self, download: Download) -> None:
         """The first chunks share the link with those of a cancelled download, so an earlier rate is the better one."""
-        is_mature = self.download_seconds is None or 10 * download.chunk_count >= self._chunk_count
-        if is_mature and (rate := download.meter.get_rate(self._get_time())):
+        has_enough_samples = self.download_seconds is None or 10 * download.received_chunk_count >= self._chunk_count
+        if has_enough_samples and (rate := download.meter.get_rate(self._get_time())):
             self.download_seconds = self._chunk_count / rate
 
     def _replace_download(self, download: Download) -> None:

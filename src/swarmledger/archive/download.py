@@ -53,7 +53,7 @@ class Download:
     """None once the download has succeeded, failed or been cancelled."""
 
     @property
-    def chunk_count(self) -> int:
+    def received_chunk_count(self) -> int:
         return len(self.assembly.digests) if self.assembly else 0
 
     def is_stalled(self, now: float, timeout_seconds: float) -> bool:

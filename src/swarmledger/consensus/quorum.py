@@ -50,7 +50,7 @@ class QuorumCounter:
         elif report.has_lost_state:
             self._lost_keys.add(key)
 
-    def name_incarnations(self) -> dict[Key, bytes] | None:
+    def find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot must name, or None without a quorum. An ordinary ballot names none.
 
         An all-member ballot is also chosen when lost models could block an ordinary one, because it counts the

@@ -19,7 +19,7 @@ from swarmledger.transport.proxy import Proxy
 from swarmledger.transport.tls import TlsNetwork
 from swarmledger.tuning import MAX_PENDING_CONNECTIONS
 
-_DOCTOR_SESSION = b"doctor"
+_DOCTOR_PROCESS_ID = b"doctor"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,7 +34,7 @@ class ProbeResult:
 
     @property
     def is_doctor(self) -> bool:
-        return self.hello is not None and self.hello.session == _DOCTOR_SESSION
+        return self.hello is not None and self.hello.process_id == _DOCTOR_PROCESS_ID
 
 
 class Prober:
@@ -101,7 +101,7 @@ async def answer_probes(
 
     async def answer_probe(exchange: _Exchange) -> None:
         with contextlib.closing(exchange.connection), contextlib.suppress(TimeoutError):
-            exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, study_id, _DOCTOR_SESSION)))
+            exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, study_id, _DOCTOR_PROCESS_ID)))
             hello = await asyncio.wait_for(exchange.read_hello(), timeout_seconds)
             if hello is not None and hello.handshake_payload in member_keys:
                 callers.add(hello.handshake_payload)

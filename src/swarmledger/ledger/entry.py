@@ -8,7 +8,7 @@ import math
 from collections.abc import Container, Iterable, Mapping
 
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
-from swarmledger.ledger.governance import Declaration, MembershipChange, Proposal
+from swarmledger.ledger.governance import MembershipChange, Proposal, SignedApprovals
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
 from swarmledger.ledger.signing import Key, SignedRecord, Signer, verify_record, verify_value
@@ -130,7 +130,7 @@ class Entry(Record, frozen=True):
     model_hash: bytes
     manifest_hash: bytes
     proposals: tuple[Proposal, ...]
-    approvals: tuple[Declaration, ...]
+    approvals: tuple[SignedApprovals, ...]
     incarnation_claims: tuple[IncarnationClaim, ...]
     next_leader: Key
     owner_weights: bytes

@@ -58,12 +58,16 @@ class Proposal(Record, frozen=True):
     generation: int
 
 
-class Declaration(SignedRecord, frozen=True):
+class SignedApprovals(SignedRecord, frozen=True):
     """A member's address and all proposals that it approves. A higher `sequence` supersedes a lower one."""
 
     sequence: int
     address: str | None
     proposal_ids: tuple[bytes, ...]
+
+    @classmethod
+    def get_signature_type(cls) -> str:
+        return "Declaration"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -88,7 +92,7 @@ def find_revert(proposals: Iterable[Proposal]) -> Revert | None:
     return next((proposal.change for proposal in proposals if isinstance(proposal.change, Revert)), None)
 
 
-def index_approvals(declarations: Iterable[Declaration]) -> dict[bytes, set[Key]]:
+def index_approvals(declarations: Iterable[SignedApprovals]) -> dict[bytes, set[Key]]:
     """Return the approvers of each proposal ID."""
     approvers: dict[bytes, set[Key]] = {}
     for declaration in declarations:

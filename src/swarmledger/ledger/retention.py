@@ -97,8 +97,12 @@ class RetainedModels:
         round_number, metric = self._rounds[model_hash][-1], keep_best.metric
         if not self._scoreboard.get_values(round_number, metric):
             return False
-        rivals = (self._rounds[value][-1] for value in self._candidates if value not in (model_hash, newest_hash))
-        winners = (rival for rival in rivals if self._scoreboard.is_better(rival, round_number, metric, keep_best.mode))
+        candidates = (self._rounds[value][-1] for value in self._candidates if value not in (model_hash, newest_hash))
+        winners = (
+            candidate
+            for candidate in candidates
+            if self._scoreboard.is_better(candidate, round_number, metric, keep_best.mode)
+        )
         return len(list(itertools.islice(winners, keep_best.count))) < keep_best.count
 
     def _drop_round(self, round_number: int) -> bytes:

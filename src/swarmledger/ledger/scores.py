@@ -40,7 +40,7 @@ class _Row(NamedTuple):
     report: Report
 
 
-class _Contender(NamedTuple):
+class _Candidate(NamedTuple):
     origin_round: int
     values: Mapping[Key, tuple[int, float]]
 
@@ -154,7 +154,7 @@ class Scoreboard:
     def is_better(self, round_number: int, other_round: int, metric: str, mode: str) -> bool:
         """Return whether a model beats another on the sites that scored both. The earlier model wins a tie."""
         first, second = (
-            _Contender(self.origin_rounds[number], self.get_values(number, metric))
+            _Candidate(self.origin_rounds[number], self.get_values(number, metric))
             for number in (round_number, other_round)
         )
         return _find_winner(first, second, mode) is first
@@ -165,9 +165,9 @@ class Scoreboard:
         Of models that no site scored together, that is the one scored on the most samples.
         """
         numbers = self.index.scored_rounds if round_numbers is None else round_numbers
-        unbeaten: list[_Contender] = []
+        unbeaten: list[_Candidate] = []
         for number in sorted({self.origin_rounds[item] for item in numbers}):
-            contender = _Contender(number, self.get_values(number, metric))
+            contender = _Candidate(number, self.get_values(number, metric))
             winners = [_find_winner(contender, other, mode) for other in unbeaten]
             if contender.values and all(winner is None or winner is contender for winner in winners):
                 unbeaten = [other for other, winner in zip(unbeaten, winners, strict=True) if winner is None]
@@ -236,14 +236,14 @@ def _flatten_reports(reports: Mapping[Key, list[Report]]) -> Iterable[Report]:
     return itertools.chain.from_iterable(reports.values())
 
 
-def _find_winner(first: _Contender, second: _Contender, mode: str) -> _Contender | None:
+def _find_winner(first: _Candidate, second: _Candidate, mode: str) -> _Candidate | None:
     """Return None if no site scored both models, or if they are the same one."""
     weights = {key: count + second.values[key][0] for key, (count, _) in first.values.items() if key in second.values}
     if not weights or first.origin_round == second.origin_round:
         return None
     sign = -1 if mode == "max" else 1
 
-    def compute_rank(contender: _Contender) -> tuple[float, int]:
+    def compute_rank(contender: _Candidate) -> tuple[float, int]:
         mean = _compute_mean([(weight, contender.values[key][1]) for key, weight in weights.items()])
         return sign * mean, contender.origin_round
 

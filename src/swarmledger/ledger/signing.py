@@ -21,10 +21,15 @@ _VERIFICATION_CACHE_SIZE = 4096
 
 
 class SignedRecord(Record, frozen=True):
-    """A record that `signer` signed. The signature covers the class name and all other fields."""
+    """A record that `signer` signed. The signature covers `get_signature_type()` and all other fields."""
 
     signer: Key
     signature: bytes
+
+    @classmethod
+    def get_signature_type(cls) -> str:
+        """Stored signatures cover this name, so a renamed class must keep returning its released name."""
+        return cls.__name__
 
 
 SignedRecordT = TypeVar("SignedRecordT", bound=SignedRecord)
@@ -56,7 +61,7 @@ class Signer:
     def sign_record(self, record: SignedRecordT) -> SignedRecordT:
         """Return `record` with `signer` and `signature` filled in."""
         unsigned = msgspec.structs.replace(record, signer=self.key, signature=b"")
-        return msgspec.structs.replace(unsigned, signature=self.sign_value(type(record).__name__, unsigned))
+        return msgspec.structs.replace(unsigned, signature=self.sign_value(record.get_signature_type(), unsigned))
 
 
 def verify_value(study_id: bytes, message_type: str, value: object, key: Key, signature: bytes) -> bool:
@@ -65,7 +70,7 @@ def verify_value(study_id: bytes, message_type: str, value: object, key: Key, si
 
 def verify_record(study_id: bytes, record: SignedRecord) -> bool:
     unsigned = msgspec.structs.replace(record, signature=b"")
-    return verify_value(study_id, type(record).__name__, unsigned, record.signer, record.signature)
+    return verify_value(study_id, record.get_signature_type(), unsigned, record.signer, record.signature)
 
 
 @functools.lru_cache(maxsize=_VERIFICATION_CACHE_SIZE)

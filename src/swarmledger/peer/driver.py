@@ -13,9 +13,9 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, Segment, create_segment, find_fork, validate_records
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, validate_decision, validate_entry
+from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.actions import Call, FetchCheckpoint, FindFork, Send, ValidateRecords, ValidateValue, Write
 from swarmledger.protocol.messages import (
     AcceptedValue,
     AcceptedValueRequest,
@@ -26,8 +26,8 @@ from swarmledger.protocol.messages import (
     ReplicaRequest,
     RoundReportRequest,
 )
-from swarmledger.protocol.replica import Replica
-from swarmledger.protocol.ring import check_decided_scale
+from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, ValidateRecords, ValidateValue, Write
+from swarmledger.replica.replica import Replica
 from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import DECISIONS_NAME, FORK_NAME, WITNESSES_NAME

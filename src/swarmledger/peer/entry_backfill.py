@@ -13,7 +13,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import EntriesReply, EntriesRequest
-from swarmledger.protocol.replica import Replica
+from swarmledger.replica.replica import Replica
 from swarmledger.runtime.tasks import Job, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.database import Database

@@ -24,13 +24,13 @@ from swarmledger.protocol.messages import (
     ForwardedRequest,
     LeaverNotice,
     ModelChunkRequest,
+    ModelCopyCount,
     ModelManifestRequest,
     ProposalSyncRequest,
-    ReplicaCount,
     Request,
     RoundRequest,
 )
-from swarmledger.protocol.replica import Replica
+from swarmledger.replica.replica import Replica
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Tasks
 from swarmledger.transport.rpc import BulkReply, RpcError
 
@@ -45,7 +45,7 @@ class Gateway:
         replica: Replica,
         tasks: Tasks,
         serve_request: Callable[[Key, Request], Awaitable[object]],
-        on_leaver_notice: Callable[[ReplicaCount | None], None],
+        on_leaver_notice: Callable[[ModelCopyCount | None], None],
         on_change: Callable[[], None],
     ) -> None:
         self._replica = replica

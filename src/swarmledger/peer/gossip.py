@@ -12,11 +12,11 @@ from collections.abc import Callable, Collection, Iterable
 from swarmledger import tuning
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Evaluation, check_evaluation
-from swarmledger.ledger.governance import Declaration, Proposal, compute_proposal_id
+from swarmledger.ledger.governance import Proposal, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.signing import Key, Signer, verify_record
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.protocol.proposals import PendingProposals, PendingRecord, get_evaluation_id, list_records
-from swarmledger.protocol.replica import Replica
+from swarmledger.replica.replica import Replica
 from swarmledger.runtime.tasks import Job, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import DECLARATION_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
@@ -87,7 +87,7 @@ class Gossip:
             has_new_proposal = not approved_ids <= pending.keys()
             proposal_ids = approved_ids | (pending.keys() & (previous.proposal_ids if previous else ()))
             sequence = self._choose_sequence([previous.sequence] if previous else [])
-            unsigned = Declaration(b"", b"", sequence, self._address, tuple(sorted(proposal_ids - set(withdraw))))
+            unsigned = SignedApprovals(b"", b"", sequence, self._address, tuple(sorted(proposal_ids - set(withdraw))))
             await self.store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approve)))
         self._is_push_due = True
         if has_new_proposal or withdraw or self._tasks.loop.time() >= self._next_push_at:
@@ -148,7 +148,7 @@ class Gossip:
     def _get_value_name(self, record: PendingRecord) -> str:
         if isinstance(record, Proposal):
             return PROPOSAL_PREFIX + compute_proposal_id(self._history.state.study_id, record).hex()
-        if isinstance(record, Declaration):
+        if isinstance(record, SignedApprovals):
             return DECLARATION_PREFIX + record.signer.hex()
         return EVALUATION_PREFIX + get_evaluation_id(record).hex()
 

@@ -10,8 +10,8 @@ from collections.abc import AsyncIterator
 from swarmledger import tuning
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.maintenance import DiskMaintenance
+from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.archive.replicas import ReplicaTracker
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.signing import Key, Signer
@@ -22,7 +22,6 @@ from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.gossip import Gossip
 from swarmledger.peer.stepper import Stepper
-from swarmledger.protocol.actions import Environment
 from swarmledger.protocol.failure_detector import LinkActivity
 from swarmledger.protocol.messages import (
     DataProgress,
@@ -33,8 +32,9 @@ from swarmledger.protocol.messages import (
     ReplicaRequest,
     Request,
 )
-from swarmledger.protocol.replica import Replica
-from swarmledger.protocol.voter import log_distrust
+from swarmledger.replica.actions import Environment
+from swarmledger.replica.replica import Replica
+from swarmledger.replica.voter import log_distrust
 from swarmledger.runtime.tasks import Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import open_data_directory
@@ -95,7 +95,7 @@ class Peer:
         gateway = Gateway(
             replica, tasks, self._serve_request, lambda count: self.model_replicas.handle_leaver_notice(count), wake
         )
-        self.links: Links = Links(signer.key, history.state.study_id, replica.session, gateway)
+        self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         self.dialer: Dialer = Dialer(
             network, self.links, lambda key: self.gossip.pending.get_address(key), runtime.random
         )
@@ -132,7 +132,7 @@ class Peer:
             get_timeout_seconds,
             lambda: self.data.is_space_reserved,
         )
-        self.model_replicas: ReplicaTracker = ReplicaTracker(
+        self.model_replicas: ModelCopyTracker = ModelCopyTracker(
             signer.key, history, self.store, lambda: detector.online, self.maintenance.stored_lost_hashes
         )
         self.backfill = Backfill(
@@ -266,7 +266,7 @@ class Peer:
             can_store_model=self.maintenance.can_store_model,
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
             is_link_too_slow=catch_up.is_link_too_slow,
-            secured_plan_id=session.secured_plan_id,
+            stored_plan_id=session.stored_plan_id,
         )
 
     def _create_progress(self) -> DataProgress:

@@ -11,10 +11,10 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader, check_update_fields, find_masked_list
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.settings import StudySettings
+from swarmledger.masking.ring import get_clip_distance
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_quorum
-from swarmledger.protocol.ring import get_clip_distance
 from swarmledger.round.submit import Submission
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full

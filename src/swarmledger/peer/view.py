@@ -14,7 +14,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
-from swarmledger.protocol.round_clock import RoundTimes
+from swarmledger.replica.round_clock import RoundTimes
 from swarmledger.transport.dialer import DialState
 from swarmledger.transport.links import Link
 from swarmledger.tuning import ESTIMATE_MARGIN
@@ -181,7 +181,7 @@ def _describe_catch_up(peer: Peer) -> CatchUpProgress | None:
     catch_up, layout = peer.data.catch_up, peer.layout
     if catch_up.download is None:
         return None
-    bytes_done = min(catch_up.download.chunk_count * layout.chunk_size, layout.data_size)
+    bytes_done = min(catch_up.download.received_chunk_count * layout.chunk_size, layout.data_size)
     return CatchUpProgress(
         catch_up.download.round_number, bytes_done, layout.data_size, catch_up.estimate_remaining_seconds()
     )

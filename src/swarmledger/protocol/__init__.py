@@ -1,1 +1,1 @@
-"""The protocol between the members: messages and the decisions that follow from them. No I/O; time is an argument."""
+"""The messages between the members, and what a peer knows from them. No I/O; time is an argument."""

@@ -7,13 +7,13 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
 from swarmledger.ledger.governance import (
     Configuration,
-    Declaration,
     JoinChange,
     MembershipChange,
     Proposal,
     RemoveMember,
     Revert,
     SetLifecycle,
+    SignedApprovals,
     apply_proposal,
     count_required_approvals,
     is_approved,
@@ -82,7 +82,7 @@ def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Stat
     )
 
 
-def select_approvals(state: StudyState, pending: PendingProposals, changes: ChangeSet) -> tuple[Declaration, ...]:
+def select_approvals(state: StudyState, pending: PendingProposals, changes: ChangeSet) -> tuple[SignedApprovals, ...]:
     """Return few declarations that together approve every proposal of `changes`."""
     signers: set[Key] = set()
     for proposal_id, proposal in changes.proposals.items():

@@ -32,7 +32,7 @@ _MAX_CLOCK_DRIFT = 0.001
 class Observation(NamedTuple):
     """A peer's newest heartbeat. `sent_at` is on the sender's monotonic clock."""
 
-    session: bytes
+    process_id: bytes
     counter: int
     status: Status
     progress: Progress
@@ -52,7 +52,7 @@ class LinkActivity(NamedTuple):
 class _Sender:
     """The arrival history of one process. It outlives the observation, so that a late member stays late."""
 
-    session: bytes
+    process_id: bytes
     heard_at: float
     """When any byte last arrived, moved forward by this peer's own stalls."""
     longest_gap_seconds: float = 0.0
@@ -120,8 +120,8 @@ class FailureDetector:
     def record_heartbeat(self, key: Key, heartbeat: Heartbeat, now: float) -> bool:
         """Return whether the status of an online peer changed."""
         previous, sender = self.observations.get(key), self._senders.get(key)
-        if sender is None or sender.session != heartbeat.session:
-            previous, sender = None, _Sender(heartbeat.session, now)
+        if sender is None or sender.process_id != heartbeat.process_id:
+            previous, sender = None, _Sender(heartbeat.process_id, now)
             self._senders[key] = sender
         if previous is not None:
             if heartbeat.counter < previous.counter:
@@ -133,7 +133,7 @@ class FailureDetector:
         sender.heard_at, sender.link_closed_at = now, math.inf
         sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
         self.observations[key] = Observation(
-            heartbeat.session, heartbeat.counter, heartbeat.status, heartbeat.progress, heartbeat.sent_at, now
+            heartbeat.process_id, heartbeat.counter, heartbeat.status, heartbeat.progress, heartbeat.sent_at, now
         )
         if key in self.suspected_keys:
             return False

@@ -20,7 +20,7 @@ from swarmledger.ledger.entry import (
     Position,
     UpdateHeader,
 )
-from swarmledger.ledger.governance import Declaration, Proposal
+from swarmledger.ledger.governance import Proposal, SignedApprovals
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
@@ -51,7 +51,7 @@ class DataStatus(Record, frozen=True):
     """The part of a status that describes the peer's update and models.
 
     `model_hashes` lists verified, durable models: the newest committed one and those of the open round.
-    `secured_plan_id` names the plan of a secure round whose shares and masked sums the peer holds.
+    `stored_plan_id` names the plan of a secure round whose shares and masked sums the peer holds.
     """
 
     is_receiving_update: bool
@@ -63,7 +63,7 @@ class DataStatus(Record, frozen=True):
     can_store_model: bool
     is_catching_up: bool
     is_link_too_slow: bool
-    secured_plan_id: bytes | None = None
+    stored_plan_id: bytes | None = None
 
 
 class Status(DataStatus, frozen=True, kw_only=True):
@@ -100,8 +100,8 @@ def get_head_prefix(state: StudyState) -> bytes:
     return state.head_hash[:8]
 
 
-class ReplicaCount(Record, frozen=True):
-    """Each round's model state (`protocol/replica_count.py`), from the heartbeats of `member_count` members.
+class ModelCopyCount(Record, frozen=True):
+    """Each round's model state (`protocol/model_copy_count.py`), from the heartbeats of `member_count` members.
 
     `recovering_incarnations` are the unrecorded data directories among them that lack a model. `hop_count` is 0 at
     the peer that counted.
@@ -151,7 +151,7 @@ class DataProgress(Record, frozen=True):
     link_bytes_per_second: float | None
     missing_rounds: bytes
     """See `encode_missing_rounds`."""
-    replica_count: ReplicaCount | None
+    replica_count: ModelCopyCount | None
     merge: MergeProgress | None = None
     model_download_seconds: float | None = None
     """How long one model takes at the rate of the last catch-up."""
@@ -172,7 +172,7 @@ class Progress(DataProgress, frozen=True, kw_only=True):
 
 
 class Heartbeat(Record, frozen=True, tag=0):
-    session: bytes
+    process_id: bytes
     counter: int
     sent_at: float
     """On the sender's monotonic clock."""
@@ -183,7 +183,7 @@ class Heartbeat(Record, frozen=True, tag=0):
 class Directive(Record, frozen=True, tag=1):
     """The leader's complete instructions. A higher `sequence` in the same ballot supersedes a lower one.
 
-    `updates` is the sealed list. `handover_model` asks the next round's members to store the merged model.
+    `updates` is the sealed list. `required_model` asks the next round's members to store the merged model.
     `entry` or `decision` is Paxos phase 2a; an entry replaces both of those fields.
     `successor` campaigns first if the leader fails. `scale` is that of the codes in a round with secure aggregation.
     """
@@ -193,13 +193,13 @@ class Directive(Record, frozen=True, tag=1):
     owner_weights: bytes
     excluded_owners: tuple[int, ...]
     updates: tuple[UpdateHeader, ...] = ()
-    handover_model: ModelId | None = None
+    required_model: ModelId | None = None
     entry: Entry | None = None
     successor: Key | None = None
     drop_reasons: tuple[tuple[int, ExclusionReason], ...] = ()
     decision: Decision | None = None
     omitted_list_id: bytes = b""
-    """Set only in transit; see `protocol/directives.py`."""
+    """Set only in transit; see `replica/directives.py`."""
     scale: bytes = b""
 
     @property
@@ -217,7 +217,7 @@ class Directive(Record, frozen=True, tag=1):
 
     @property
     def model(self) -> ModelId | None:
-        return ModelId(self.entry.model_hash, self.entry.manifest_hash) if self.entry else self.handover_model
+        return ModelId(self.entry.model_hash, self.entry.manifest_hash) if self.entry else self.required_model
 
 
 class Commit(Record, frozen=True, tag=2):
@@ -231,7 +231,7 @@ class LeaverNotice(Record, frozen=True, tag=3):
     """What a former member gets instead of heartbeats."""
 
     committed_round: int
-    replica_count: ReplicaCount | None
+    replica_count: ModelCopyCount | None
 
 
 class EntriesRequest(Record, frozen=True, tag=10):
@@ -274,7 +274,7 @@ class LatestRoundRequest(Record, frozen=True, tag=15):
 class ProposalRecords(Record, frozen=True, tag=11):
     """Pushed after an approval or an evaluation, and the reply to a ProposalSyncRequest."""
 
-    declarations: tuple[Declaration, ...]
+    declarations: tuple[SignedApprovals, ...]
     proposals: tuple[Proposal, ...]
     evaluations: tuple[Evaluation, ...] = ()
 

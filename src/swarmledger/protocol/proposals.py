@@ -10,13 +10,13 @@ from collections.abc import Collection, Iterable
 import msgspec
 
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
-from swarmledger.ledger.governance import Declaration, JoinChange, Proposal, compute_proposal_id, is_approved
+from swarmledger.ledger.governance import JoinChange, Proposal, SignedApprovals, compute_proposal_id, is_approved
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest
 
-PendingRecord = Declaration | Proposal | Evaluation
+PendingRecord = SignedApprovals | Proposal | Evaluation
 
 _RECORD_ID_SIZE = 8
 
@@ -28,7 +28,7 @@ class PendingProposals:
     """
 
     def __init__(self, history: History, records: Collection[PendingRecord] = ()) -> None:
-        self.declarations: dict[Key, Declaration] = {}
+        self.declarations: dict[Key, SignedApprovals] = {}
         self.proposals: dict[bytes, Proposal] = {}
         self.approvers: dict[bytes, set[Key]] = {}
         self.approved: dict[bytes, Proposal] = {}
@@ -52,14 +52,14 @@ class PendingProposals:
 
     def select_new_records(self, records: Iterable[PendingRecord]) -> list[PendingRecord]:
         """Return the newest versions of `records` that are unknown, without the proposals that nobody approves."""
-        declarations: dict[Key, Declaration] = {}
+        declarations: dict[Key, SignedApprovals] = {}
         evaluations: dict[tuple[int, Key], Evaluation] = {}
         proposals: dict[bytes, Proposal] = {}
         state = self._history.state
         for record in filter(self.is_newer, records):
             if isinstance(record, Proposal):
                 proposals[compute_proposal_id(state.study_id, record)] = record
-            elif isinstance(record, Declaration):
+            elif isinstance(record, SignedApprovals):
                 if _supersedes(record, declarations.get(record.signer)):
                     declarations[record.signer] = record
             elif _supersedes(record, evaluations.get((record.round, record.signer))):
@@ -70,7 +70,7 @@ class PendingProposals:
 
     def is_newer(self, record: PendingRecord) -> bool:
         state = self._history.state
-        if isinstance(record, Declaration):
+        if isinstance(record, SignedApprovals):
             return record.signer in state.members and _supersedes(record, self.declarations.get(record.signer))
         if isinstance(record, Evaluation):
             is_superseding = _supersedes(record, self._evaluations.get((record.round, record.signer)))
@@ -82,7 +82,7 @@ class PendingProposals:
         for record in records:
             if not self.is_newer(record):
                 self.discarded.append(record)
-            elif isinstance(record, Declaration):
+            elif isinstance(record, SignedApprovals):
                 self._add_declaration(record)
             elif isinstance(record, Evaluation):
                 if previous := self._evaluations.get((record.round, record.signer)):
@@ -131,7 +131,7 @@ class PendingProposals:
         known_ids = set(request.record_ids)
         records = [record for record_id, record in self._records.items() if record_id not in known_ids]
         return ProposalRecords(
-            tuple(record for record in records if isinstance(record, Declaration)),
+            tuple(record for record in records if isinstance(record, SignedApprovals)),
             tuple(record for record in records if isinstance(record, Proposal)),
             tuple(record for record in records if isinstance(record, Evaluation))[:MAX_ENTRY_EVALUATION_COUNT],
         )
@@ -139,7 +139,7 @@ class PendingProposals:
     def _is_applicable(self, proposal: Proposal) -> bool:
         return proposal.generation >= self._history.state.configuration.get_generation(proposal.change)
 
-    def _add_declaration(self, declaration: Declaration) -> None:
+    def _add_declaration(self, declaration: SignedApprovals) -> None:
         declaration = msgspec.structs.replace(declaration, proposal_ids=_intern_ids(declaration.proposal_ids))
         if previous := self.declarations.get(declaration.signer):
             self._index_record(previous, -1)
@@ -191,7 +191,7 @@ def get_evaluation_id(evaluation: Evaluation) -> bytes:
     return evaluation.signature[:_RECORD_ID_SIZE]
 
 
-def _supersedes(record: Declaration | Evaluation, other: Declaration | Evaluation | None) -> bool:
+def _supersedes(record: SignedApprovals | Evaluation, other: SignedApprovals | Evaluation | None) -> bool:
     return other is None or (record.sequence, record.signature) > (other.sequence, other.signature)
 
 

@@ -33,6 +33,6 @@ def assign_sum_holders(
 
 
 def compute_list_plan_id(parent_hash: bytes, masked: MaskedList) -> bytes:
-    """Return the `secured_plan_id` of the members that hold their shares and masked sums for `masked`."""
+    """Return the `stored_plan_id` of the members that hold their shares and masked sums for `masked`."""
     merge_id = compute_merge_id(parent_hash, masked.updates, masked.scale)
     return compute_plan_id(merge_id, masked.owner_weights, masked.excluded_owners)

@@ -20,7 +20,7 @@ from swarmledger.transfer.scheduler import Priority, Transfer, TransferScheduler
 from swarmledger.transport.rpc import RpcError
 
 
-class Demand(NamedTuple):
+class FetchSpec(NamedTuple):
     """Pull the chunks of `sources` into `chunks`."""
 
     priority: Priority
@@ -37,7 +37,7 @@ class Inputs:
     ) -> None:
         self.changed = Signal()
         """Notified when a chunk may have arrived."""
-        self.demands: Mapping[bytes, Demand] = {}
+        self.fetch_specs: Mapping[bytes, FetchSpec] = {}
         self._scratch = scratch
         self._base_hash = base_hash
         self._scheduler = scheduler
@@ -64,31 +64,33 @@ class Inputs:
         return self.get_chunks(object_id)
 
     def close(self) -> None:
-        self.set_demands({})
+        self.set_fetch_specs({})
         for chunks in self._objects.values():
             chunks.mark_final()
 
-    def set_demands(self, demands: Mapping[bytes, Demand]) -> None:
-        """Pull what `demands` lists, and stop pulling anything else."""
-        previous, self.demands = self.demands, demands
-        for object_id in [key for key in previous if key not in demands]:
+    def set_fetch_specs(self, fetch_specs: Mapping[bytes, FetchSpec]) -> None:
+        """Pull what `fetch_specs` lists, and stop pulling anything else."""
+        previous, self.fetch_specs = self.fetch_specs, fetch_specs
+        for object_id in [key for key in previous if key not in fetch_specs]:
             self._scheduler.cancel_transfer(self._transfers.pop(object_id))
-        for object_id, demand in demands.items():
+        for object_id, fetch_spec in fetch_specs.items():
             if object_id not in previous:
-                if demand.priority is Priority.UPDATES:
+                if fetch_spec.priority is Priority.UPDATES:
                     self._fetched_ids.add(object_id)
                 fetch_chunks = functools.partial(self._fetch_chunks, object_id)
-                self._transfers[object_id] = Transfer(demand.priority, demand.chunk_bytes, fetch_chunks)
-            if demand != previous.get(object_id) or demand.chunks.has_lost_chunks:
-                demand.chunks.has_lost_chunks = False
-                missing = {index: demand.sources[index] for index in demand.chunks.find_missing(demand.sources)}
+                self._transfers[object_id] = Transfer(fetch_spec.priority, fetch_spec.chunk_bytes, fetch_chunks)
+            if fetch_spec != previous.get(object_id) or fetch_spec.chunks.has_lost_chunks:
+                fetch_spec.chunks.has_lost_chunks = False
+                missing = {
+                    index: fetch_spec.sources[index] for index in fetch_spec.chunks.find_missing(fetch_spec.sources)
+                }
                 self._scheduler.assign_chunks(self._transfers[object_id], missing)
         self.changed.notify()
 
     async def _fetch_chunks(self, object_id: bytes, source: Key, indices: list[int]) -> int:
-        demand = self.demands[object_id]
+        fetch_spec = self.fetch_specs[object_id]
         # The digest of a merged chunk covers its decoded bytes, so the gather verifies it.
-        is_merged = demand.priority is Priority.COMBINED_CHUNKS
+        is_merged = fetch_spec.priority is Priority.COMBINED_CHUNKS
         request: ChunkRequest = (
             ModelChunkRequest(object_id, b"", indices, self._base_hash)
             if is_merged
@@ -100,10 +102,10 @@ class Inputs:
             for index, chunk in zip(indices, chunks, strict=True):
                 if not is_merged and hash_chunk(chunk.data) != chunk.digest:
                     raise RpcError(f"chunk {index} of the object {object_id.hex()} has another digest")
-                demand.chunks.store_chunk(index, chunk)
+                fetch_spec.chunks.store_chunk(index, chunk)
 
         byte_count = sum(len(chunk.data) for chunk in chunks)
         await self._runtime.run_compute(0 if self._scratch.has_memory_for(byte_count) else byte_count, store_chunks)
-        demand.chunks.changed.notify()
+        fetch_spec.chunks.changed.notify()
         self.changed.notify()
         return byte_count

@@ -27,8 +27,8 @@ def describe_merge_progress(
         )
 
     stages: dict[Priority, list[Iterable[tuple[int, bool]]]] = {priority: [] for priority in Priority}
-    for demand in inputs.demands.values():
-        stages[demand.priority].append(list_chunks(demand.sources, demand.chunks))
+    for fetch_spec in inputs.fetch_specs.values():
+        stages[fetch_spec.priority].append(list_chunks(fetch_spec.sources, fetch_spec.chunks))
     if download is not None and download.difference is difference:
         gathered_chunks = download.assembly.digests if download.assembly else {}
         sources = assignment.gather_sources

@@ -16,7 +16,7 @@ from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.assignment import Assignment
-from swarmledger.round.inputs import Demand, Inputs
+from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import CorruptModelError, StoredModel
@@ -43,7 +43,7 @@ class Reducer:
     ) -> None:
         self.updates = updates
         self.difference = difference
-        self.demands: dict[bytes, Demand] = {}
+        self.fetch_specs: dict[bytes, FetchSpec] = {}
         """What the assignment needs from other groups."""
         groups: dict[int, list[UpdateHeader]] = {}
         for update in updates:
@@ -65,12 +65,12 @@ class Reducer:
         self._summed_chunks[:] = assignment.owned_chunks
         self._combined_chunks[:] = assignment.combined_chunks
         difference, sum_bytes = self.difference, 2 * self._store.files.layout.chunk_size
-        self.demands = {
-            sum_id: Demand(Priority.PARTIAL_SUMS, self._inputs.get_chunks(sum_id), sources, sum_bytes)
+        self.fetch_specs = {
+            sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._inputs.get_chunks(sum_id), sources, sum_bytes)
             for index, sum_id in self._sum_ids.items()
             if index != self._group_index and (sources := assignment.get_owners(index, assignment.combined_chunks))
         }
-        self.demands[difference.merge_id] = Demand(
+        self.fetch_specs[difference.merge_id] = FetchSpec(
             Priority.COMBINED_CHUNKS, difference.chunks, assignment.other_combiners, difference.chunk_bytes
         )
 

@@ -29,7 +29,7 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.assignment import Assignment
-from swarmledger.round.inputs import Demand, Inputs
+from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.submit import Submission
@@ -105,7 +105,7 @@ class RoundSession:
         return Announcement(self._submission.update_id, self._submission.sample_count) if self._submission else None
 
     @property
-    def secured_plan_id(self) -> bytes | None:
+    def stored_plan_id(self) -> bytes | None:
         """With secure aggregation, the plan whose shares and masked sums this peer holds."""
         return None
 
@@ -253,16 +253,16 @@ class RoundSession:
             {update.signer: update.update_id for update in self._reducer.group_updates} if self._reducer else {}
         )
         update_ids |= {key: item.update_id for key, item in announcements.items() if item}
-        demands = self._inputs.demands
+        fetch_specs = self._inputs.fetch_specs
         if update_ids != self._scattered_ids:
             self._scattered_ids, chunk_bytes = update_ids, self.update_bytes / self._chunk_count
             sites = {self._get_object_id(update_id): key for key, update_id in update_ids.items() if key != self._key}
             indices, get_chunks = self._list_input_chunks(assignment, not announcements), self._inputs.get_chunks
-            demands = {
-                object_id: Demand(Priority.UPDATES, get_chunks(object_id), dict.fromkeys(indices, key), chunk_bytes)
+            fetch_specs = {
+                object_id: FetchSpec(Priority.UPDATES, get_chunks(object_id), dict.fromkeys(indices, key), chunk_bytes)
                 for object_id, key in sites.items()
-            } | (self._reducer.demands if self._reducer else {})
-        self._inputs.set_demands(demands)
+            } | (self._reducer.fetch_specs if self._reducer else {})
+        self._inputs.set_fetch_specs(fetch_specs)
 
     def _list_input_chunks(self, assignment: Assignment, is_sealed: bool) -> list[int]:
         """An inherited chunk that this peer has already gathered needs no inputs, except for a partial sum."""

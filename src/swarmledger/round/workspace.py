@@ -32,12 +32,14 @@ class Workspace:
         return scratch or Scratch(self._disk, min(2 * self._data_size, tuning.SCRATCH_MEMORY_BYTES))
 
     def return_update_scratch(self, scratch: Scratch) -> None:
-        self._update_scratch = scratch.recycle()
+        self._update_scratch = scratch.reuse_buffers()
 
     def get_mask_scratch(self) -> Scratch:
         """Return an empty scratch for a secure round's pair masks and codes. The last round's become unusable."""
         memory_bytes = min(4 * self._data_size, 5 * tuning.SCRATCH_MEMORY_BYTES)
-        self._mask_scratch = self._mask_scratch.recycle() if self._mask_scratch else Scratch(self._disk, memory_bytes)
+        self._mask_scratch = (
+            self._mask_scratch.reuse_buffers() if self._mask_scratch else Scratch(self._disk, memory_bytes)
+        )
         return self._mask_scratch
 
     def get_difference_scratch(self) -> Scratch:
@@ -45,7 +47,9 @@ class Workspace:
         if self._difference_scratch is None:
             is_full = len(self._difference_scratches) == tuning.KEPT_DIFFERENCE_COUNT
             memory_bytes = min(self._data_size, tuning.SCRATCH_MEMORY_BYTES) // 8
-            scratch = self._difference_scratches.popleft().recycle() if is_full else Scratch(self._disk, memory_bytes)
+            scratch = (
+                self._difference_scratches.popleft().reuse_buffers() if is_full else Scratch(self._disk, memory_bytes)
+            )
             self._difference_scratches.append(scratch)
             self._difference_scratch = scratch
         return self._difference_scratch
@@ -69,7 +73,7 @@ class Workspace:
         await run_blocking(lambda: load_page_cache(content.file, lambda: self.file_name == name))
 
     def close_round(self, *, was_file_used: bool, has_next_merge: bool) -> None:
-        self.input_scratch = self.input_scratch.recycle()
+        self.input_scratch = self.input_scratch.reuse_buffers()
         if was_file_used:
             self._difference_scratch = None
         if not has_next_merge:
@@ -80,7 +84,7 @@ class Workspace:
                 None,
             )
             while self._difference_scratches:
-                self._difference_scratches.pop().recycle()
+                self._difference_scratches.pop().reuse_buffers()
         if self.file_name is not None and (was_file_used or not has_next_merge):
             self._store.active_partials.remove(self.file_name)
             self.file_name, self.is_file_reserved = None, False

@@ -10,7 +10,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.entry import CommittedDecision, Evaluation
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Declaration, Proposal
+from swarmledger.ledger.governance import Proposal, SignedApprovals
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE
 from swarmledger.ledger.segment import Fork
@@ -38,7 +38,7 @@ class StoredState:
     fork: Fork | None
     voter: VoterState
     witnesses: dict[Key, VoteWitness]
-    declarations: list[Declaration]
+    declarations: list[SignedApprovals]
     proposals: list[Proposal]
     evaluations: list[Evaluation]
     distrust_cause: DistrustCause | None
@@ -115,7 +115,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             fork=database.read_value(FORK_NAME, Fork),
             voter=voter,
             witnesses=dict(database.read_value(WITNESSES_NAME, list[tuple[Key, VoteWitness]]) or ()),
-            declarations=database.read_values(DECLARATION_PREFIX, Declaration),
+            declarations=database.read_values(DECLARATION_PREFIX, SignedApprovals),
             proposals=database.read_values(PROPOSAL_PREFIX, Proposal),
             evaluations=database.read_values(EVALUATION_PREFIX, Evaluation),
             distrust_cause=cause,

@@ -3,7 +3,7 @@
 Chunks are appended to one memory mapping up to a budget, and go to an unnamed file beyond it.
 
 In a virtual machine the first write to a page can be a hundred times slower than later ones, so the pages are touched
-while the site trains (`prepare_space`) and then pass from round to round (`recycle`).
+while the site trains (`prepare_space`) and then pass from round to round (`reuse_buffers`).
 """
 
 import contextlib
@@ -98,7 +98,7 @@ class Scratch:
         assert memory is not None
         return memory[handle.offset : handle.offset + handle.byte_count]
 
-    def recycle(self) -> "Scratch":
+    def reuse_buffers(self) -> "Scratch":
         """Return an empty scratch with this one's memory and file. This one becomes unusable.
 
         Chunks that were loaded earlier may be overwritten, so cancel all work that uses them first.

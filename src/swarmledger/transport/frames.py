@@ -10,7 +10,7 @@ from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
 from swarmledger.ledger.signing import Key
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 # Learners and former members are neighbors too.
 _MAX_NEIGHBOR_COUNT = 4 * MAX_MEMBER_COUNT
 _MIN_COMPRESSED_BYTES = 16 * 1024
@@ -21,7 +21,7 @@ class Hello(msgspec.Struct):
 
     protocol_version: int
     study_id: bytes = b""
-    session: bytes = b""
+    process_id: bytes = b""
     handshake_payload: bytes = b""
     generation: int = 0
     """That of the sender's current link to the receiver, plus 1 if this connection is to replace that link."""

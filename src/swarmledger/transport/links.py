@@ -45,12 +45,12 @@ class LinkDelegate(Protocol):
 
 @dataclasses.dataclass(eq=False)
 class Link:
-    """One connection to a peer. `session` is None until its hello arrives."""
+    """One connection to a peer. `process_id` is None until its hello arrives."""
 
     connection: Connection
     opened_at: float
     generation: int = 0
-    session: bytes | None = None
+    process_id: bytes | None = None
     is_live: bool = True
     """Whether a byte arrived within the failure timeout."""
     has_stalled: bool = False
@@ -84,7 +84,7 @@ class Link:
 class Links:
     """Owns all connections. Both ends of several connections choose the same one for `by_key`."""
 
-    def __init__(self, key: Key, study_id: bytes, session: bytes, delegate: LinkDelegate) -> None:
+    def __init__(self, key: Key, study_id: bytes, process_id: bytes, delegate: LinkDelegate) -> None:
         self.key = key
         self.delegate = delegate
         self.by_key: dict[Key, Link] = {}
@@ -99,7 +99,7 @@ class Links:
         self.on_neighbors_lost: Callable[[Link], None] = lambda link: None
         self.request_link: Callable[[Key, bool], None] = lambda key, is_urgent: None
         self._study_id = study_id
-        self._session = session
+        self._process_id = process_id
         self._recently_closed: set[Key] = set()
         self._all_links: dict[Link, None] = {}
         """Includes the links before their hello, and the retired ones."""
@@ -119,7 +119,7 @@ class Links:
         )
         payload = self.delegate.create_handshake_payload(key)
         connection.send_frame(
-            encode_frame(Hello(PROTOCOL_VERSION, self._study_id, self._session, payload, link.generation))
+            encode_frame(Hello(PROTOCOL_VERSION, self._study_id, self._process_id, payload, link.generation))
         )
 
     def close_link(self, link: Link) -> None:
@@ -163,7 +163,7 @@ class Links:
             silent_timeouts = (now - link.connection.last_received_at) / failure_timeout_seconds
             if silent_timeouts > tuning.STALL_TIMEOUTS or link.connection.encrypted_byte_count > _MAX_ENCRYPTED_BYTES:
                 self.close_link(link)
-            elif link.session is not None:
+            elif link.process_id is not None:
                 self._set_liveness(link, silent_timeouts < 1)
                 link.has_stalled |= not link.is_live and link.connection.count_unacknowledged_bytes() > 0
                 ping_interval_timeouts = 0.5 if silent_timeouts > 0.5 else tuning.STALL_TIMEOUTS
@@ -205,7 +205,7 @@ class Links:
 
     def _handle_frame(self, link: Link, header: bytes, payload: Buffer) -> None:
         try:
-            if link.session is None:
+            if link.process_id is None:
                 self._handle_hello(link, decode_hello(header))
                 return
             frame = decode_frame(header)
@@ -230,12 +230,17 @@ class Links:
         self.mismatches.pop(key, None)
         if mismatch is not None and (link.is_authorized or len(self.mismatches) < tuning.MAX_PENDING_CONNECTIONS):
             self.mismatches[key] = mismatch
-        link.session, link.generation = hello.session, max(link.generation, hello.generation)
+        link.process_id, link.generation = hello.process_id, max(link.generation, hello.generation)
         existing = self.by_key.get(key)
         if mismatch is not None or (existing is not None and self._is_preferred(existing, link)):
             self.close_link(link)
             return
-        if existing and existing.is_live and existing.session == link.session and existing.generation < link.generation:
+        if (
+            existing
+            and existing.is_live
+            and existing.process_id == link.process_id
+            and existing.generation < link.generation
+        ):
             link.neighbors, link.round_trips = existing.neighbors, existing.round_trips
             link.is_late, link.was_late = existing.is_late, existing.was_late
         elif existing:
@@ -248,7 +253,7 @@ class Links:
 
     def _is_preferred(self, existing: Link, link: Link) -> bool:
         """The higher generation wins. When both ends dial at once, the connection that the lower key dialed wins."""
-        if existing.session != link.session or existing.generation != link.generation:
-            return existing.session == link.session and existing.generation > link.generation
+        if existing.process_id != link.process_id or existing.generation != link.generation:
+            return existing.process_id == link.process_id and existing.generation > link.generation
         is_lower_key = self.key < link.connection.remote_key
         return existing.is_live and existing.connection.is_outbound == is_lower_key != link.connection.is_outbound

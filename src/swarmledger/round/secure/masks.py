@@ -3,9 +3,9 @@
 import functools
 from collections.abc import Iterable
 
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.seeds import Keyring, Mask, write_keystream
 from swarmledger.merge.ring.lanes import add_payload, subtract_payload
-from swarmledger.protocol.masking import Keyring, Mask, write_keystream
-from swarmledger.protocol.ring import RoundRing
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.scratch import Scratch
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk

@@ -8,16 +8,16 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import Codec
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import add_payload
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.masking import Mask
-from swarmledger.protocol.ring import RoundRing
 from swarmledger.protocol.sum_holders import assign_sum_holders
 from swarmledger.round.assignment import Assignment
-from swarmledger.round.inputs import Demand, Inputs
+from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.secure.masks import apply_masks
 from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
@@ -60,7 +60,7 @@ class MaskedReducer(Reducer):
         self._masked_sum = inputs.get_chunks(self.masked_sum_id)
         self._masks: list[Mask] = []
         self._has_wrong_masks = False
-        self._merge_demands: dict[bytes, Demand] = {}
+        self._merge_demands: dict[bytes, FetchSpec] = {}
         self.held_chunks: list[int] = []
         self._decided_holders: dict[int, list[Key]] | None = None
 
@@ -72,12 +72,14 @@ class MaskedReducer(Reducer):
     def set_assignment(self, assignment: Assignment) -> None:
         """Before the decision, the only transfers beside the scatter are the copies."""
         super().set_assignment(assignment)
-        self._merge_demands = self.demands
+        self._merge_demands = self.fetch_specs
         if self._decided_holders is None:
             holders = self._list_holders(assignment)
             self.held_chunks = [index for index, keys in holders.items() if self._key in keys]
             self.added_chunks[:] = self._summed_chunks
-            self.demands = self._demand_sums({i: holders[i][0] for i in self.held_chunks if holders[i][0] != self._key})
+            self.fetch_specs = self._demand_sums(
+                {i: holders[i][0] for i in self.held_chunks if holders[i][0] != self._key}
+            )
 
     def find_missing_sums(self, decided: MaskedList, is_secured: Callable[[Key], bool]) -> None:
         """After the decision, take an inherited chunk's sum from a holder that `is_secured`, or else from the sites."""
@@ -97,7 +99,7 @@ class MaskedReducer(Reducer):
             if key != self._key and is_secured(key)
         }
         self.added_chunks[:] = [index for index in missing if index not in sources]
-        self.demands = self._merge_demands | self._demand_sums(sources)
+        self.fetch_specs = self._merge_demands | self._demand_sums(sources)
 
     async def reduce_chunks(self, base: StoredModel) -> None:
         if not self.group_updates:
@@ -131,9 +133,9 @@ class MaskedReducer(Reducer):
         )
         return {index: holders[owner] for index, owner in assignment.owners.items()}
 
-    def _demand_sums(self, sources: Mapping[int, Key]) -> dict[bytes, Demand]:
+    def _demand_sums(self, sources: Mapping[int, Key]) -> dict[bytes, FetchSpec]:
         chunk_bytes = self._ring.payload_bytes / self._ring.chunk_count
-        return {self.masked_sum_id: Demand(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
+        return {self.masked_sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
 
     def _add_masked_updates(self, index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
         total = bytearray(updates[0])

@@ -15,7 +15,7 @@ from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.masking import Keyring, Mask, ShareVector
+from swarmledger.masking.seeds import Keyring, Mask, ShareVector
 from swarmledger.protocol.messages import ReleaseRequest, SharesRequest
 from swarmledger.runtime.tasks import Job, Signal, Tasks, run_until_first
 from swarmledger.transfer.client import DataClient

@@ -17,9 +17,11 @@ from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.secret_sharing import SECRET_SIZE
+from swarmledger.masking.seeds import Keyring
 from swarmledger.merge.codecs import create_codec
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.masking import Keyring
 from swarmledger.protocol.messages import (
     Announcement,
     Directive,
@@ -28,8 +30,6 @@ from swarmledger.protocol.messages import (
     SharesRequest,
     compute_plan_id,
 )
-from swarmledger.protocol.ring import RoundRing
-from swarmledger.protocol.secret_sharing import SECRET_SIZE
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.secure.backup import MaskedSumBackup
 from swarmledger.round.secure.masks import PairMasks
@@ -71,7 +71,7 @@ class SecureSession(RoundSession):
         self._plan_id = b""
 
     @property
-    def secured_plan_id(self) -> bytes | None:
+    def stored_plan_id(self) -> bytes | None:
         has_sums = self._reducer is not None and self._reducer.has_masked_sums
         is_saved = self._plan_id in self._backup.saved_plan_ids
         return self._plan_id if has_sums and is_saved else None
@@ -179,7 +179,7 @@ class SecureSession(RoundSession):
             self._plan_id = compute_plan_id(reducer.difference.merge_id, *plan_inputs)
             if decided is not None:
                 reducer.find_missing_sums(
-                    decided, lambda key: key in online and online[key].status.secured_plan_id == self._plan_id
+                    decided, lambda key: key in online and online[key].status.stored_plan_id == self._plan_id
                 )
                 self._scattered_ids = None
         super()._scatter_updates(announcements, assignment)

@@ -11,12 +11,12 @@ import msgspec
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.seeds import Mask, round_up_distance
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.ring.codec import Measurement
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.masking import Mask, round_up_distance
-from swarmledger.protocol.ring import RoundRing
 from swarmledger.round.secure.masks import PairMasks, apply_masks
 from swarmledger.round.submit import Submission, UpdateRequest
 from swarmledger.runtime.threads import Runtime

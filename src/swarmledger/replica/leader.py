@@ -16,18 +16,18 @@ from swarmledger.ledger.entry import Decision, Entry, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, create_record
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.actions import Action, Call, Send
-from swarmledger.protocol.directives import abbreviate_directive
-from swarmledger.protocol.entry_builder import EntryBuilder
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, Commit, Directive
 from swarmledger.protocol.phases import log_phase
+from swarmledger.replica.actions import Action, Call, Send
+from swarmledger.replica.directives import abbreviate_directive
+from swarmledger.replica.entry_builder import EntryBuilder
 
 
 class _Delivery(NamedTuple):
     """The last directive sent to a peer. `unconfirmed_since` is the send time of the oldest one that it may lack."""
 
-    session: bytes
+    process_id: bytes
     sequence: int
     updates: tuple[UpdateHeader, ...]
     unconfirmed_sequence: int
@@ -153,7 +153,7 @@ class Leader:
             plan.excluded_owners,
             updates=() if entry else plan.updates,
             drop_reasons=() if entry else plan.drop_reasons,
-            handover_model=None if entry else self.builder.handover_model,
+            required_model=None if entry else self.builder.required_model,
             entry=entry,
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
@@ -178,7 +178,7 @@ class Leader:
             version = seen.progress.directive_version
             confirmed_sequence = version[2] if version and version[1] == self.prepare.ballot else -1
             has_list, unconfirmed = confirmed_sequence >= self._list_sequence, (directive.sequence, now)
-            if delivery is not None and delivery.session == seen.session:
+            if delivery is not None and delivery.process_id == seen.process_id:
                 is_recent = now - delivery.unconfirmed_since <= self._detector.timeout_seconds / 2
                 if delivery.sequence == directive.sequence and (is_recent or confirmed_sequence == directive.sequence):
                     continue
@@ -186,7 +186,7 @@ class Leader:
                 if is_recent and confirmed_sequence < delivery.unconfirmed_sequence:
                     unconfirmed = delivery.unconfirmed_sequence, delivery.unconfirmed_since
             if self._is_participant(key):
-                self._deliveries[key] = _Delivery(seen.session, directive.sequence, updates, *unconfirmed)
+                self._deliveries[key] = _Delivery(seen.process_id, directive.sequence, updates, *unconfirmed)
                 (list_holders if updates and has_list else destinations).append(key)
         if list_holders:
             self._actions.append(Send(list_holders, abbreviate_directive(directive)))

@@ -20,8 +20,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.secret_sharing import SECRET_SIZE, SHARE_SIZE, combine_shares, split_secret
 from swarmledger.merge.schema import Buffer
-from swarmledger.protocol.secret_sharing import SECRET_SIZE, SHARE_SIZE, combine_shares, split_secret
 
 ShareVector = Sequence[bytes]
 """One holder's share of each seed of a site."""

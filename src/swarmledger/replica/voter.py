@@ -22,9 +22,9 @@ from swarmledger.ledger.members import INCARNATION_SIZE
 from swarmledger.ledger.segment import Committed
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.actions import Action, Environment, ValidateValue
 from swarmledger.protocol.messages import Directive, ModelId
 from swarmledger.protocol.phases import log_phase
+from swarmledger.replica.actions import Action, Environment, ValidateValue
 
 logger = logging.getLogger(__name__)
 

@@ -14,7 +14,6 @@ should be true, and emits the actions that close the gap. Each piece of state ha
 | The ledger | `commit_checkpoint` and `commit_record` |
 """
 
-import importlib.metadata
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -29,22 +28,10 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, create_record
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.actions import (
-    Action,
-    Call,
-    Environment,
-    FetchCheckpoint,
-    FindFork,
-    ValidateRecords,
-    ValidateValue,
-    Write,
-)
-from swarmledger.protocol.election import Election
-from swarmledger.protocol.entry_builder import EntryBuilder
+from swarmledger.masking.ring import RoundRing
+from swarmledger.planning.planner import Planner
+from swarmledger.planning.secure_planner import SecurePlanner
 from swarmledger.protocol.failure_detector import FailureDetector, LinkActivity, Observation
-from swarmledger.protocol.heartbeats import Heartbeats
-from swarmledger.protocol.latest_round import LatestRound
-from swarmledger.protocol.leader import Leader
 from swarmledger.protocol.messages import (
     AcceptedValueRequest,
     Commit,
@@ -61,16 +48,27 @@ from swarmledger.protocol.messages import (
     get_head_prefix,
 )
 from swarmledger.protocol.phases import log_phase
-from swarmledger.protocol.planner import Planner
-from swarmledger.protocol.quorum import Quorum
-from swarmledger.protocol.replication import LedgerHead, Replication
-from swarmledger.protocol.ring import RoundRing
-from swarmledger.protocol.round_clock import RoundClock
-from swarmledger.protocol.secure_planner import SecurePlanner
 from swarmledger.protocol.status_table import StatusTable
-from swarmledger.protocol.voter import Voter
-
-SOFTWARE_VERSION = importlib.metadata.version("swarmledger")
+from swarmledger.protocol.version import SOFTWARE_VERSION
+from swarmledger.replica.actions import (
+    Action,
+    Call,
+    Environment,
+    FetchCheckpoint,
+    FindFork,
+    ValidateRecords,
+    ValidateValue,
+    Write,
+)
+from swarmledger.replica.election import Election
+from swarmledger.replica.entry_builder import EntryBuilder
+from swarmledger.replica.heartbeats import Heartbeats
+from swarmledger.replica.latest_round import LatestRound
+from swarmledger.replica.leader import Leader
+from swarmledger.replica.quorum import Quorum
+from swarmledger.replica.replication import LedgerHead, Replication
+from swarmledger.replica.round_clock import RoundClock
+from swarmledger.replica.voter import Voter
 
 
 class Replica:
@@ -89,7 +87,7 @@ class Replica:
     ) -> None:
         self.key = signer.key
         self.history = history
-        self.session = environment.create_token(8)
+        self.process_id = environment.create_token(8)
         self.environment = environment
         self._actions: list[Action] = []
         self.detector = FailureDetector(signer.key, self._has_quorum)
@@ -248,7 +246,7 @@ class Replica:
             **asdict(get_progress()),
         )
         self._heartbeat_count += 1
-        heartbeat = Heartbeat(self.session, self._heartbeat_count, now, status, progress)
+        heartbeat = Heartbeat(self.process_id, self._heartbeat_count, now, status, progress)
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, now)
         self.table.record_changes()
         self._heartbeats.send_heartbeat(heartbeat, election.expected_leader, now)

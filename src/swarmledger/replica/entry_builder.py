@@ -7,7 +7,7 @@ from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Decision, Entry
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.actions import Environment
+from swarmledger.planning.planner import Planner
 from swarmledger.protocol.changes import (
     ChangeSet,
     has_voting_majority,
@@ -18,8 +18,8 @@ from swarmledger.protocol.changes import (
 )
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
-from swarmledger.protocol.planner import Planner
 from swarmledger.protocol.status_table import StatusTable
+from swarmledger.replica.actions import Environment
 
 # Bounds the entry's size if two data directories of one member keep superseding each other.
 _MAX_DECISION_COUNT = 1000
@@ -37,7 +37,7 @@ class EntryBuilder:
         now: float,
     ) -> None:
         self.planner = planner
-        self.handover_model: ModelId | None = None
+        self.required_model: ModelId | None = None
         """The model that the next members must store, or the target of a revert, which the members must verify."""
         self._history = history
         self._table = table
@@ -103,7 +103,7 @@ class EntryBuilder:
         self._revert_started_at = self._revert_started_at or now
         if self.is_model_available(revert.model_hash):
             return True
-        self.handover_model = ModelId(revert.model_hash, revert.manifest_hash)
+        self.required_model = ModelId(revert.model_hash, revert.manifest_hash)
         return now - self._revert_started_at < tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds
 
     def _run_merge(self, deadline: float, now: float) -> Entry | None:
@@ -115,11 +115,13 @@ class EntryBuilder:
             log_phase(round_number, f"sealed {len(plan.updates)} updates")
         if (plan.owner_weights, plan.excluded_owners) != (previous.owner_weights, previous.excluded_owners):
             log_phase(round_number, f"planned owner weights {list(plan.owner_weights)} without {plan.excluded_owners}")
-        if plan.model is None or not (plan.updates or plan.is_void or self._environment.get_pending().approved):
-            self.handover_model = self._handover_started_at = None
+        if plan.model is None or not (
+            plan.updates or plan.commits_base_model or self._environment.get_pending().approved
+        ):
+            self.required_model = self._handover_started_at = None
             return None
         entry = self._build_entry(plan.model, None, now)
-        return entry if entry and (entry.updates or plan.is_void or entry.proposals) else None
+        return entry if entry and (entry.updates or plan.commits_base_model or entry.proposals) else None
 
     def _has_unseen_members(self, now: float) -> bool:
         """A reachable member gets one failure timeout to report to a new leader, so that the plan includes it."""
@@ -140,7 +142,7 @@ class EntryBuilder:
         changes = select_changes(state, pending, statuses, revert=revert)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
-            self.handover_model, self._handover_started_at = model, self._handover_started_at or now
+            self.required_model, self._handover_started_at = model, self._handover_started_at or now
             wait_seconds = max(state.settings.round_interval_seconds, 2 * self._detector.timeout_seconds)
             if now - self._handover_started_at < wait_seconds:
                 return None

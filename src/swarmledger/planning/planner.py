@@ -21,24 +21,24 @@ from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, 
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.bottlenecks import (
+from swarmledger.planning.bottlenecks import (
     count_waiting_receivers,
     find_awaited_sources,
     find_bottlenecks,
     find_late_sources,
     predict_delays,
 )
-from swarmledger.protocol.deadlines import get_grace_seconds
-from swarmledger.protocol.failure_detector import FailureDetector, Observation
-from swarmledger.protocol.member_table import MemberTable
-from swarmledger.protocol.messages import Directive, MergeProgress, ModelId, compute_plan_id
-from swarmledger.protocol.owners import (
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.owners import (
     Owners,
     assign_single_owners,
     can_own_chunks,
     compute_owner_weights,
     find_slow_machines,
 )
+from swarmledger.protocol.deadlines import get_grace_seconds
+from swarmledger.protocol.failure_detector import FailureDetector, Observation
+from swarmledger.protocol.messages import Directive, MergeProgress, ModelId, compute_plan_id
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +52,7 @@ class RoundPlan(NamedTuple):
     drop_reasons: tuple[tuple[int, ExclusionReason], ...] = ()
     model: ModelId | None = None
     """The model to propose. Without `updates` it is the previous one, for a round that only applies changes."""
-    is_void: bool = False
+    commits_base_model: bool = False
     """Whether the round commits `model` even without a change, because outliers leave fewer than `min_updates`."""
     extended_deadline: float | None = None
     """Set while the round waits for a recovering peer. The next deadline follows it by an interval."""
@@ -89,11 +89,11 @@ class Planner:
         self._merge_id = b""
         self._mergeable: dict[Key, UpdateHeader] = {}
         # The input of the outlier rule. It keeps a dropped update, whose absence could otherwise admit an outlier.
-        self._considered: dict[Key, UpdateHeader] = {}
+        self._outlier_inputs: dict[Key, UpdateHeader] = {}
         self._outliers: set[Key] = set()
         self._now = self._deadline = self._planned_at = self._scattered_at = -math.inf
         self._next_review_at = self._reviewable_at = self._progressed_at = self._last_overdue_at = -math.inf
-        self._timely_at = math.inf
+        self._last_undelayed_at = math.inf
         self._extended_until: float | None = None
         self._awaited_keys: set[Key] = set()
         self._delivered: set[int] = set()
@@ -108,7 +108,7 @@ class Planner:
     @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
         listed_keys = {update.signer for update in self.plan.updates}
-        return tuple(update for key, update in self._considered.items() if key not in listed_keys)
+        return tuple(update for key, update in self._outlier_inputs.items() if key not in listed_keys)
 
     def adopt_directive(self, directive: Directive, deadline: float, now: float) -> None:
         """Continue the previous leader's plan, so that the members keep the work that they have done for it."""
@@ -117,8 +117,8 @@ class Planner:
         if directive.updates and (now >= deadline or self._state.settings.close_early):
             self.plan = self.plan._replace(drop_reasons=directive.drop_reasons)
             self._table.record_changes(now)
-            self._considered = self._table.announced | {update.signer: update for update in directive.updates}
-            self._outliers = self._state.find_outliers(self._considered.values())
+            self._outlier_inputs = self._table.announced | {update.signer: update for update in directive.updates}
+            self._outliers = self._state.find_outliers(self._outlier_inputs.values())
             self._seal_updates(update for update in directive.updates if update.signer not in self._outliers)
 
     def update_plan(self, deadline: float, now: float) -> RoundPlan:
@@ -128,7 +128,9 @@ class Planner:
         # The only holder of a result may be too slow to serve it, and the commit needs a majority's results anyway.
         models = [result.model for result in table.results.values() if result.merge_id == self._merge_id]
         is_merged = len(models) >= min(2, self._members.majority)
-        self.plan = self.plan._replace(model=models[0] if is_merged else None, is_void=False, extended_deadline=None)
+        self.plan = self.plan._replace(
+            model=models[0] if is_merged else None, commits_base_model=False, extended_deadline=None
+        )
         if not is_merged and now >= max(self._next_review_at, self._reviewable_at):
             self._next_review_at = now + self._detector.tick_seconds
             self._select_mergeable_updates()
@@ -172,8 +174,8 @@ class Planner:
         get_group_index, table = self._members.get_group_index, self._table
         owned_groups = set(map(get_group_index, table.candidates))
         updates = {key: update for key, update in table.announced.items() if get_group_index(key) in owned_groups}
-        self._considered |= updates
-        self._outliers = self._state.find_outliers(self._considered.values())
+        self._outlier_inputs |= updates
+        self._outliers = self._state.find_outliers(self._outlier_inputs.values())
         self._mergeable = {key: update for key, update in updates.items() if key not in self._outliers}
 
     def _collect_updates(self) -> None:
@@ -182,9 +184,15 @@ class Planner:
         is_submitting = bool(table.submitting) and now < self._deadline + grace_seconds
         is_complete = state.settings.close_early and not table.expected
         if not self._can_merge(self._count_mergeable_updates()):
-            is_void = self._can_merge(len(self._mergeable) + len(self._outliers))
-            if state.configuration.is_paused or (is_overdue and not is_submitting) or (is_void and is_complete):
-                self.plan = self.plan._replace(model=ModelId(state.model_hash, state.manifest_hash), is_void=is_void)
+            commits_base_model = self._can_merge(len(self._mergeable) + len(self._outliers))
+            if (
+                state.configuration.is_paused
+                or (is_overdue and not is_submitting)
+                or (commits_base_model and is_complete)
+            ):
+                self.plan = self.plan._replace(
+                    model=ModelId(state.model_hash, state.manifest_hash), commits_base_model=commits_base_model
+                )
             self._last_overdue_at = now if is_overdue else -math.inf
             return
         if is_overdue:
@@ -389,8 +397,8 @@ class Planner:
         own_index = self._members.indices[detector.key]
         report_count = sum(own_index in observation.status.silent_members for observation in online.values())
         is_delayed = report_count >= max(2, len(online) / 3) or detector.key in detector.congested_keys
-        self._timely_at = min(self._timely_at, self._now) if is_delayed else self._now
-        if self._now - self._timely_at > 2 * self._detector.timeout_seconds:
+        self._last_undelayed_at = min(self._last_undelayed_at, self._now) if is_delayed else self._now
+        if self._now - self._last_undelayed_at > 2 * self._detector.timeout_seconds:
             self.plan = self.plan._replace(resignation_reason="its heartbeats reach the members late")
 
     def _check_progress(self, processed_chunk_count: int) -> None:

@@ -16,12 +16,12 @@ from numpy.typing import NDArray
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import ReplicaCount
+from swarmledger.protocol.messages import ModelCopyCount
 
 _HELD, _MISSING, _UNKNOWN = range(3)
 
 
-class ReplicaState(enum.IntEnum):
+class ModelCopyState(enum.IntEnum):
     REPLICATED = 0
     """A majority reports the model."""
     UNCONFIRMED = 1
@@ -64,22 +64,22 @@ def count_reports(reports: Iterable[Observation], last_round: int) -> tuple[NDAr
     return held_counts, missing_counts
 
 
-def count_replicas(state: StudyState, online: Mapping[Key, Observation]) -> ReplicaCount | None:
+def count_replicas(state: StudyState, online: Mapping[Key, Observation]) -> ModelCopyCount | None:
     """Return the state of each round up to the last that a majority reports, or None if no majority is online."""
     members = state.members
     reports = {key: report for key, report in online.items() if key in members}
     if len(reports) < members.majority:
         return None
     held_counts, missing_counts = count_reports(reports.values(), state.round)
-    states = np.where(held_counts >= members.majority, ReplicaState.REPLICATED, ReplicaState.UNCONFIRMED)
+    states = np.where(held_counts >= members.majority, ModelCopyState.REPLICATED, ModelCopyState.UNCONFIRMED)
     if (is_under_replicated := missing_counts > len(members) - members.majority).any():
         has_no_source = count_reports(online.values(), state.round)[0] == 0
         intact_reports = (report for report in reports.values() if not report.status.voter.has_lost_state)
-        states[is_under_replicated] = ReplicaState.UNDER_REPLICATED
+        states[is_under_replicated] = ModelCopyState.UNDER_REPLICATED
         states[has_no_source & (count_reports(intact_reports, state.round)[1] >= members.majority)] = (
-            ReplicaState.UNAVAILABLE
+            ModelCopyState.UNAVAILABLE
         )
-        states[has_no_source & (missing_counts == len(members))] = ReplicaState.LOST
+        states[has_no_source & (missing_counts == len(members))] = ModelCopyState.LOST
     recovering_incarnations = tuple(
         incarnation
         for key, report in reports.items()
@@ -88,4 +88,4 @@ def count_replicas(state: StudyState, online: Mapping[Key, Observation]) -> Repl
     )
     round_count = np.flatnonzero(held_counts + missing_counts >= members.majority).max(initial=-1) + 1
     encoded_states = zlib.compress(states[:round_count].astype(np.uint8).tobytes())
-    return ReplicaCount(encoded_states, len(reports), recovering_incarnations)
+    return ModelCopyCount(encoded_states, len(reports), recovering_incarnations)

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
-from swarmledger.protocol.election import Election
-from swarmledger.protocol.quorum import Quorum
 from swarmledger.protocol.status_table import StatusTable
+from swarmledger.replica.election import Election
+from swarmledger.replica.quorum import Quorum
 
 _MAX_ROUND_COUNT = 200
 

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.actions import Action, Environment, Send
 from swarmledger.protocol.messages import Heartbeat, LeaverNotice, Status
 from swarmledger.protocol.status_table import StatusTable
+from swarmledger.replica.actions import Action, Environment, Send
 
 
 class Heartbeats:

@@ -13,10 +13,10 @@ from swarmledger.consensus.proposer import VoterReport
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.actions import Action, Call
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
+from swarmledger.replica.actions import Action, Call
 
 
 @dataclasses.dataclass

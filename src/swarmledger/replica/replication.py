@@ -17,10 +17,10 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, create_segment, find_fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
-from swarmledger.protocol.actions import Action, Call, Environment, FetchCheckpoint, FindFork, ValidateRecords
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import EntriesReply, EntriesRequest, get_head_prefix
-from swarmledger.protocol.voter import Voter
+from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, ValidateRecords
+from swarmledger.replica.voter import Voter
 
 logger = logging.getLogger(__name__)
 

@@ -13,11 +13,11 @@ from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, 
 from swarmledger.ledger.history import History
 from swarmledger.ledger.masked_sums import select_summable_updates
 from swarmledger.ledger.signing import Key
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.seeds import get_share_threshold
+from swarmledger.planning.planner import Planner, RoundPlan
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.masking import get_share_threshold
 from swarmledger.protocol.messages import Directive, ModelId, compute_plan_id
-from swarmledger.protocol.planner import Planner, RoundPlan
-from swarmledger.protocol.ring import RoundRing
 from swarmledger.protocol.sum_holders import assign_sum_holders, compute_list_plan_id
 
 logger = logging.getLogger(__name__)
@@ -53,7 +53,7 @@ class SecurePlanner(Planner):
             super().update_plan(deadline, now)
         if self._is_unrecoverable:
             base = ModelId(self._state.model_hash, self._state.manifest_hash)
-            self.plan = self.plan._replace(updates=(), model=base, is_void=True, resignation_reason=None)
+            self.plan = self.plan._replace(updates=(), model=base, commits_base_model=True, resignation_reason=None)
         plan, masked = self.plan, None
         if self._decided is None and plan.updates and self._is_list_secured():
             masked = MaskedList(
@@ -67,8 +67,8 @@ class SecurePlanner(Planner):
             return ExclusionReason.SUM_UNRECOVERABLE
         reason = super().get_exclusion_reason(key)
         is_unexplained = reason in (ExclusionReason.DEADLINE_MISSED, ExclusionReason.NO_MERGE)
-        if is_unexplained and key in self._considered and (self.plan.updates or self.plan.is_void):
-            if any(earlier.is_repeated for earlier in self._considered[key].earlier_sums):
+        if is_unexplained and key in self._outlier_inputs and (self.plan.updates or self.plan.commits_base_model):
+            if any(earlier.is_repeated for earlier in self._outlier_inputs[key].earlier_sums):
                 return ExclusionReason.REPEATED_UPDATE
             if self._members.get_group_index(key) not in self._list_groups():
                 return ExclusionReason.TOO_FEW_UPDATES
@@ -83,8 +83,8 @@ class SecurePlanner(Planner):
     def _adopt_list(self, decided: MaskedList, now: float) -> None:
         self._decided, self._progressed_at, self._recoverable_at, self._late_since = decided, now, now, {}
         self._mergeable = {update.signer: update for update in decided.updates}
-        self._considered = self._mergeable | {update.signer: update for update in decided.excluded_updates}
-        self._outliers = self._state.find_outliers(self._considered.values())
+        self._outlier_inputs = self._mergeable | {update.signer: update for update in decided.excluded_updates}
+        self._outliers = self._state.find_outliers(self._outlier_inputs.values())
         self._merge_id = compute_merge_id(self._state.entry_hash, decided.updates, decided.scale)
         self.plan = self.plan._replace(updates=decided.updates, scale=decided.scale)
 
@@ -101,8 +101,8 @@ class SecurePlanner(Planner):
     def _collect_updates(self) -> None:
         """Updates that are enough in number, but not in one group, wait for the sites that can still announce."""
         super()._collect_updates()
-        if self.plan.is_void and self._table.expected and self._can_merge(len(self._mergeable)):
-            self.plan = self.plan._replace(is_void=False)
+        if self.plan.commits_base_model and self._table.expected and self._can_merge(len(self._mergeable)):
+            self.plan = self.plan._replace(commits_base_model=False)
 
     def _seal_updates(self, updates: Iterable[UpdateHeader]) -> None:
         summable = select_summable_updates(self._members, updates)
@@ -139,7 +139,7 @@ class SecurePlanner(Planner):
 
     def _is_secured(self, key: Key, plan_id: bytes) -> bool:
         observation = self._detector.online.get(key)
-        return observation is not None and observation.status.secured_plan_id == plan_id
+        return observation is not None and observation.status.stored_plan_id == plan_id
 
     def _is_list_secured(self) -> bool:
         """Return whether all owners hold their sums and shares, and enough members hold shares to outlive one more.

@@ -11,14 +11,14 @@ from swarmledger.ledger.entry import Ballot
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.actions import Environment
-from swarmledger.protocol.directives import expand_directive
-from swarmledger.protocol.leader import Leader
 from swarmledger.protocol.messages import Directive
 from swarmledger.protocol.phases import log_phase
-from swarmledger.protocol.quorum import Quorum
 from swarmledger.protocol.status_table import StatusTable
-from swarmledger.protocol.voter import Voter
+from swarmledger.replica.actions import Environment
+from swarmledger.replica.directives import expand_directive
+from swarmledger.replica.leader import Leader
+from swarmledger.replica.quorum import Quorum
+from swarmledger.replica.voter import Voter
 
 logger = logging.getLogger(__name__)
 
@@ -88,13 +88,13 @@ class Election:
         ballots = [
             item.led_ballot for key, item in table.coordinators.items() if key in table.current and key != self._key
         ]
-        rival_ballot = max(filter(None, ballots), default=None)
-        if self.leadership is not None and (reason := self._check_leadership(self.leadership, rival_ballot)):
+        candidate_ballot = max(filter(None, ballots), default=None)
+        if self.leadership is not None and (reason := self._check_leadership(self.leadership, candidate_ballot)):
             self._resign(reason, now)
         if self.leadership is None:
-            if rival_ballot is None and self.leader is not None:
+            if candidate_ballot is None and self.leader is not None:
                 self._pass_turn(self.leader, now)
-            self.leader = rival_ballot.proposer if rival_ballot else None
+            self.leader = candidate_ballot.proposer if candidate_ballot else None
             self.is_candidate = self.leader is None and self._is_own_turn(now)
             if self.is_candidate:
                 self._start_ballot(now)
@@ -108,17 +108,17 @@ class Election:
                 self._next_campaign_at = now + tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
         return record
 
-    def _check_leadership(self, leadership: Leader, rival_ballot: Ballot | None) -> str | None:
+    def _check_leadership(self, leadership: Leader, candidate_ballot: Ballot | None) -> str | None:
         """Return a reason to resign. After a decision, the ballot continues in the next instance."""
         ballot, position = leadership.prepare.ballot, self._history.state.position
         if not self._table.counter.has_quorum:
             return "no majority is reachable"
-        if rival_ballot is not None and rival_ballot > ballot:
+        if candidate_ballot is not None and candidate_ballot > ballot:
             return "another member leads a higher ballot"
         if ballot.incarnation != self._voter.state.incarnation:
             return "the data directory has a new incarnation"
         if leadership.prepare.position != position:
-            if (named_incarnations := self._name_incarnations()) is None:
+            if (named_incarnations := self._find_quorum_incarnations()) is None:
                 return "this peer cannot propose the round's next decision"
             leadership.open_instance(Prepare(position, ballot, named_incarnations))
         return None
@@ -162,10 +162,10 @@ class Election:
             return key == self._key or key in self._detector.online
         return key == self._key or self._environment.has_route(key)
 
-    def _name_incarnations(self) -> dict[Key, bytes] | None:
+    def _find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot of this peer must name, or None if it cannot start one."""
         self._table.counter.set_report(self._key, self._voter.create_report())
-        named_incarnations = self._table.counter.name_incarnations()
+        named_incarnations = self._table.counter.find_quorum_incarnations()
         return named_incarnations if self._voter.is_trusted or named_incarnations else None
 
     def _has_all_heartbeats(self, now: float) -> bool:
@@ -179,7 +179,7 @@ class Election:
         state, voter, current = self._history.state, self._voter, self._table.current
         if not self._quorum.is_recovered or voter.distrust_cause is not None or self._key not in current:
             return
-        named_incarnations = self._name_incarnations()
+        named_incarnations = self._find_quorum_incarnations()
         if named_incarnations is None or (named_incarnations and not self._has_all_heartbeats(now)):
             return
         # On a slow link, outdated statuses would win the pre-vote. They count only if no other leader emerges.

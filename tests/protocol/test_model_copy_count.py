@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmledger.protocol.replica_count import ReplicaState, count_replicas, decode_rounds, encode_missing_rounds
+from swarmledger.protocol.model_copy_count import ModelCopyState, count_replicas, decode_rounds, encode_missing_rounds
 
 LAST_ROUND = 5
 REPORTS = st.tuples(st.integers(0, LAST_ROUND + 2), st.sets(st.integers(0, LAST_ROUND + 2)), st.booleans())
@@ -40,21 +40,21 @@ def test_states_match_a_count_per_round(member_count, reports):
         if len(informed & members) < majority:
             break
         if len(holders & members) >= majority:
-            expected.append(ReplicaState.REPLICATED)
+            expected.append(ModelCopyState.REPLICATED)
         elif not holders and lacking == members:
-            expected.append(ReplicaState.LOST)
+            expected.append(ModelCopyState.LOST)
         elif not holders and sum(not reports[key][2] for key in lacking) >= majority:
-            expected.append(ReplicaState.UNAVAILABLE)
+            expected.append(ModelCopyState.UNAVAILABLE)
         else:
             may_be_replicated = len(members - lacking) >= majority
-            expected.append(ReplicaState.UNCONFIRMED if may_be_replicated else ReplicaState.UNDER_REPLICATED)
+            expected.append(ModelCopyState.UNCONFIRMED if may_be_replicated else ModelCopyState.UNDER_REPLICATED)
     result = count(member_count, reports)
     assert (decode_rounds(result.states, LAST_ROUND).tolist() if result else []) == expected
 
 
 def test_count_of_a_long_study_with_many_members_stays_small():
     result = count(1000, dict.fromkeys(range(1000), (50_000, range(0, 50_000, 1000), False)), 50_000)
-    assert (decode_rounds(result.states, 50_000) == ReplicaState.LOST).sum() == 50
+    assert (decode_rounds(result.states, 50_000) == ModelCopyState.LOST).sum() == 50
     assert len(result.states) < 300
 
 

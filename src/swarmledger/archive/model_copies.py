@@ -12,9 +12,9 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import ReplicaCount
-from swarmledger.protocol.replica_count import (
-    ReplicaState,
+from swarmledger.protocol.messages import ModelCopyCount
+from swarmledger.protocol.model_copy_count import (
+    ModelCopyState,
     count_replicas,
     count_reports,
     decode_rounds,
@@ -25,7 +25,7 @@ from swarmledger.protocol.replica_count import (
 _MAX_HOP_COUNT = 2
 
 
-class ReplicaTracker:
+class ModelCopyTracker:
     """A disk may be erased, by a leaver or for the next replacement, only when no obtainable model depends on it.
 
     `get_online` returns the latest heartbeat of each online peer, this one included.
@@ -41,7 +41,7 @@ class ReplicaTracker:
     ) -> None:
         self.missing_rounds = encode_missing_rounds(history.state.round, store.missing, history.first_round)
         """This peer's report."""
-        self.count: ReplicaCount | None = None
+        self.count: ModelCopyCount | None = None
         self.lost_hashes = lost_hashes
         """The retained models that every member lacked at one time, and that have not been found since."""
         self._key = key
@@ -65,23 +65,23 @@ class ReplicaTracker:
         self.count = self._select_count(online)
         states = decode_rounds(self.count.states if self.count else b"", state.round)
         # A new disk may lack the model of every round, which is too many to visit in each tick.
-        if not self.lost_hashes and not (states == ReplicaState.LOST).any():
+        if not self.lost_hashes and not (states == ModelCopyState.LOST).any():
             return
         self.lost_hashes = frozenset(
             model_hash
             for round_number, model_hash in missing.items()
-            if (replica_state := self.get_state(round_number)) == ReplicaState.LOST
-            or (model_hash in self.lost_hashes and replica_state != ReplicaState.REPLICATED)
+            if (replica_state := self.get_state(round_number)) == ModelCopyState.LOST
+            or (model_hash in self.lost_hashes and replica_state != ModelCopyState.REPLICATED)
         )
 
-    def handle_leaver_notice(self, count: ReplicaCount | None) -> None:
+    def handle_leaver_notice(self, count: ModelCopyCount | None) -> None:
         history = self._history
         if count is None or not history.is_complete or (departure := history.departures.get(self._key)) is None:
             return
         states = decode_rounds(count.states, departure.round)
         held_rounds = [number for number, value in history.retained.model_hashes.items() if value in self._store.held]
         if len(states) > departure.round and all(
-            states[number] == ReplicaState.REPLICATED for number in held_rounds if number <= departure.round
+            states[number] == ModelCopyState.REPLICATED for number in held_rounds if number <= departure.round
         ):
             self._released_round = departure.round
 
@@ -100,23 +100,24 @@ class ReplicaTracker:
             return True
         if first_round := self._history.first_round:
             states = decode_rounds(self.count.states if self.count else b"", state.round)[:first_round]
-            if not is_count_current or (states == ReplicaState.REPLICATED).sum() < first_round:
+            if not is_count_current or (states == ModelCopyState.REPLICATED).sum() < first_round:
                 return False
         return all(
-            is_count_current and self.get_state(number) not in (ReplicaState.UNCONFIRMED, ReplicaState.UNDER_REPLICATED)
+            is_count_current
+            and self.get_state(number) not in (ModelCopyState.UNCONFIRMED, ModelCopyState.UNDER_REPLICATED)
             for number in self._store.missing
             if number <= self._recovery[1]
         )
 
     def get_state(self, round_number: int) -> int:
         states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
-        return int(states[round_number]) if round_number < len(states) else ReplicaState.UNCONFIRMED
+        return int(states[round_number]) if round_number < len(states) else ModelCopyState.UNCONFIRMED
 
     def list_under_replicated_rounds(self) -> list[int]:
         """Return the retained rounds whose model is on no majority, except the lost ones."""
         retained = self._history.retained.model_hashes
         states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
-        rounds = (states >= ReplicaState.UNDER_REPLICATED).nonzero()[0].tolist()
+        rounds = (states >= ModelCopyState.UNDER_REPLICATED).nonzero()[0].tolist()
         return [number for number in rounds if number in retained and retained[number] not in self.lost_hashes]
 
     def list_obtainable_rounds(self) -> list[int]:
@@ -135,7 +136,7 @@ class ReplicaTracker:
             and key != self._key
         ]
 
-    def _select_count(self, online: Mapping[Key, Observation]) -> ReplicaCount | None:
+    def _select_count(self, online: Mapping[Key, Observation]) -> ModelCopyCount | None:
         """Prefer the most complete count: a new or former leader hears only some of the members."""
         counts = [
             count

@@ -7,9 +7,9 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, check_update_header
+from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import MergeResult, Status
-from swarmledger.protocol.owners import can_own_chunks
 
 logger = logging.getLogger(__name__)
 
