@@ -17,7 +17,7 @@ from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.views import describe_change, describe_entry
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.view import PeerView
-from swarmledger.replica.replica import SOFTWARE_VERSION
+from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.storage.database import Database
 from swarmledger.text import format_change
 
