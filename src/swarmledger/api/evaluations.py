@@ -24,8 +24,8 @@ class _EvaluationQuery(msgspec.Struct):
 
 
 class _EvaluationBody(msgspec.Struct, forbid_unknown_fields=True):
-    sample_count: int
     metrics: dict[str, float]
+    sample_count: int | None = None
 
 
 def create_scoreboard(peer: Peer) -> Scoreboard:

@@ -80,9 +80,17 @@ class Client:
                     backoff.handle_error(error)
 
     def submit_evaluation(
-        self, round_number: int, metrics: Metrics, sample_count: SupportsIndex, timeout_seconds: float | None = 300
+        self,
+        round_number: int,
+        metrics: Metrics,
+        sample_count: SupportsIndex | None = None,
+        timeout_seconds: float | None = 300,
     ) -> None:
-        """Report this site's score of the model of `round_number`. Retries outages for `timeout_seconds`."""
+        """Report this site's score of the model of `round_number`. Retries outages for `timeout_seconds`.
+
+        `sample_count` is the number of samples behind `metrics`. Without it, the score has the weight of the site's
+        last merged update, and no output states a count.
+        """
         evaluation, backoff = create_evaluation(metrics, sample_count), Backoff(timeout_seconds)
         while not self.dry_run:
             try:

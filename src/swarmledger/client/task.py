@@ -77,13 +77,17 @@ class Task:
         step_count: SupportsIndex | None = None,
         metrics: Metrics | None = None,
         base_model_metrics: Metrics | None = None,
+        evaluation_sample_count: SupportsIndex | None = None,
         timeout_seconds: float | None = None,
     ) -> Outcome:
         """Upload the full `weights`, and return once the peer has taken them or the round no longer can.
 
+        `evaluation_sample_count` is the number of samples behind `base_model_metrics`.
         An invalid update raises `RequestError`. Outages are retried, for at most `timeout_seconds` if that is given.
         """
-        update = Update(self._base_model, weights, sample_count, step_count, metrics, base_model_metrics)
+        update = Update(
+            self._base_model, weights, sample_count, step_count, metrics, base_model_metrics, evaluation_sample_count
+        )
         if self._dry_run:
             update.check_values()
             logger.warning("dry run: the update for round %d is valid and was not submitted", self.round)

@@ -19,7 +19,7 @@ from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, Model
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import check_update_fields
+from swarmledger.ledger.entry import check_sample_count, check_update_fields
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, NUMPY_DTYPES, SchemaError, TensorSpec, describe_tensor
@@ -46,6 +46,7 @@ class Update:
         step_count: SupportsIndex | None = None,
         metrics: Metrics | None = None,
         base_model_metrics: Metrics | None = None,
+        evaluation_sample_count: SupportsIndex | None = None,
     ) -> None:
         self.round = base_model.round + 1
         self._layout = base_model.layout
@@ -58,6 +59,9 @@ class Update:
         }
         self._query: dict[str, object] = {"base_model_hash": base_model.model_hash, "sample_count": self._sample_count}
         self._query |= {} if steps is None else {"step_count": steps}
+        if evaluation_sample_count is not None:
+            count = convert_sample_count("evaluation_sample_count", evaluation_sample_count)
+            self._query["evaluation_sample_count"] = count
         self._query |= {name: msgspec.json.encode(table) for name, table in tables.items()}
         with _convert_validation_errors():
             check_update_fields(self._sample_count, steps, **tables)
@@ -101,12 +105,20 @@ def encode_weights(weights: Mapping[str, ArrayLike]) -> tuple[ModelLayout, list[
     return layout, [memoryview(layout.header), *tensor_parts]
 
 
-def create_evaluation(metrics: Metrics, sample_count: SupportsIndex) -> dict[str, Any]:
+def create_evaluation(metrics: Metrics, sample_count: SupportsIndex | None) -> dict[str, Any]:
     """Return the body of an evaluation report, or raise InvalidUpdateError if it exceeds the ledger's limits."""
-    count, numbers = convert_count("sample_count", sample_count), convert_metrics("metrics", metrics)
+    count = None if sample_count is None else convert_count("sample_count", sample_count)
+    numbers = convert_metrics("metrics", metrics)
     with _convert_validation_errors():
         check_update_fields(count, None, metrics=numbers)
     return {"sample_count": count, "metrics": numbers}
+
+
+def convert_sample_count(name: str, value: SupportsIndex) -> int:
+    count = convert_count(name, value)
+    with _convert_validation_errors():
+        check_sample_count(name, count)
+    return count
 
 
 def convert_count(name: str, value: SupportsIndex) -> int:

@@ -30,6 +30,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `amplitudes` has the size of the change in each part of the model, from which the leader chooses the ring's scale.
     `matrix_distance` covers only the floats with two or more dimensions, because running variances dominate `distance`.
     `earlier_sums` are the masked sums with an update of this site from the same base model.
+    `evaluation_sample_count` is the number of samples behind `base_model_metrics`, if the trainer stated it.
     """
 
     round: int
@@ -45,16 +46,21 @@ class UpdateHeader(SignedRecord, frozen=True):
     amplitudes: bytes = b""
     matrix_distance: float = 0.0
     earlier_sums: tuple[EarlierSum, ...] = ()
+    evaluation_sample_count: int | None = None
 
 
 class Evaluation(SignedRecord, frozen=True):
-    """A site's signed score of the model of a committed round. A higher `sequence` supersedes a lower one."""
+    """A site's signed scores of the model of a committed round. For each metric, the highest `sequence` wins.
+
+    Unless `is_count_stated`, `sample_count` is only the site's weight in a mean, and no output shows it.
+    """
 
     round: int
     model_hash: bytes
     sequence: int
     sample_count: int
     metrics: dict[str, float]
+    is_count_stated: bool = True
 
 
 class ExclusionReason(enum.IntEnum):
@@ -196,9 +202,13 @@ def find_masked_list(decisions: Iterable[Decision]) -> MaskedList | None:
     return next((decision.masked_list for decision in decisions if decision.masked_list), None)
 
 
-def check_update_fields(sample_count: int, step_count: int | None, **metric_tables: Mapping[str, float]) -> None:
-    if not 1 <= sample_count <= MAX_SAMPLE_COUNT:
-        raise LedgerError(f"sample_count must be from 1 to {MAX_SAMPLE_COUNT}, got {sample_count}")
+def check_sample_count(name: str, count: int | None) -> None:
+    if count is not None and not 1 <= count <= MAX_SAMPLE_COUNT:
+        raise LedgerError(f"{name} must be from 1 to {MAX_SAMPLE_COUNT}, got {count}")
+
+
+def check_update_fields(sample_count: int | None, step_count: int | None, **metric_tables: Mapping[str, float]) -> None:
+    check_sample_count("sample_count", sample_count)
     if step_count is not None and not 0 <= step_count < 2**63:
         raise LedgerError(f"step_count must be from 0 to {2**63 - 1}, got {step_count}")
     for table_name, metrics in metric_tables.items():

@@ -28,6 +28,7 @@ from swarmledger.ledger.entry import (
     UpdateHeader,
     check_certificate,
     check_evaluation,
+    check_sample_count,
     check_update_fields,
     find_masked_list,
 )
@@ -328,6 +329,7 @@ def check_update_header(state: StudyState, header: UpdateHeader, verified_keys: 
     check_update_fields(
         header.sample_count, header.step_count, metrics=header.metrics, base_model_metrics=header.base_model_metrics
     )
+    check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
     if header.signer not in verified_keys and not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")
 

@@ -93,14 +93,17 @@ class Gossip:
         if has_new_proposal or withdraw or self._tasks.loop.time() >= self._next_push_at:
             await self._push_declaration(has_new_proposal=has_new_proposal)
 
-    async def add_evaluation(self, round_number: int, sample_count: int, metrics: dict[str, float]) -> bool:
+    async def add_evaluation(self, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> bool:
         """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
         history = self._history
         async with self._signing_lock:
             own = [item.sequence for item in self.pending.evaluations.values() if item.signer == self._signer.key]
             sequence = self._choose_sequence([*own, history.scoreboard.get_sequence(self._signer.key, round_number)])
             model_hash = history.model_hashes[round_number]
-            unsigned = Evaluation(b"", b"", round_number, model_hash, sequence, sample_count, metrics)
+            weight = sample_count or history.sample_counts.get(self._signer.key, 1)
+            unsigned = Evaluation(
+                b"", b"", round_number, model_hash, sequence, weight, metrics, sample_count is not None
+            )
             records = ProposalRecords((), (), (self._signer.sign_record(unsigned),))
             await self.store_records(records)
         group = self._get_group()
