@@ -9,7 +9,7 @@ from simulator.operators import apply_change
 from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.ledger.governance import AddMember
 from swarmledger.peer.entry_backfill import EntryBackfill
-from swarmledger.protocol import voter
+from swarmledger.replica import voter
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds, wait_until
 
 

@@ -9,8 +9,8 @@ from simulator.faults import FaultInjector
 from simulator.runtime import SimulatedRuntime
 from simulator.schedule import Fault
 from swarmledger.ledger.entry import find_masked_list
+from swarmledger.masking import seeds as masking
 from swarmledger.masking.secret_sharing import SECRET_SIZE
-from swarmledger.protocol import masking
 from swarmledger.round.secure.seeds import compute_masked_id
 from tests.simulator.coalition import Coalition, Recording
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_until
