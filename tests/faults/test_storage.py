@@ -18,15 +18,24 @@ MODEL_PARAMETER_COUNT = 128 * 1024
 
 @pytest.fixture
 def mount_small_disk():
-    """Return a function that moves a data directory to a tmpfs. List this fixture first, so that it ends last."""
+    """Return a function that moves a data directory to a tmpfs, or to ext4 with `block_bytes`.
+
+    List this fixture first, so that it ends last.
+    """
     mounted_paths = []
 
-    def mount(peer, size):
+    def mount(peer, size, block_bytes=None):
         original_path = peer.data_path.rename(peer.path / "original")
         peer.data_path.mkdir()
         command = ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", peer.data_path]
+        if block_bytes and shutil.which("mkfs.ext4"):
+            image_path = peer.path / "disk.img"
+            subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", str(block_bytes), image_path, size], check=True)
+            command = ["mount", "-o", "loop", image_path, peer.data_path]
+        elif block_bytes:
+            pytest.skip("needs mkfs.ext4")
         if not shutil.which("mount") or subprocess.run(command, capture_output=True).returncode:
-            pytest.skip("needs permission to mount a tmpfs")
+            pytest.skip("needs permission to mount a file system")
         mounted_paths.append(peer.data_path)
         shutil.copytree(original_path, peer.data_path, dirs_exist_ok=True)
 
@@ -196,3 +205,19 @@ def test_pruned_models_free_their_disk_space(create_study):
     for peer in cluster:
         wait_until(lambda peer=peer: len(peer.list_model_hashes()) == 1, f"{peer.name} to prune")
         wait_until(lambda peer=peer: not list_deleted_open_files(peer), f"{peer.name} to close the pruned files")
+
+
+def test_killed_peer_restarts_and_verifies_on_a_full_disk_with_small_blocks(mount_small_disk, create_study):
+    (peer,) = cluster = create_study(1, start=False)
+    mount_small_disk(peer, "48m", block_bytes=1024)
+    cluster.start()
+    for _ in range(2):
+        peer.kill()
+        for block_bytes in (65536, 1024, 1024):
+            with open(peer.data_path / "other-application", "ab", buffering=0) as file:
+                with contextlib.suppress(OSError):
+                    while file.write(bytes(block_bytes)):
+                        pass
+                os.fsync(file.fileno())
+        assert run_command("verify", peer.path, check=False).returncode == 0
+        peer.start()

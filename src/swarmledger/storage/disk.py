@@ -10,6 +10,7 @@ import errno
 import functools
 import os
 import sqlite3
+import tempfile
 import weakref
 from collections.abc import Callable
 from pathlib import Path
@@ -23,6 +24,9 @@ from swarmledger.storage.marker import VolatileMarker
 DATABASE_NAME = "ledger.sqlite3"
 _LIBC = ctypes.CDLL(None)
 _SYNC_FILE_RANGE_WRITE = 2
+_LOG_INDEX_STRIDE_BYTES = 4096
+# The index takes 32 KiB, and the file system needs blocks to describe its extents.
+_LOG_INDEX_SPACE_BYTES = 64 * 1024
 _CACHE_LOAD_BYTES = 256 * 1024
 _DIRECTORIES = ("masked", "models", "partial", "scratch")
 
@@ -179,6 +183,7 @@ class LocalDisk:
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME
+        _check_log_index_space(self._root)
         if self._read_only:
             return sqlite3.connect(_get_read_only_uri(path), uri=True, isolation_level=None, timeout=30)
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
@@ -201,6 +206,17 @@ class LocalDisk:
             with contextlib.suppress(FileNotFoundError):
                 self.rename_file(DATABASE_NAME + suffix, f"corrupt-{DATABASE_NAME}{suffix}")
         self.sync_directory(".")
+
+
+def _check_log_index_space(root: Path) -> None:
+    """Raise the file system's error unless the log's index, which SQLite maps into memory, can get all of its blocks.
+
+    SQLite allocates that file by writing one byte in every 4,096. Smaller blocks leave holes, and on a full disk the
+    first write into one raises SIGBUS instead of an error.
+    """
+    if os.access(root, os.W_OK) and os.statvfs(root).f_frsize < _LOG_INDEX_STRIDE_BYTES:
+        with tempfile.TemporaryFile(dir=root) as file:
+            os.posix_fallocate(file.fileno(), 0, _LOG_INDEX_SPACE_BYTES)
 
 
 def _checkpoint_log(connection: sqlite3.Connection) -> None:

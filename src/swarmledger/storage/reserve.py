@@ -39,12 +39,12 @@ def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT]) -> ResultT:
     while True:
         try:
             return operation()
-        except sqlite3.OperationalError as error:
-            may_lack_space = is_disk_full(error) or getattr(error, "sqlite_errorcode", None) in _AMBIGUOUS_CODES
-            if not may_lack_space:
+        except (sqlite3.OperationalError, OSError) as error:
+            sqlite_code = getattr(error, "sqlite_errorcode", None)
+            if not is_disk_full(error) and sqlite_code not in _AMBIGUOUS_CODES:
                 raise
             if not _release_step(disk):
-                if error.sqlite_errorcode == sqlite3.SQLITE_IOERR_WRITE:
+                if sqlite_code == sqlite3.SQLITE_IOERR_WRITE:
                     _check_space(disk)
                 raise
 
