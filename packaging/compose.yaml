@@ -33,6 +33,9 @@ services:
     # PyTorch's data loaders pass batches through shared memory.
     shm_size: 2gb
     environment:
+      # The image has no account for this user ID. PyTorch and Hugging Face need a name and a home for their caches.
+      USER: trainer
+      HOME: /tmp
       SWARMLEDGER_URL: http://peer:7401
       SWARMLEDGER_TOKEN_FILE: /run/secrets/api_token
     # The trainer gets the token and the training data, but not the site's key. The peer gets no training data.
