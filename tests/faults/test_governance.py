@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.support.cluster import wait_until
+from swarmledger.errors import SwarmLedgerError
+from tests.support.cluster import run_command, run_json_command, wait_until
 from tests.support.faults import get_refusal
 from tests.support.invariants import check_invariants
 
@@ -81,3 +82,17 @@ def test_unreachable_min_updates_can_be_lowered(create_study):
     entry = cluster.apply_change(cluster[:2], "set", settings={"min_updates": 2})
     cluster.wait_until_merged(cluster[:2])
     assert len(check_invariants(cluster)[entry["round"] + 1]["updates"]) == 2
+
+
+def test_settings_are_not_lost_in_the_training_table_or_in_a_successor(create_study, tmp_path):
+    cluster = create_study(3)
+    cluster.wait_for_all_voters()
+    for values in ({"training.secureAggregation": True}, {"training": {"stage": {"keep-last": 2}}}):
+        with pytest.raises(SwarmLedgerError, match=r"on the study: set (secure_aggregation|retention\.keep)"):
+            cluster[0].request("POST", "/v1/proposals", {"type": "set", "settings": values})
+    cluster.apply_change(cluster, "set", settings={"secure_aggregation": True})
+    arguments = ["genesis", cluster.study_path, "--continue-from", cluster[0].path, "--round", 0]
+    arguments += ["--output", tmp_path / "successor.json", *(peer.path / "member.json" for peer in cluster)]
+    assert "secure_aggregation from true to false" in run_command(*arguments, check=False).stderr
+    study = run_json_command(*arguments, "--allow-setting-changes")
+    assert study["changed_settings"] == ["secure_aggregation from true to false"]

@@ -26,6 +26,10 @@ def read_study(tmp_path, text):
         ("[training]\nretention.keep_last = 5", "retention has no effect"),
         ("[training]\nkeep_last = 5", r"move it below \[retention\]"),
         ("[retention]\nclose_early = true", r"close_early has no effect below \[retention\]"),
+        ("[training]\nsecure-aggregation = true", "move it above .* as secure_aggregation"),
+        ("[training]\nSecureAggregation = true", "as secure_aggregation"),
+        ("[training]\nsecure_agregation = true", "as secure_aggregation"),
+        ("[training]\nKeepLast = 5", r"below \[retention\], as keep_last"),
         ("keep_last = 5", r"move it below \[retention\]"),
         ("round_interval = 5", "unknown key 'round_interval'; did you mean round_interval_seconds"),
         ("[Retention]", "did you mean retention"),
@@ -77,3 +81,8 @@ def test_invalid_member_record_names_the_cause(tmp_path, fields, message):
     (tmp_path / "member.json").write_text(json.dumps(format_member(generate_site("a", None).member) | fields))
     with pytest.raises(SwarmLedgerError, match=f"member.json.*{message}"):
         read_member(tmp_path / "member.json")
+
+
+@pytest.mark.parametrize("key", ["max_steps_per_epoch", "keep_last_n", "max_steps", "min_lr", "names", "clip_norm"])
+def test_training_key_that_only_resembles_a_setting_is_accepted(tmp_path, key):
+    assert read_study(tmp_path, f"[training]\n{key} = 5").training == {key: 5}

@@ -31,6 +31,7 @@ from swarmledger.site.founding import check_study_id, create_genesis, encode_gen
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.study_file import read_study_settings
+from swarmledger.site.successor import check_successor_settings, list_setting_changes
 from swarmledger.text import format_bytes
 
 _SECONDS_PER_DAY = 86400
@@ -86,6 +87,7 @@ def init_command(
 @click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The genesis.json to create.")
 @click.option("--continue-from", metavar="SITE_DIR", type=DIRECTORY, help="A site of the study to continue.")
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="The round of that study to continue from.")
+@click.option("--allow-setting-changes", is_flag=True, help="Let the successor undo settings that were agreed.")
 @json_option
 def genesis_command(
     study_path: Path,
@@ -94,6 +96,7 @@ def genesis_command(
     output_path: Path,
     continue_from: Path | None,
     round_number: int | None,
+    allow_setting_changes: bool,
     as_json: bool,
 ) -> None:
     """Found a study from its settings, founders and initial model."""
@@ -102,8 +105,15 @@ def genesis_command(
     check_absent(output_path)
     settings = read_study_settings(study_path)
     founders = [read_member(path) for path in member_paths]
+    other_fields: dict[str, object] = {}
     if continue_from is not None and round_number is not None:
-        layout, digest, predecessor = _read_predecessor(continue_from, round_number, model_path)
+        with SiteReader(Site(continue_from)) as reader:
+            latest_settings = reader.history.state.settings
+            if not allow_setting_changes:
+                check_successor_settings(reader.genesis.settings, latest_settings, settings)
+            layout, digest, predecessor = _read_predecessor(reader, round_number, model_path)
+        changes = [change.format_change() for change in list_setting_changes(latest_settings, settings)]
+        other_fields["changed_settings"] = changes if as_json else "; ".join(changes) or "none"
     elif model_path is not None:
         check_complete_checkpoint(model_path)
         (layout, digest), predecessor = hash_model_file(model_path), None
@@ -111,7 +121,7 @@ def genesis_command(
         raise click.UsageError("pass --model with the initial model")
     genesis = create_genesis(settings, founders, layout, digest, predecessor)
     write_file(output_path, encode_genesis(genesis))
-    print_study(genesis, layout, as_json)
+    print_study(genesis, layout, as_json, **other_fields)
     if not as_json:
         rows = [[member.name, format_fingerprint(member.key), member.address] for member in founders]
         print_table([["FOUNDER", "FINGERPRINT", "ADDRESS"], *rows])
@@ -190,17 +200,16 @@ def _estimate_daily_bytes(settings: StudySettings, model_bytes: int) -> int:
 
 
 def _read_predecessor(
-    site_directory: Path, round_number: int, model_path: Path | None
+    reader: SiteReader, round_number: int, model_path: Path | None
 ) -> tuple[ModelLayout, ModelDigest, Predecessor]:
-    with SiteReader(Site(site_directory)) as reader:
-        entry = reader.describe_round(round_number)
-        if model_path is not None:
-            layout, digest = hash_model_file(model_path)
-        else:
-            layout = reader.models.layout
-            with show_progress("Verifying the model", layout.file_size) as advance:
-                model = reader.open_round_model(round_number, lambda block: advance(len(block)))
-            digest = ModelDigest(model.model_hash, hash_manifest(model.manifest))
+    entry = reader.describe_round(round_number)
+    if model_path is not None:
+        layout, digest = hash_model_file(model_path)
+    else:
+        layout = reader.models.layout
+        with show_progress("Verifying the model", layout.file_size) as advance:
+            model = reader.open_round_model(round_number, lambda block: advance(len(block)))
+        digest = ModelDigest(model.model_hash, hash_manifest(model.manifest))
     if digest.model_hash.hex() != entry["model_hash"]:
         raise SwarmLedgerError(
             f"{model_path} is not the model of round {round_number}: its hash is {digest.model_hash.hex()}, "

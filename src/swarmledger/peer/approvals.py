@@ -8,12 +8,14 @@ from swarmledger.ledger.governance import (
     Change,
     Proposal,
     Revert,
+    SetSettings,
     apply_proposal,
     compute_proposal_id,
     count_required_approvals,
     is_in_effect,
 )
 from swarmledger.ledger.members import normalize_name
+from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.peer import Peer
@@ -71,7 +73,9 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, str]:
             raise LedgerError(f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`")
         if isinstance(change, Revert) and change.model_hash == state.model_hash:
             raise LedgerError(f"the study already has the model of round {change.round}")
-        apply_proposal(state.configuration, proposal)
+        configuration = apply_proposal(state.configuration, proposal)
+        if isinstance(change, SetSettings):
+            check_proposal_placement(change.values, configuration.settings)
     except LedgerError as error:
         raise RequestError("invalid_proposal", str(error)) from error
     proposal_id, pending = compute_proposal_id(state.study_id, proposal), peer.gossip.pending.proposals
