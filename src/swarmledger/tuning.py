@@ -25,11 +25,45 @@ GOSSIP_RECORDS_PER_SECOND = 200
 
 # Planning a round.
 
-# The link rate that gets the full owner weight, relative to the upper quartile. Half of it gets the least weight.
+# The grace period after a deadline, in round intervals. Short rounds get `MIN_GRACE_SECONDS`, up to the maximum.
+GRACE_INTERVALS = 1 / 20
+MAX_GRACE_INTERVALS = 1 / 2
+MIN_GRACE_SECONDS = 1.0
+# A sealed upload gets a grace period of at least this many failure timeouts, because its reports are that old.
+MIN_GRACE_TIMEOUTS = 1 / 2
+# This part of a group owns chunks however slow its links are, so that no link carries more than four shares.
+MIN_OWNER_FRACTION = 1 / 4
+# The link rates that get the full and the least owner weight, relative to the upper quartile.
 # The bands are wide, because the measured rates of equal links differ.
 FULL_WEIGHT_RATE_RATIO = 0.4
+MIN_WEIGHT_RATE_RATIO = 0.2
 # An owner is slow if its submission or upload takes this many times the median. See journal/data-path.md.
 SLOW_OWNER_FACTOR = 1.6
+# A submission that exceeds the median by less differs only by scheduling noise.
+MIN_SLOW_SUBMISSION_SECONDS = 0.25
+# If more machines lost their chunks, the other owners would become the slowest.
+MAX_SLOW_MACHINE_FRACTION = 1 / 8
+# An upload with no more than this part remaining leaves its link free for merged chunks.
+ENDED_UPLOAD_FRACTION = 0.05
+# A source whose receivers lack more than this percentage of its chunks has hardly begun.
+LAGGING_PERCENT = 50
+# A shorter predicted delay, in heartbeat intervals, ends before a new plan reaches the members.
+MIN_DELAY_HEARTBEATS = 1 / 2
+# The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.
+LAG_MARGIN_FRACTION = 1 / 4
+# With fewer owners in a group, their reports cannot tell which end of a transfer is slow.
+MIN_REPORTING_OWNER_COUNT = 3
+# An upload may take this many times as long as most others did, plus the grace period.
+SLOW_UPLOAD_FACTOR = 2
+# A site's estimate of its upload counts after this part of the grace period, because the first ones fluctuate.
+UPLOAD_OBSERVATION_GRACE_FRACTION = 1 / 3
+# In scatter times. A group's only owner sends and receives partial sums, which are twice as large as its inputs.
+PARTIAL_SUM_TIME_FACTOR = 4
+# A leader resigns after this part of the members has reported it for this many failure timeouts.
+DELAYED_LEADER_REPORT_FRACTION = 1 / 3
+DELAYED_LEADER_TIMEOUTS = 2
+# A change of the members waits one round interval, but at least this many failure timeouts, for copies of the model.
+MIN_HANDOVER_TIMEOUTS = 2
 # With more members, the leader owns no chunks: their heartbeats would make it the slowest owner.
 MAX_MEMBER_COUNT_FOR_OWNING_LEADER = 128
 # Dropping an update loses a site's training, so its estimated upload time must be clearly too long.
@@ -41,6 +75,12 @@ ROUND_STALL_TIMEOUTS = 4
 MAX_SUM_WAIT_SECONDS = 300.0
 # A recovered peer must be current within this many rounds, so one deadline in that many may be extended.
 CATCH_UP_ROUND_COUNT = 3
+# A peer whose download of one model takes more round intervals falls behind again, so no deadline waits for it.
+MAX_AWAITED_DOWNLOAD_INTERVALS = 2
+
+assert GRACE_INTERVALS < MAX_GRACE_INTERVALS
+assert MIN_WEIGHT_RATE_RATIO < FULL_WEIGHT_RATE_RATIO
+assert MIN_OWNER_FRACTION + MAX_SLOW_MACHINE_FRACTION < 1
 
 # Links and calls.
 

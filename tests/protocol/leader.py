@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 from swarmledger.ledger.entry import compute_merge_id
+from swarmledger.planning.list_policy import PlainListPolicy
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import MergeProgress, compute_plan_id
@@ -60,8 +61,8 @@ class Leader:
     def merge_id(self):
         return compute_merge_id(self.state.entry_hash, self.planner.plan.updates, self.planner.plan.scale)
 
-    def create_planner(self):
-        return Planner(self.state, UPDATE_BYTES, self.detector, lambda key: True, ())
+    def create_planner(self, policy=None):
+        return Planner(self.study.history, policy or PlainListPolicy(UPDATE_BYTES), self.detector, lambda key: True)
 
     def set_fields(self, indices, **fields):
         assert fields.keys() <= STATUS.keys() | PROGRESS.keys()

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.owners import Owners
-from swarmledger.planning.secure_planner import SecurePlanner
 from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
 from tests.protocol.leader import UPDATE_BYTES, Leader
 
@@ -73,7 +73,7 @@ def test_upload_that_a_new_scale_restarts_gets_its_time_again(last_scale, second
         predict_scale=lambda: b"a",
         select_scale=lambda scale, updates, is_final: last_scale if is_final else scale,
     )
-    leader.planner = SecurePlanner(leader.study.history, ring, leader.detector, lambda key: True)
+    leader.planner = leader.create_planner(MaskedListPolicy(leader.state, ring, leader.detector))
     assert run_uploads(leader, 5, {4: seconds_left}) == ALL[: 4 + is_kept]
 
 

@@ -83,7 +83,7 @@ def test_leader_whose_plan_failed_leaves_the_next_ballots_to_the_others():
         replica.election._is_own_turn = lambda now: False
     cluster.run_for(1)
     planner = cluster[0].election.leadership.builder.planner
-    planner.plan = planner.plan._replace(resignation_reason="its heartbeats reach the members late")
+    planner._draft.request_resignation("its heartbeats reach the members late")
     timeout_seconds = cluster[0].detector.timeout_seconds
     cluster.run_for(2.5 * timeout_seconds)
     assert cluster[0].election.led_ballot is None

@@ -4,22 +4,23 @@ import collections
 import statistics
 from collections.abc import Collection, Iterable, Mapping
 
-from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import MergeProgress
+from swarmledger import tuning
+from swarmledger.protocol.messages import MergeProgress, Progress
 
 
-def predict_delays(sites: Mapping[int, Observation | None], min_seconds: float) -> dict[int, float]:
+def predict_delays(sites: Mapping[int, Progress | None], min_seconds: float) -> dict[int, float]:
     """Return the remaining seconds of the uploads that have hardly begun, once most others have ended.
 
     Such a site's uplink cannot also carry merged chunks. While most links are busy, a move costs more than it saves.
     """
-    progresses = {index: site.progress for index, site in sites.items() if site}
-    if 2 * sum(item.upload_remaining_fraction > 0.05 for item in progresses.values()) >= len(progresses):
+    progresses = {index: progress for index, progress in sites.items() if progress}
+    busy_count = sum(item.upload_remaining_fraction > tuning.ENDED_UPLOAD_FRACTION for item in progresses.values())
+    if 2 * busy_count >= len(progresses):
         return {}
     return {
         index: item.upload_seconds_left
         for index, item in progresses.items()
-        if item.upload_remaining_fraction > 0.5 and item.upload_seconds_left > min_seconds
+        if 100 * item.upload_remaining_fraction > tuning.LAGGING_PERCENT and item.upload_seconds_left > min_seconds
     }
 
 
@@ -32,19 +33,19 @@ def find_awaited_sources(reports: Iterable[Mapping[int, int]], min_percent: int 
     return {source: statistics.median_low(values) > min_percent for source, values in percents.items()}
 
 
-def find_late_sources(reports: Iterable[Mapping[int, int]], min_percent: int = 0) -> list[int]:
+def find_lagging_sources(reports: Iterable[Mapping[int, int]], min_percent: int = 0) -> list[int]:
     """Return the awaited sources of one stage, unless they are most of several: then none is slower than the rest."""
     awaited = find_awaited_sources(reports, min_percent)
     return sorted(filter(awaited.get, awaited)) if _is_minority(awaited.values()) else []
 
 
 def find_bottlenecks(reports: Iterable[MergeProgress]) -> list[int]:
-    """Return the late sources of the first stage that has any. Those of a later stage may only be waiting for them."""
+    """Return the lagging sources of the first stage that has any. A later stage's may only be waiting for them."""
     reports = list(filter(_is_receiving, reports))
     return (
-        find_late_sources(report.inputs for report in reports)
-        or find_late_sources((report.partial_sums for report in reports), 50)
-        or find_late_sources((report.merged_chunks for report in reports), 50)
+        find_lagging_sources(report.inputs for report in reports)
+        or find_lagging_sources((report.partial_sums for report in reports), tuning.LAGGING_PERCENT)
+        or find_lagging_sources((report.merged_chunks for report in reports), tuning.LAGGING_PERCENT)
     )
 
 
@@ -60,7 +61,8 @@ def _is_receiving(report: MergeProgress) -> bool:
     """A member that lacks most of its sources in every stage is slow itself, or the merge has just begun."""
     stages = report.inputs, report.partial_sums, report.merged_chunks
     sources = {source for stage in stages for source in stage}
-    return _is_minority([all(stage.get(source, 100) > 50 for stage in stages) for source in sources])
+    least_percents = (min(stage.get(source, 100) for stage in stages) for source in sources)
+    return _is_minority([percent > tuning.LAGGING_PERCENT for percent in least_percents])
 
 
 def _is_minority(flags: Collection[bool]) -> bool:

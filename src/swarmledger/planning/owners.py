@@ -11,7 +11,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
 from swarmledger.protocol.failure_detector import Observation
-from swarmledger.protocol.messages import Status
+from swarmledger.protocol.messages import Progress, Status
 
 
 def can_own_chunks(status: Status, committed_round: int) -> bool:
@@ -25,21 +25,23 @@ def compute_owner_weights(
     online: Mapping[Key, Observation],
     has_address: Callable[[Key], bool],
 ) -> bytes:
-    """Return one weight per member, from its link rate. At least a quarter of each group gets the full weight."""
+    """Return one weight per member, from its link rate. At least `MIN_OWNER_FRACTION` get the full weight."""
     weights = bytearray(len(members))
     for group_index in range(members.group_count):
         keys = [key for key in members.get_group(group_index) if key in candidate_keys]
         keys = [key for key in keys if has_address(key)] or keys
         rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
-        reference_rate = sorted(rates.values(), reverse=True)[len(rates) // 4] if rates else 1.0
+        reference_index = int(tuning.MIN_OWNER_FRACTION * len(rates))
+        reference_rate = sorted(rates.values(), reverse=True)[reference_index] if rates else 1.0
         for key in keys:
-            ratio = rates.get(key, reference_rate) / reference_rate / tuning.FULL_WEIGHT_RATE_RATIO
-            weights[members.indices[key]] = FULL_OWNER_WEIGHT if ratio >= 1 else int(ratio >= 0.5)
+            ratio = rates.get(key, reference_rate) / reference_rate
+            weight = FULL_OWNER_WEIGHT if ratio >= tuning.FULL_WEIGHT_RATE_RATIO else 1
+            weights[members.indices[key]] = weight if ratio >= tuning.MIN_WEIGHT_RATE_RATIO else 0
     return bytes(weights)
 
 
 def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> set[Key]:
-    """Return the members whose last submission took unusually long, at most an eighth of them.
+    """Return the members whose last submission took unusually long, at most `MAX_SLOW_MACHINE_FRACTION` of them.
 
     Every round waits for the slowest submission, and an owner's work would double it. Without that work a member's
     submission is shorter, so a member that owns no chunks must be nearly as fast as the median to get some again.
@@ -53,9 +55,10 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> 
 
     def is_slow(key: Key) -> bool:
         factor = tuning.SLOW_OWNER_FACTOR if state.owner_weights[members.indices[key]] else 1
-        return seconds[key] > max(factor * median_seconds, median_seconds + tuning.MAX_HEARTBEAT_SECONDS / 4)
+        return seconds[key] > max(factor * median_seconds, median_seconds + tuning.MIN_SLOW_SUBMISSION_SECONDS)
 
-    return set(heapq.nlargest(len(seconds) // 8, filter(is_slow, seconds), key=seconds.__getitem__))
+    max_count = int(tuning.MAX_SLOW_MACHINE_FRACTION * len(seconds))
+    return set(heapq.nlargest(max_count, filter(is_slow, seconds), key=seconds.__getitem__))
 
 
 class Owners:
@@ -73,21 +76,22 @@ class Owners:
         return self if excluded == self.excluded else Owners(self._members, self.weights, excluded)
 
     def move_chunks(
-        self, delays: Mapping[int, float], sites: Mapping[int, Observation | None], update_bytes: int
+        self, delays: Mapping[int, float], sites: Mapping[int, Progress | None], update_bytes: int
     ) -> "Owners":
         """Exclude the owners whose delay, in seconds, exceeds the time that `sites` need to upload their chunks again.
 
-        A group with one of `sites` keeps a quarter of its owners. An offline site has no `Observation`.
+        A group with one of `sites` keeps `MIN_OWNER_FRACTION` of its owners. An offline site has no `Progress`.
         """
-        group_count, counts, moved = self._members.group_count, self.group_counts.copy(), list[int]()
-        rates = (site.progress.link_bytes_per_second for site in sites.values() if site)
+        group_count = self._members.group_count
+        counts = self.group_counts.copy()
+        moved: list[int] = []
+        rates = (progress.link_bytes_per_second for progress in sites.values() if progress)
         upload_seconds = update_bytes / min(filter(None, rates), default=math.inf)
         groups = {index % group_count for index in sites}
         for index in sorted(delays.keys() & self.indices, key=lambda index: (-delays[index], index)):
             group = index % group_count
-            is_removable = group not in groups or 4 * (counts[group] - 1) >= sum(
-                map(bool, self.weights[group::group_count])
-            )
+            min_count = tuning.MIN_OWNER_FRACTION * sum(map(bool, self.weights[group::group_count]))
+            is_removable = group not in groups or counts[group] - 1 >= min_count
             if is_removable and delays[index] > (len(moved) + 1) * upload_seconds / self.group_counts[group]:
                 counts[group] -= 1
                 moved.append(index)
@@ -96,7 +100,8 @@ class Owners:
 
 def assign_single_owners(members: MemberSet, candidate_keys: Container[Key], leader: Key) -> Owners:
     """Return one owner per group, in the leader's column if possible, because those are connected."""
-    weights, column = bytearray(len(members)), members.get_column(leader)
+    weights = bytearray(len(members))
+    column = members.get_column(leader)
     for group in map(members.get_group, range(members.group_count)):
         if keys := [key for key in group if key in candidate_keys]:
             weights[members.indices[min(keys, key=lambda key: key not in column)]] = FULL_OWNER_WEIGHT

@@ -8,7 +8,17 @@ A peer is offline while one of these holds:
 | Silent | No byte arrives from the member, here and at as many peers as a majority of a group | About two heartbeats |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 
-A silent or late member is *suspected*. It does not lead, own chunks or relay, unless there is no quorum without it.
+These are the other terms for a slow peer, here and in `planning/`:
+
+| Term | Meaning | Effect |
+|---|---|---|
+| Suspected | Silent or late | It does not lead, own chunks or relay, unless there is no quorum without it |
+| Overdue | Its newest heartbeat is two intervals old, or its link has closed | It is examined for the other states |
+| Delayed | Its heartbeats are half a timeout old, or its link cannot carry chunks | It neither relays nor is relayed |
+| Congested | Its own link delays all heartbeats to it | It is delayed, and resigns if it leads |
+| Reported | Some peer names it in `silent_members` | A failover does not wait for it |
+| Lagging | Most receivers lack its chunks, but have those of the others | Its chunks move, or its update is dropped |
+| Bottleneck | Lagging in the first stage of the merge in which any member lags | Its chunks move |
 """
 
 import collections
@@ -212,7 +222,7 @@ class FailureDetector:
         # A column may have too few live members to confirm a silence, so a second report stops the relaying.
         column_keys = {key for key in neighbor_keys if members.get_group_index(key) != own_group}
         self.delayed_keys |= {key for key in column_keys if report_counts[members.indices[key]]}
-        # One stalled link is not enough.
+        # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
         group_size = max(2, len(members) // members.group_count)
         confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}
         if not overdue_keys and not self.suspected_keys:

@@ -143,7 +143,8 @@ class EntryBuilder:
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
-            wait_seconds = max(state.settings.round_interval_seconds, 2 * self._detector.timeout_seconds)
+            min_seconds = tuning.MIN_HANDOVER_TIMEOUTS * self._detector.timeout_seconds
+            wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
             if now - self._handover_started_at < wait_seconds:
                 return None
             changes = select_changes(state, pending, statuses, allows_membership=False, revert=revert)

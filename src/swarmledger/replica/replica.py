@@ -29,8 +29,9 @@ from swarmledger.ledger.segment import Committed, Fork, create_record
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.ring import RoundRing
+from swarmledger.planning.list_policy import ListPolicy, PlainListPolicy
+from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.planner import Planner
-from swarmledger.planning.secure_planner import SecurePlanner
 from swarmledger.protocol.failure_detector import FailureDetector, LinkActivity, Observation
 from swarmledger.protocol.messages import (
     AcceptedValueRequest,
@@ -301,11 +302,10 @@ class Replica:
             return environment.get_pending().has_address(key)
 
         if (state := history.state).settings.secure_aggregation:
-            planner: Planner = SecurePlanner(
-                history, RoundRing(state, environment.get_layout()), self.detector, has_address
-            )
+            policy: ListPolicy = MaskedListPolicy(state, RoundRing(state, environment.get_layout()), self.detector)
         else:
-            planner = Planner(state, environment.get_update_bytes(), self.detector, has_address, history.departures)
+            policy = PlainListPolicy(environment.get_update_bytes())
+        planner = Planner(history, policy, self.detector, has_address)
         if self.election.directive is not None:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
         builder = EntryBuilder(history, self.table, planner, environment, now)

@@ -1,0 +1,189 @@
+"""Which updates a round merges, and when it stops waiting for more."""
+
+import logging
+import math
+from collections.abc import Container, Iterable
+
+from swarmledger import tuning
+from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
+from swarmledger.ledger.signing import Key
+from swarmledger.planning.list_policy import ListPolicy
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.plan import Phase, PlanDraft
+from swarmledger.protocol.deadlines import get_grace_seconds
+from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.messages import Directive
+
+logger = logging.getLogger(__name__)
+
+
+class UpdateCollector:
+    """The only part of the planner that changes the list. The list is sealed on signed headers, not on uploads."""
+
+    def __init__(self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector) -> None:
+        self.mergeable: dict[Key, UpdateHeader] = {}
+        """The announced updates that are no outliers, and whose groups have a possible owner."""
+        self.outlier_inputs: dict[Key, UpdateHeader] = {}
+        """A superset of `mergeable`. It keeps a dropped update, whose absence could otherwise admit an outlier."""
+        self.outliers: set[Key] = set()
+        self._draft = draft
+        self._policy = policy
+        self._table = table
+        self._detector = detector
+        self._state = draft.state
+        self._listable_count = 0
+        """How many of `mergeable` the policy accepts in one list."""
+        self._last_stalled_at = -math.inf
+        """When the round last lacked `min_updates` after its deadline."""
+        self._extended_until: float | None = None
+        self._awaited_keys: set[Key] = set()
+        """The recovering peers for which the deadline was extended."""
+
+    @property
+    def was_deadline_extended(self) -> bool:
+        return self._extended_until is not None
+
+    @property
+    def excluded_updates(self) -> tuple[UpdateHeader, ...]:
+        listed_keys = {update.signer for update in self._draft.plan.updates}
+        return tuple(update for key, update in self.outlier_inputs.items() if key not in listed_keys)
+
+    def adopt_directive(self, directive: Directive) -> None:
+        self._draft.set_drop_reasons(directive.drop_reasons)
+        self._set_outlier_inputs(self._table.announced | {update.signer: update for update in directive.updates})
+        self._seal_updates(update for update in directive.updates if update.signer not in self.outliers)
+
+    def adopt_decision(self, decided_list: MaskedList) -> None:
+        self.mergeable = {update.signer: update for update in decided_list.updates}
+        self._set_outlier_inputs(self.mergeable | {update.signer: update for update in decided_list.excluded_updates})
+        self._draft.adopt_decision(decided_list)
+
+    def select_mergeable_updates(self) -> None:
+        """An update is summed inside its group, so a group in which nobody can own chunks cannot be merged."""
+        get_group_index = self._state.members.get_group_index
+        owned_groups = set(map(get_group_index, self._table.candidates))
+        updates = {key: update for key, update in self._table.announced.items() if get_group_index(key) in owned_groups}
+        self._set_outlier_inputs(self.outlier_inputs | updates)
+        self.mergeable = {key: update for key, update in updates.items() if key not in self.outliers}
+        self._listable_count = len(self._policy.select_updates(self.mergeable.values()))
+        if self._draft.phase is Phase.COLLECTING:
+            self._update_scale(tuple(self.mergeable.values()))
+
+    def collect_updates(self) -> bool:
+        """Seal the list if that is due, and return whether it was."""
+        draft = self._draft
+        table = self._table
+        grace_seconds = get_grace_seconds(self._state.settings)
+        is_past_deadline = draft.now >= draft.deadline
+        is_submitting = bool(table.submitting) and draft.now < draft.deadline + grace_seconds
+        is_complete = self._state.settings.close_early and not table.expected
+        if not self._can_merge(self._listable_count):
+            self._offer_base_model(is_closed=is_past_deadline and not is_submitting, is_complete=is_complete)
+            self._last_stalled_at = draft.now if is_past_deadline else -math.inf
+            return False
+        if is_past_deadline:
+            # After a stalled round gets its min_updates, trainers that started together are merged together.
+            is_in_grace_period = is_submitting or draft.now < self._last_stalled_at + grace_seconds
+            is_due = not (table.expected and is_in_grace_period) and not self._extend_deadline()
+        else:
+            is_due = is_complete and all(self._detector.online[key].status.is_link_too_slow for key in table.recovering)
+        if is_due:
+            draft.restart_transfers()
+            self._seal_updates(self.mergeable.values())
+        return is_due
+
+    def drop_lost_updates(self) -> None:
+        """Keep the updates that their sites still announce, and those that every owner has reported complete."""
+        draft = self._draft
+        kept = []
+        for update in draft.plan.updates:
+            key = update.signer
+            index = self._state.members.indices[key]
+            if key in self.mergeable:
+                kept.append(self.mergeable[key])
+            elif key not in self._table.announced and key not in self.outliers:
+                if index in draft.delivered_indices:
+                    kept.append(update)
+                else:
+                    draft.record_drop(index, ExclusionReason.UPLOAD_INCOMPLETE)
+        if self._can_merge(len(kept)):
+            self._seal_updates(kept)
+        else:
+            draft.set_drop_reasons(())
+            draft.reopen_collection()
+
+    def drop_slow_sites(self, keys: Container[Key]) -> None:
+        """Drop the updates of `keys`, unless the list is decided or too few updates would remain."""
+        draft = self._draft
+        if draft.phase is not Phase.SEALED:
+            return
+        kept = self._list_updates_without(keys)
+        # If most sites look slow, the cause is at the other end of their links.
+        is_majority_kept = 2 * len(kept) >= len(draft.plan.updates)
+        if is_majority_kept and len(self._policy.select_updates(kept)) >= self._state.min_updates:
+            for update in draft.plan.updates:
+                if update.signer in keys:
+                    draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_TOO_SLOW)
+            self._seal_updates(kept)
+
+    def _set_outlier_inputs(self, updates: dict[Key, UpdateHeader]) -> None:
+        self.outlier_inputs = updates
+        self.outliers = self._state.find_outliers(updates.values())
+
+    def _can_merge(self, update_count: int) -> bool:
+        has_space = len(self._table.storing) >= self._state.members.majority
+        return has_space and update_count >= self._state.min_updates and not self._state.configuration.is_paused
+
+    def _offer_base_model(self, *, is_closed: bool, is_complete: bool) -> None:
+        """Let a round without a list commit its changes, or commit in any case if it only excluded too many updates."""
+        has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
+        if self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
+            # Updates that are enough in number, but form no list, wait for the sites that can still announce.
+            is_waiting = bool(self._table.expected) and self._can_merge(len(self.mergeable))
+            self._draft.propose_base_model(is_required=has_enough_updates and not is_waiting)
+
+    def _extend_deadline(self) -> bool:
+        """Return whether to wait for a peer that downloads a model in an interval, but would miss the next one."""
+        state = self._state
+        now = self._draft.now
+        interval_seconds = state.settings.round_interval_seconds
+        last_round = state.last_extended_round
+        is_allowed = last_round is None or state.round + 1 - last_round >= tuning.CATCH_UP_ROUND_COUNT
+        if self._extended_until is None and is_allowed:
+            # Estimates fluctuate, so they decide only whether an extension starts.
+            for key in self._table.recovering:
+                progress = self._detector.online[key].progress
+                seconds_left = progress.catch_up_seconds_left or math.inf
+                download_seconds = progress.model_download_seconds or 0
+                can_keep_up = download_seconds <= tuning.MAX_AWAITED_DOWNLOAD_INTERVALS * interval_seconds
+                if can_keep_up and seconds_left <= interval_seconds < seconds_left + download_seconds:
+                    self._awaited_keys.add(key)
+                    self._extended_until = now + interval_seconds
+        if now >= (self._extended_until or now) or self._awaited_keys.isdisjoint(self._table.recovering):
+            return False
+        self._draft.extend_deadline()
+        return True
+
+    def _list_updates_without(self, keys: Container[Key]) -> list[UpdateHeader]:
+        """Return the list without `keys`. If that lacks `min_updates`, the updates that missed the seal join it."""
+        kept = [update for update in self._draft.plan.updates if update.signer not in keys]
+        if len(kept) >= self._state.min_updates:
+            return kept
+        updates = {update.signer: update for update in kept} | self.mergeable
+        return [update for key, update in updates.items() if key not in keys]
+
+    def _seal_updates(self, updates: Iterable[UpdateHeader]) -> None:
+        """Seal those of `updates` that the policy accepts, or collect again if they are fewer than `min_updates`."""
+        listed = self._policy.select_updates(updates)
+        if len(listed) < self._state.min_updates:
+            self._draft.reopen_collection()
+            return
+        self._draft.seal_updates(listed)
+        self._update_scale(self._draft.plan.updates)
+
+    def _update_scale(self, updates: tuple[UpdateHeader, ...]) -> None:
+        draft = self._draft
+        scale = self._policy.select_scale(draft.plan.scale, updates, is_final=draft.phase is Phase.SEALED)
+        if scale != draft.plan.scale:
+            logger.info("round %d takes a new scale from %d updates", self._state.round + 1, len(updates))
+            draft.set_scale(scale)

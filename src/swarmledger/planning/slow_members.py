@@ -1,0 +1,198 @@
+"""Keeps one slow or failed member from setting the pace of the commit.
+
+The member's chunks move, or its update is dropped, when the time that this saves exceeds the cost:
+
+| Action | Cost |
+|---|---|
+| Move an owner's chunks | Every site uploads them again, which takes longest on the slowest link |
+| Drop an update | The site's training, valued at the grace period, and a new reduce and gather |
+
+`protocol/failure_detector.py` defines the terms for a slow peer.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Mapping
+
+from swarmledger import tuning
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.signing import Key
+from swarmledger.planning.bottlenecks import (
+    count_waiting_receivers,
+    find_awaited_sources,
+    find_bottlenecks,
+    find_lagging_sources,
+    predict_delays,
+)
+from swarmledger.planning.collection import UpdateCollector
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.owners import Owners, can_own_chunks, compute_owner_weights, find_slow_machines
+from swarmledger.planning.plan import Phase, PlanDraft
+from swarmledger.protocol.deadlines import get_grace_seconds
+from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.messages import MergeProgress, Progress
+
+
+class SlowMemberHandler:
+    """Chooses the owners, and tells the collector which updates to drop."""
+
+    def __init__(
+        self,
+        draft: PlanDraft,
+        collector: UpdateCollector,
+        table: MemberTable,
+        detector: FailureDetector,
+        update_bytes: int,
+        has_address: Callable[[Key], bool],
+    ) -> None:
+        self._draft = draft
+        self._collector = collector
+        self._table = table
+        self._detector = detector
+        self._update_bytes = update_bytes
+        self._has_address = has_address
+        self._state = draft.state
+        self._members = draft.state.members
+        self._scattered_at = -math.inf
+        """When most owners last lacked some input."""
+
+    def compute_next_weights(self, next_members: MemberSet) -> bytes:
+        """Return the entry's owner weights. They also choose the next leader, so slow members get none."""
+        online = self._detector.online
+        plan = self._draft.plan
+        slow_keys = {self._members.keys[index] for index in (*dict(plan.drop_reasons), *plan.excluded_owners)}
+        slow_keys |= find_slow_machines(self._state, online)
+        keys = {key for key, observation in online.items() if can_own_chunks(observation.status, self._state.round + 1)}
+        return compute_owner_weights(next_members, keys - slow_keys, online, self._has_address)
+
+    def review_collection(self) -> None:
+        """The merge starts with the last submission, whose uplink would otherwise also carry merged chunks."""
+        self._replace_failed_owners(self._collector.mergeable, [])
+        draft = self._draft
+        if self._table.expected and self._table.expected <= self._table.submitting:
+            slack_seconds = 0 if self._state.settings.close_early else max(0, draft.deadline - draft.now)
+            self._move_chunks({index: seconds - slack_seconds for index, seconds in self._predict_delays().items()})
+
+    def review_seal(self) -> None:
+        """Move the chunks of the owners that have hardly begun to upload, or that still lack the base model."""
+        online = self._detector.online
+        behind_keys = (key for key in self._table.candidates if online[key].status.model_round < self._state.round)
+        behind_delays = {self._members.indices[key]: math.inf for key in behind_keys}
+        self._move_chunks(self._predict_delays() | behind_delays)
+
+    def review_merge(self, progresses: Mapping[int, Progress]) -> None:
+        """`progresses` has each online member's progress, by member index."""
+        draft = self._draft
+        owners = draft.owners
+        sealed = draft.plan.updates
+        plan_id = draft.plan_id
+        merges = {i: item.merge for i, item in progresses.items() if item.merge and item.merge.plan_id == plan_id}
+        reports = list(merges.values()) if 2 * len(merges) > len(progresses) else []
+        if reports and all(index in merges or index not in progresses for index in owners.indices):
+            missing_indices = {index for report in reports for index, percent in report.inputs.items() if percent}
+            draft.delivered_indices = set(range(len(self._members))) - missing_indices
+        self._replace_failed_owners([update.signer for update in sealed], reports)
+        if draft.phase is Phase.SEALED:
+            self._collector.drop_lost_updates()
+        if reports and (draft.owners, draft.plan.updates) == (owners, sealed):
+            self._handle_bottlenecks(reports)
+
+    def _replace_failed_owners(self, site_keys: Iterable[Key], reports: list[MergeProgress]) -> None:
+        """New weights move most chunks, so they apply only before the first upload or if a group has no owner left."""
+        members = self._members
+        table = self._table
+        draft = self._draft
+        # If most members have a failed owner's chunks, they complete the model and serve it to the others.
+        awaited = find_awaited_sources(report.merged_chunks for report in reports if members.group_count == 1)
+        owners = draft.owners.exclude_owners(
+            i for i in draft.owners.indices if members.keys[i] not in table.candidates and awaited.get(i, True)
+        )
+        groups = {members.get_group_index(key) for key in site_keys if key in self._collector.mergeable}
+        if not (draft.plan.updates or table.announced or table.submitting) or not groups <= owners.group_counts.keys():
+            keys = {*table.candidates} - find_slow_machines(self._state, self._detector.online)
+            if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
+                keys.discard(self._detector.key)
+            weights = compute_owner_weights(members, keys or table.candidates, self._detector.online, self._has_address)
+            owners = Owners(members, weights)
+        draft.set_owners(owners)
+
+    def _handle_bottlenecks(self, reports: list[MergeProgress]) -> None:
+        """A bottleneck is expected to need as long again as it has lagged, unless its own estimate is longer."""
+        draft = self._draft
+        members = self._members
+        timeout_seconds = self._detector.timeout_seconds
+        grace_seconds = max(get_grace_seconds(self._state.settings), tuning.MIN_GRACE_TIMEOUTS * timeout_seconds)
+        bottlenecks = find_bottlenecks(reports)
+        uploaders = find_lagging_sources(report.inputs for report in reports)
+        if congested := self._list_congested_members():
+            awaited = find_awaited_sources(report.inputs for report in reports)
+            bottlenecks = congested
+            uploaders = list(filter(awaited.get, congested))
+        draft.lagging_since = {index: draft.lagging_since.get(index, draft.now) for index in (*bottlenecks, *uploaders)}
+        for index in uploaders:
+            # A drop can change the scale, which restarts every upload.
+            if index in draft.lagging_since and self._is_upload_too_slow(index, grace_seconds):
+                self._collector.drop_slow_sites((members.keys[index],))
+        delays = {
+            index: draft.now - since - tuning.LAG_MARGIN_FRACTION * max(since - draft.planned_at, timeout_seconds)
+            for index, since in draft.lagging_since.items()
+            if index in bottlenecks
+        }
+        for index in self._find_slow_sole_owners(reports, congested, grace_seconds):
+            self._collector.drop_slow_sites(members.get_group(index % members.group_count))
+            delays[index] = math.inf
+        self._move_chunks(delays)
+
+    def _list_congested_members(self) -> list[int]:
+        """Return those whose groups have too few owners for the reports to tell which end of a transfer is slow."""
+        members = self._members
+        owner_counts = self._draft.owners.group_counts
+        indices = [members.indices[key] for key in sorted(self._detector.congested_keys) if key in members]
+        return [i for i in indices if owner_counts[i % members.group_count] < tuning.MIN_REPORTING_OWNER_COUNT]
+
+    def _is_upload_too_slow(self, index: int, grace_seconds: float) -> bool:
+        draft = self._draft
+        key = self._members.keys[index]
+        announced_at = self._table.announced_at.get(key, draft.now)
+        # The site gets back the upload time that a new scale has cost it, or the slowest sites would be dropped.
+        lost_seconds = min(max(0, draft.rescaled_at - announced_at), self._state.settings.round_interval_seconds)
+        usual_seconds = draft.lagging_since[index] - draft.planned_at
+        cutoff = max(draft.deadline + lost_seconds, draft.planned_at + tuning.SLOW_UPLOAD_FACTOR * usual_seconds)
+        cutoff += grace_seconds
+        # An upload that is about to finish costs less time than a new reduce and gather.
+        cutoff = max(cutoff, min(draft.now, cutoff) + min(grace_seconds, self._detector.timeout_seconds))
+        seconds_left = 0.0
+        observation = self._detector.online.get(key)
+        if observation and draft.now >= announced_at + tuning.UPLOAD_OBSERVATION_GRACE_FRACTION * grace_seconds:
+            seconds_left = max(0, observation.received_at + observation.progress.upload_seconds_left - draft.now)
+        return draft.now + tuning.UPLOAD_ESTIMATE_DISCOUNT * seconds_left > cutoff
+
+    def _find_slow_sole_owners(
+        self, reports: list[MergeProgress], congested: list[int], grace_seconds: float
+    ) -> list[int]:
+        """The chunks of a group's only owner cannot move, so its group is left out if it delays the merge."""
+        draft = self._draft
+        now = draft.now
+        indices = [i for i in draft.owners.indices if draft.owners.group_counts[i % self._members.group_count] == 1]
+        is_scattering = any(find_awaited_sources(report.inputs for report in reports).values())
+        self._scattered_at = now if is_scattering else max(self._scattered_at, draft.planned_at)
+        if congested := [index for index in congested if index in indices]:
+            return [i for i in congested if now > max(draft.deadline, draft.lagging_since.get(i, now)) + grace_seconds]
+        due_at = self._scattered_at + tuning.PARTIAL_SUM_TIME_FACTOR * (self._scattered_at - draft.planned_at)
+        if not indices or now <= due_at + grace_seconds + self._detector.timeout_seconds:
+            return []
+        counts = count_waiting_receivers(reports)
+        index = max(indices, key=lambda index: (index in draft.lagging_since, counts[index]))
+        return [index] if 2 * counts[index] >= len(draft.owners.indices) else []
+
+    def _list_sites(self) -> dict[int, Progress | None]:
+        """Return the progress of the sites that upload, by member index. An offline site has none."""
+        online = self._detector.online
+        keys = [update.signer for update in self._draft.plan.updates]
+        keys = keys or [*self._collector.mergeable, *self._table.submitting]
+        return {self._members.indices[key]: online[key].progress if key in online else None for key in keys}
+
+    def _predict_delays(self) -> dict[int, float]:
+        return predict_delays(self._list_sites(), tuning.MIN_DELAY_HEARTBEATS * self._detector.heartbeat_seconds)
+
+    def _move_chunks(self, delays: Mapping[int, float]) -> None:
+        self._draft.set_owners(self._draft.owners.move_chunks(delays, self._list_sites(), self._update_bytes))

@@ -1,0 +1,57 @@
+"""What a leader does when the round stalls although no single member is slow."""
+
+import logging
+import math
+
+from swarmledger import tuning
+from swarmledger.planning.list_policy import ListPolicy, Recovery
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.owners import assign_single_owners
+from swarmledger.planning.plan import PlanDraft
+from swarmledger.protocol.failure_detector import FailureDetector
+
+logger = logging.getLogger(__name__)
+
+
+class StallMonitor:
+    def __init__(self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector) -> None:
+        self._draft = draft
+        self._policy = policy
+        self._table = table
+        self._detector = detector
+        self._last_undelayed_at = math.inf
+        self._processed_chunk_count = 0
+        self._has_reassigned_chunks = False
+
+    def check_own_link(self) -> None:
+        """Resign if the directives queue up, which delays the round although a majority may still follow them."""
+        detector = self._detector
+        now = self._draft.now
+        own_index = self._draft.state.members.indices[detector.key]
+        report_count = sum(own_index in observation.status.silent_members for observation in detector.online.values())
+        # One report may be caused by the reporter's own link.
+        is_reported = report_count > 1 and report_count >= tuning.DELAYED_LEADER_REPORT_FRACTION * len(detector.online)
+        is_delayed = is_reported or detector.key in detector.congested_keys
+        self._last_undelayed_at = min(self._last_undelayed_at, now) if is_delayed else now
+        if now - self._last_undelayed_at > tuning.DELAYED_LEADER_TIMEOUTS * detector.timeout_seconds:
+            self._draft.request_resignation("its heartbeats reach the members late")
+
+    def check_merge(self, processed_chunk_count: int) -> None:
+        """If no chunk moves, the owners probably cannot reach each other: reassign the chunks, and then resign."""
+        draft = self._draft
+        round_number = draft.state.round + 1
+        has_progressed = processed_chunk_count != self._processed_chunk_count
+        self._processed_chunk_count = processed_chunk_count
+        recovery = self._policy.assess_recovery(draft, self._table, has_progressed=has_progressed)
+        if recovery is Recovery.IMPOSSIBLE:
+            logger.warning("the masked sum of round %d is unrecoverable", round_number)
+            draft.abandon_list()
+        elif has_progressed or recovery is Recovery.AWAITED:
+            draft.progressed_at = draft.now
+        elif draft.now - draft.progressed_at > tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds:
+            logger.warning("the merge of round %d makes no progress; reassigning its chunks", round_number)
+            draft.set_owners(assign_single_owners(draft.state.members, self._table.candidates, self._detector.key))
+            if self._has_reassigned_chunks:
+                draft.request_resignation("the merge makes no progress")
+            draft.progressed_at = draft.now
+            self._has_reassigned_chunks = True
