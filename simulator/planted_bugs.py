@@ -18,8 +18,9 @@ from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.peer import driver, submission
 from swarmledger.replica import voter
-from swarmledger.round.reduce import Reducer
-from swarmledger.round.secure.session import SecureSession
+from swarmledger.round.reduce import PlainReducer
+from swarmledger.round.secure.aggregation import MaskedAggregation
+from swarmledger.round.secure.reduce import MaskedReducer
 from swarmledger.storage import data_directory
 from swarmledger.storage.models import ModelFiles, get_model_name
 
@@ -74,10 +75,13 @@ def plant_stale_update_merged() -> None:
 def plant_chunk_from_old_list() -> None:
     """After a reseal, an owner reuses the first chunk that it merged from the previous update list."""
 
-    @_wrap_function(Reducer, "_combine_sums")
     def reuse_first_chunk(combine_sums: Any, reducer: Any, index: int, *arguments: Any) -> Any:
-        cache, chunk = vars(reducer._inputs).setdefault("merged_chunks", {}), combine_sums(reducer, index, *arguments)
+        cache = vars(reducer.merge._inputs).setdefault("merged_chunks", {})
+        chunk = combine_sums(reducer, index, *arguments)
         return cache.setdefault(index, chunk) if index in cache or not cache else chunk
+
+    for reducer_class in (PlainReducer, MaskedReducer):
+        _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
 
 
 def plant_wiped_voter_trusted() -> None:
@@ -120,17 +124,24 @@ def plant_accepted_entry_ignored() -> None:
 def plant_sealed_list_unmasked() -> None:
     """Members unmask the list that the leader has sealed without waiting for its decision, and again after a reseal."""
 
-    @_wrap_function(SecureSession, "_get_decided_list")
-    def take_sealed_list(get_decided_list: Any, session: Any) -> Any:
-        if (decided := get_decided_list(session)) or not (session._reducer and session.stored_plan_id):
-            return decided
-        return MaskedList(session._reducer.updates, (), session._scale, *session._assignment.plan_inputs)
+    @_wrap_function(MaskedReducer, "set_assignment")
+    def keep_assignment(set_assignment: Any, reducer: Any, assignment: Any) -> None:
+        reducer.assignment = assignment
+        set_assignment(reducer, assignment)
 
-    @_wrap_function(SecureSession, "advance")
-    def follow_reseal(advance: Any, session: Any, directive: Any, *arguments: Any) -> None:
-        if directive and directive.updates and not session._is_merging(directive.updates):
-            session._plan_id = b""
-        advance(session, directive, *arguments)
+    @_wrap_function(MaskedAggregation, "_get_decided_list")
+    def take_sealed_list(get_decided_list: Any, aggregation: Any) -> Any:
+        if (decided := get_decided_list(aggregation)) or not aggregation.stored_plan_id:
+            return decided
+        reducer = aggregation._reducer
+        return MaskedList(reducer.merge.updates, (), aggregation.scale, *reducer.assignment.plan_inputs)
+
+    @_wrap_function(MaskedAggregation, "apply_directive")
+    def follow_reseal(apply_directive: Any, aggregation: Any, directive: Any) -> Any:
+        reducer = aggregation._reducer
+        if reducer and directive.updates and not reducer.merge.has_updates(directive.updates):
+            reducer.plan_id = b""
+        return apply_directive(aggregation, directive)
 
 
 PLANTED_BUGS: dict[str, Callable[[], None]] = {

@@ -10,8 +10,8 @@ from simulator.loop import Violation
 from simulator.site import Site
 from swarmledger.ledger.entry import Decision, MaskedList
 from swarmledger.peer.peer import Peer
+from swarmledger.round.secure.aggregation import MaskedAggregation
 from swarmledger.round.secure.seeds import Release, compute_masked_id
-from swarmledger.round.secure.session import SecureSession
 
 
 class Seed(NamedTuple):
@@ -34,10 +34,10 @@ class UnmaskingChecker:
 
     def watch_session(self, site: Site, peer: Peer) -> None:
         session = peer.data.session
-        if session is self._sessions.get(site) or not isinstance(session, SecureSession):
+        if session is self._sessions.get(site) or not isinstance(session._aggregation, MaskedAggregation):
             return
         self._sessions[site] = session
-        exchange: Any = session._seeds
+        exchange: Any = session._aggregation._seeds
         group, share_seeds, create_release = exchange._keyring.group, exchange.share_seeds, exchange._create_release
 
         def share_and_record(object_id: bytes, *arguments: Any) -> None:

@@ -126,7 +126,7 @@ def test_update_of_a_silent_owner_is_dropped_once_its_chunks_have_moved():
     """Its last heartbeat says that the upload is complete, which was true only for the previous owners."""
 
     def find_delivered_follower(study):
-        if any(site.peer.data.session.update is None for site in study.sites):
+        if any(site.peer.data.session.own_update.header is None for site in study.sites):
             for site in study.sites:
                 peer, directive = site.peer, site.peer.replica.election.directive
                 if directive and not peer.replica.election.led_ballot:

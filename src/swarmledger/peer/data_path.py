@@ -1,6 +1,6 @@
 """Connects the parts that move a model's bytes: the round's session, the catch-up, and the transfers under both."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.archive.catch_up import CatchUp
@@ -12,11 +12,9 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key, Signer
-from swarmledger.merge.codecs import create_codec
 from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import (
-    Announcement,
     DataRequest,
     Directive,
     ModelChunkRequest,
@@ -27,8 +25,11 @@ from swarmledger.protocol.messages import (
     SharesRequest,
     get_max_request_chunks,
 )
-from swarmledger.round.secure.session import SecureSession
-from swarmledger.round.session import RoundServices, RoundSession
+from swarmledger.round.aggregation import Aggregation, Announcements, PlainAggregation
+from swarmledger.round.inputs import Inputs
+from swarmledger.round.secure.aggregation import MaskedAggregation
+from swarmledger.round.services import RoundServices
+from swarmledger.round.session import RoundSession
 from swarmledger.round.workspace import Workspace
 from swarmledger.runtime.tasks import Job, Signal, Tasks
 from swarmledger.runtime.threads import Runtime
@@ -113,7 +114,7 @@ class DataPath:
     def is_busy(self) -> bool:
         """Whether the open round is using the disk and the processor."""
         download = self.session.download
-        return bool(self.session.upload_remaining_fraction or (download and download.task))
+        return bool(self.session.own_update.upload_remaining_fraction or (download and download.task))
 
     @property
     def processed_chunk_count(self) -> int:
@@ -126,7 +127,7 @@ class DataPath:
         self.client.leader = directive.prepare.ballot.proposer if directive else None
         self._router.set_leader(self.client.leader)
         self.catch_up.update_download(is_far_behind)
-        self.session.advance(directive, self._list_announcements(), is_far_behind or self.catch_up.is_progressing)
+        self.session.advance_round(directive, self._list_announcements(), is_far_behind or self.catch_up.is_progressing)
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
         self._advanced.notify()
@@ -178,19 +179,17 @@ class DataPath:
                 return request.padding
 
     def _create_session(self, update_bytes: int | None) -> RoundSession:
-        state, settings = self._history.state, self._history.state.settings
-        if settings.secure_aggregation and self._links.key in state.members:
-            return SecureSession(self._history, self._detector, self._services)
-        codec = create_codec(
-            self._layout, settings.compression, settings.merge, settings.clip_distance, state.entry_hash
-        )
-        if update_bytes is None:
-            # The size of a lossless update depends on the training, and a low guess would make a slow site late.
-            fraction = 1.0 if settings.compression == "lossless" else codec.estimate_encoded_fraction()
-            update_bytes = int(fraction * self._layout.data_size)
-        return RoundSession(state, codec, update_bytes, self._services)
+        state = self._history.state
+        services = self._services
+        inputs = Inputs(state.model_hash, services)
+        aggregation: Aggregation
+        if state.settings.secure_aggregation and self._links.key in state.members:
+            aggregation = MaskedAggregation(self._history, self._detector, inputs, services)
+        else:
+            aggregation = PlainAggregation(state, update_bytes, inputs, services)
+        return RoundSession(state, aggregation, inputs, services)
 
-    def _list_announcements(self) -> Mapping[Key, Announcement | None]:
+    def _list_announcements(self) -> Announcements:
         state, online = self._history.state, self._detector.online
         return {
             key: seen.status.announcement if seen.status.committed_round == state.round else None
@@ -212,5 +211,5 @@ class DataPath:
             if keys:
                 grace_seconds = get_grace_seconds(state.settings)
                 self._probe_job.start(
-                    self.probe.measure_link(keys, grace_seconds, lambda: bool(self.session.announcement))
+                    self.probe.measure_link(keys, grace_seconds, lambda: bool(self.session.own_update.announcement))
                 )

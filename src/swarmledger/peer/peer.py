@@ -257,9 +257,9 @@ class Peer:
         session, catch_up, replica = self.data.session, self.data.catch_up, self.replica
         has_recent_commit = self.now - replica.clock.opened_at < replica.detector.timeout_seconds
         return DataStatus(
-            is_receiving_update=session.receiving_count > 0,
-            announcement=session.announcement,
-            update=session.update,
+            is_receiving_update=session.own_update.receiving_count > 0,
+            announcement=session.own_update.announcement,
+            update=session.own_update.header,
             merge_result=session.merge_result,
             model_round=self.store.newest_round if self.store.get_newest_model() else -1,
             model_hashes=self.store.list_current_hashes(),
@@ -273,8 +273,8 @@ class Peer:
         data = self.data
         return DataProgress(
             submit_seconds=data.submit_seconds,
-            upload_remaining_fraction=data.session.upload_remaining_fraction,
-            upload_seconds_left=data.session.estimate_upload_seconds(),
+            upload_remaining_fraction=data.session.own_update.upload_remaining_fraction,
+            upload_seconds_left=data.session.own_update.estimate_upload_seconds(),
             processed_chunk_count=data.processed_chunk_count,
             catch_up_seconds_left=data.catch_up.estimate_remaining_seconds(),
             link_bytes_per_second=data.bandwidth.link_rate,

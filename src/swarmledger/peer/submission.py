@@ -1,6 +1,5 @@
 """Takes a trainer's update for the open round, and reports what became of it."""
 
-import hashlib
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -8,14 +7,13 @@ import msgspec
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import UpdateHeader, check_update_fields, find_masked_list
+from swarmledger.ledger.entry import UpdateHeader, check_update_fields
 from swarmledger.ledger.masked_sums import EarlierSum
-from swarmledger.ledger.settings import StudySettings
-from swarmledger.masking.ring import get_clip_distance
+from swarmledger.masking.earlier_sums import describe_earlier_sum, list_rounds_with_base, may_have_earlier_sums
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_quorum
-from swarmledger.round.submit import Submission
+from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.models import CorruptModelError
@@ -32,30 +30,30 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     if merged_hash := await _find_merged_repeat(peer, request, body):
         return merged_hash
     _check_round(peer, request)
-    session = peer.data.session
-    if session.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
-        raise RequestError("too_many_requests", f"{session.receiving_count} updates are already being received")
-    with session.open_submission(request.sample_count) as submission:
+    own_update = peer.data.session.own_update
+    if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
+        raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
+    with own_update.open_submission(request.sample_count) as submission:
         header = await _read_update(peer, submission, request, body)
         header = msgspec.structs.replace(header, earlier_sums=await _find_earlier_sums(peer, header))
         merged = await _find_merged_update(peer, request.round)
         if merged and merged.sample_count == header.sample_count and _has_update_hash(peer, merged, header.update_hash):
             return header.update_hash
-        if (existing := session.update) is not None:
+        if (existing := own_update.header) is not None:
             if existing.sample_count == header.sample_count and _has_same_values(peer, existing, header):
                 return peer.data.submitted_hashes[request.round]
         _check_round(peer, request)
         if existing is not None:
             message = f"this site already submitted another update for round {request.round}"
             raise RequestError("conflicting_update", message)
-        session.sign_update(submission, header)
+        own_update.sign_update(submission, header)
     peer.data.record_submission(request.round, header.update_hash, peer.now - started_at)
     return header.update_hash
 
 
 async def get_update_outcome(peer: Peer, round_number: int) -> dict[str, Any]:
     """Return the state of this site's update for a round, or raise RequestError if the peer knows of none."""
-    update = peer.data.session.update
+    update = peer.data.session.own_update.header
     if update is not None and update.round == round_number:
         return {"state": "pending", "reason": None, "update_hash": peer.data.submitted_hashes[round_number].hex()}
     merged, submitted = await _find_merged_update(peer, round_number), peer.data.submitted_hashes.get(round_number)
@@ -132,37 +130,22 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
     expected_fields = request.sample_count, request.base_model_hash
     if merged is None or (merged.sample_count, merged.base_model_hash) != expected_fields:
         return None
-    body_hash = hashlib.sha256()
-    async for data in body:
-        body_hash.update(data)
-    return body_hash.digest() if _has_update_hash(peer, merged, body_hash.digest()) else None
+    body_hash = await hash_body(body, peer.runtime)
+    return body_hash if _has_update_hash(peer, merged, body_hash) else None
 
 
 async def _find_earlier_sums(peer: Peer, header: UpdateHeader) -> tuple[EarlierSum, ...]:
-    """A base model recurs after a revert or an unrecoverable sum, and a deterministic trainer then repeats itself."""
-    history, state, earlier_sums = peer.history, peer.history.state, []
-    if not (state.settings.secure_aggregation and header.distance) or header.round <= state.round:
-        return ()
-    last_update = state.previous_masked_list.updates[0] if state.previous_masked_list else None
-    if last_update and last_update.round == state.round and last_update.base_model_hash != state.model_hash:
+    history = peer.history
+    if not may_have_earlier_sums(history.state, header):
         return ()
     await require_history(peer, 0)
-    for round_number, base_hash in enumerate(history.model_hashes[: state.round], 1):
-        if base_hash != state.model_hash or not (settings := history.get_settings(round_number)).secure_aggregation:
-            continue
-        masked_list = find_masked_list((await read_entry(peer, round_number)).entry.decisions)
-        updates = {update.signer: update for update in (masked_list.updates if masked_list else ()) if update.distance}
-        if listed := updates.get(peer.key):
-            get_group_index = history.get_members(round_number).get_group_index
-            changed_count = [*map(get_group_index, updates)].count(group_index := get_group_index(peer.key))
-            has_same_weight = _compute_weight(listed, settings) == _compute_weight(header, state.settings)
-            is_repeated = has_same_weight and _has_same_values(peer, listed, header)
-            earlier_sums.append(EarlierSum(round_number, group_index, changed_count, is_repeated))
+    earlier_sums = []
+    for round_number in list_rounds_with_base(history, header.base_model_hash):
+        entry = (await read_entry(peer, round_number)).entry
+        manifest_hash = peer.data.compute_listed_hash(round_number, header.manifest_hash)
+        if earlier_sum := describe_earlier_sum(history, entry, peer.key, header, manifest_hash):
+            earlier_sums.append(earlier_sum)
     return tuple(earlier_sums)
-
-
-def _compute_weight(header: UpdateHeader, settings: StudySettings) -> float:
-    return header.sample_count * min(1, get_clip_distance(settings) / header.distance)
 
 
 def _has_update_hash(peer: Peer, signed: UpdateHeader, update_hash: bytes) -> bool:

@@ -11,12 +11,10 @@ from typing import NamedTuple
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.protocol.messages import ChunkRequest, ModelChunkRequest, RoundChunkRequest
+from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Signal
-from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.scratch import Scratch
 from swarmledger.transfer.chunks import ChunkSet
-from swarmledger.transfer.client import DataClient
-from swarmledger.transfer.scheduler import Priority, Transfer, TransferScheduler
+from swarmledger.transfer.scheduler import Priority, Transfer
 from swarmledger.transport.rpc import RpcError
 
 
@@ -32,17 +30,15 @@ class FetchSpec(NamedTuple):
 class Inputs:
     """An object's ID is an update ID, the ID of a group's partial sum, or a merge ID."""
 
-    def __init__(
-        self, scratch: Scratch, base_hash: bytes, scheduler: TransferScheduler, client: DataClient, runtime: Runtime
-    ) -> None:
+    def __init__(self, base_hash: bytes, services: RoundServices) -> None:
         self.changed = Signal()
         """Notified when a chunk may have arrived."""
         self.fetch_specs: Mapping[bytes, FetchSpec] = {}
-        self._scratch = scratch
+        self._scratch = services.workspace.input_scratch
         self._base_hash = base_hash
-        self._scheduler = scheduler
-        self._client = client
-        self._runtime = runtime
+        self._scheduler = services.scheduler
+        self._client = services.client
+        self._runtime = services.runtime
         self._objects: dict[bytes, ChunkSet] = {}
         self._fetched_ids: set[bytes] = set()
         self._transfers: dict[bytes, Transfer] = {}

@@ -1,25 +1,20 @@
 """This peer's part in one round: submit, scatter, seal, reduce, gather.
 
 The session owns the round's tasks and buffers, and `close` ends them. It takes the leader's directive and the other
-sites' announcements as arguments of `advance`, and tells its results through `announcement`, `update` and
-`merge_result`, which the peer puts into its status.
+sites' announcements as arguments of `advance_round`, and tells its results through `own_update` and `merge_result`,
+which the peer puts into its status. Its `Aggregation` has all that differs between a plain and a masked round.
 """
 
-import contextlib
-import operator
-from collections.abc import Callable, Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Mapping
 
-from swarmledger.archive.differences import Difference, Differences
-from swarmledger.archive.download import Download, Downloader
-from swarmledger.archive.model_store import ModelStore
+import msgspec
+
+from swarmledger.archive.differences import Difference
+from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
-from swarmledger.ledger.signing import Key, Signer
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.merge.codecs import Codec
-from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import (
-    Announcement,
     Directive,
     MergeProgress,
     MergeResult,
@@ -27,73 +22,40 @@ from swarmledger.protocol.messages import (
     RoundChunkRequest,
     SeedRequest,
 )
-from swarmledger.protocol.phases import log_phase
+from swarmledger.round.aggregation import Aggregation, Announcements
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.inputs import FetchSpec, Inputs
+from swarmledger.round.merge import Merge
+from swarmledger.round.own_update import OwnUpdate
 from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
-from swarmledger.round.submit import Submission
-from swarmledger.round.upload import Upload
-from swarmledger.round.workspace import Workspace
-from swarmledger.runtime.tasks import RETRY_SECONDS, Job, Tasks
-from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.disk import Disk
-from swarmledger.storage.scratch import Scratch
-from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.round.services import RoundServices
+from swarmledger.round.workspace import BufferSizes
+from swarmledger.runtime.tasks import RETRY_SECONDS, Job
 from swarmledger.transfer.chunks import ChunkSet, create_reply
-from swarmledger.transfer.client import DataClient
-from swarmledger.transfer.pacer import Pacer
-from swarmledger.transfer.scheduler import Priority, TransferScheduler
+from swarmledger.transfer.scheduler import Priority
 from swarmledger.transport.rpc import BulkReply, RpcError
-
-_get_id = operator.attrgetter("update_id")
-
-
-class RoundServices(NamedTuple):
-    """What a session uses and does not own. `on_change` is called when one of its results has changed."""
-
-    signer: Signer
-    disk: Disk
-    store: ModelStore
-    workspace: Workspace
-    differences: Differences
-    downloader: Downloader
-    scheduler: TransferScheduler
-    client: DataClient
-    pacer: Pacer
-    bandwidth: BandwidthEstimator
-    tasks: Tasks
-    runtime: Runtime
-    on_change: Callable[[], None]
 
 
 class RoundSession:
-    """The round after `state`. `update_bytes` is the expected size of an encoded update."""
+    """The round after `state`. `aggregation` was created with the same `inputs`."""
 
-    def __init__(self, state: StudyState, codec: Codec, update_bytes: int, services: RoundServices) -> None:
+    def __init__(self, state: StudyState, aggregation: Aggregation, inputs: Inputs, services: RoundServices) -> None:
         self.round_number = state.round + 1
-        self.update_bytes = update_bytes
-        self.update: UpdateHeader | None = None
-        """This site's signed update."""
-        self.receiving_count = 0
-        """The number of trainer requests whose body is being read."""
+        self.own_update = OwnUpdate(state, aggregation, services)
+        """Step 1, submit."""
         self.download: Download | None = None
         """The gather, or the download of a proposed model that this peer did not merge."""
         self._state = state
-        self._codec = codec
+        self._aggregation = aggregation
+        self._inputs = inputs
         self._services = services
         self._key = services.signer.key
         self._store = services.store
         self._chunk_count = services.store.files.layout.chunk_count
-        self._upload = Upload(self._key, self._chunk_count, services.bandwidth)
-        self._inputs = Inputs(
-            services.workspace.input_scratch, state.model_hash, services.scheduler, services.client, services.runtime
-        )
-        self._submission: Submission | None = None
-        self._has_streamed_update = False
-        self._scale = b""
         self._assignment: Assignment | None = None
         self._scattered_ids: Mapping[Key, bytes] | None = None
+        """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
         self._reducer: Reducer | None = None
         self._reduce_job = Job(services.tasks, services.on_change)
         self._prepare_job = Job(services.tasks, services.on_change)
@@ -101,22 +63,13 @@ class RoundSession:
         self._download_retry_at = 0.0
 
     @property
-    def announcement(self) -> Announcement | None:
-        return Announcement(self._submission.update_id, self._submission.sample_count) if self._submission else None
+    def update_bytes(self) -> int:
+        """The expected size of an encoded update."""
+        return self._aggregation.update_bytes
 
     @property
     def stored_plan_id(self) -> bytes | None:
-        """With secure aggregation, the plan whose shares and masked sums this peer holds."""
-        return None
-
-    @property
-    def upload_remaining_fraction(self) -> float:
-        return self._upload.remaining_fraction if self._submission else 0.0
-
-    def estimate_upload_seconds(self) -> float:
-        """Return the time until the owners have the announced update."""
-        now = self._services.tasks.loop.time()
-        return self._upload.estimate_remaining_seconds(self.update_bytes, now) if self._submission else 0.0
+        return self._aggregation.stored_plan_id
 
     @property
     def merge_result(self) -> MergeResult | None:
@@ -124,57 +77,20 @@ class RoundSession:
             return None
         return MergeResult(download.difference.merge_id, download.result)
 
-    @contextlib.contextmanager
-    def open_submission(self, sample_count: int) -> Iterator[Submission]:
-        """Step 1, submit. Unless `sign_update` takes the submission, it is withdrawn at the end of the block.
-
-        Only the round's first attempt is announced while it is read, so that a trainer which keeps failing does not
-        fill the owners' disks.
-        """
-        services, name = self._services, self._state.members.get_member(self._key).name
-        submission = self._create_submission(name, sample_count, services.workspace.take_update_scratch())
-        self.receiving_count += 1
-        if not self._has_streamed_update:
-            self._announce_submission(submission)
-        services.on_change()
-        try:
-            yield submission
-        finally:
-            self.receiving_count -= 1
-            if self.update is None or self._submission is not submission:
-                self._withdraw_submission(submission)
-            services.on_change()
-
-    def sign_update(self, submission: Submission, header: UpdateHeader) -> None:
-        if self._submission is not submission:
-            self._announce_submission(submission)
-        self.update = self._services.signer.sign_record(header)
-        self.update_bytes = self._count_update_bytes(submission)
-        self._upload.start_measurement()
-        log_phase(self.round_number, "submitted")
-
-    def advance(
-        self, directive: Directive | None, announcements: Mapping[Key, Announcement | None], is_catching_up: bool
-    ) -> None:
-        """Steps 2 to 5. `announcements` has an item for each online member of this peer's group."""
+    def advance_round(self, directive: Directive | None, announcements: Announcements, is_catching_up: bool) -> None:
+        """Start whatever steps 2 to 5 can do now."""
+        directive = directive and self._apply_directive(directive)
         if self._key in self._state.members:
-            assignment = self._assign_owners(directive)
-            if directive is not None and directive.updates and directive.model is None:
-                self._seal_updates(directive.updates, assignment)
-            elif directive is not None and directive.model is None and self._reducer is None:
-                self._seal_updates(self._predict_updates(announcements), assignment)
-            self._scatter_updates({} if directive and directive.sealed_updates else announcements, assignment)
-            self._reduce_chunks()
-            self._prepare_buffers(assignment)
+            self._advance_merge(directive, announcements if self._aggregation.is_encoding_known else {})
         self._gather_model(directive, is_catching_up)
 
     def close(self, entry: Entry | None, *, has_next_merge: bool) -> Download | None:
         """End the round. Return the unfinished download of the committed `entry`'s model, which is left running."""
+        self._aggregation.close(is_committed=entry is not None)
         for job in (self._reduce_job, self._prepare_job):
             job.cancel()
         self._inputs.close()
-        if self._submission is not None and self.update is not None:
-            self._withdraw_submission(self._submission)
+        self.own_update.close()
         self._services.workspace.close_round(was_file_used=self._reducer is not None, has_next_merge=has_next_merge)
         if entry and self._bind_download(ModelId(entry.model_hash, entry.manifest_hash), entry.updates):
             return self.download
@@ -183,135 +99,105 @@ class RoundSession:
 
     async def serve_chunks(self, recipient: Key, request: RoundChunkRequest, timeout_seconds: float) -> BulkReply:
         """Serve this site's update or a partial sum, as soon as the requested chunks exist."""
-        chunks, indices, services = self._inputs.get_served_chunks(request.object_id), request.indices, self._services
+        chunks = self._inputs.get_served_chunks(request.object_id)
+        indices = request.indices
         if not await chunks.wait_for_chunks(indices, timeout_seconds):
             raise RpcError(f"the chunks {indices} of the object {request.object_id.hex()} are not held")
-        reply, upload = create_reply(chunks, indices, self._store.run_with_models), self._upload
-        if self._submission is None or request.object_id != self._get_object_id(self._submission.update_id):
-            return reply
-        await services.pacer.acquire_send_budget(indices[0], chunks.count_bytes(indices))
-
-        async def send_update_chunks() -> tuple[object, Buffer]:
-            header, payload = await reply.produce()
-            upload.record_sent_chunks(indices, recipient, len(payload), services.tasks.loop.time())
-            return header, payload
-
-        return BulkReply(send_update_chunks)
+        reply = create_reply(chunks, indices, self._store.run_with_models)
+        if self.own_update.has_object_id(request.object_id):
+            return await self.own_update.pace_reply(reply, recipient, indices, chunks.count_bytes(indices))
+        return reply
 
     async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:
-        raise RpcError(f"this peer has no masks in round {self.round_number}")
+        return await self._aggregation.serve_seeds(source, request, timeout_seconds)
 
     def describe_progress(self) -> MergeProgress | None:
         if self._reducer is None or self._assignment is None:
             return None
-        members, difference = self._state.members, self._reducer.difference
-        return describe_merge_progress(members, self._key, self._assignment, self._inputs, difference, self.download)
+        members = self._state.members
+        difference = self._reducer.merge.difference
+        progress = describe_merge_progress(
+            members, self._key, self._assignment, self._inputs, difference, self.download
+        )
+        missing_percents = dict(progress.inputs)
+        for index in map(members.indices.__getitem__, self._aggregation.list_incomplete_sites()):
+            missing_percents[index] = max(1, missing_percents.get(index, 0))
+        return msgspec.structs.replace(progress, inputs=missing_percents)
 
-    def _create_submission(self, name: str, sample_count: int, scratch: Scratch) -> Submission:
-        return Submission(name, sample_count, scratch, self._codec.encode_update, self._store, self._services.runtime)
+    def _apply_directive(self, directive: Directive) -> Directive:
+        """Return the directive to follow. If it changes the scale, discard the merge and upload the update again."""
+        previous_scale = self._aggregation.scale
+        directive = self._aggregation.apply_directive(directive)
+        if self._aggregation.scale != previous_scale:
+            self._replace_reducer(None)
+            self.own_update.restart_upload()
+        return directive
 
-    def _get_object_id(self, update_id: bytes) -> bytes:
-        return update_id
-
-    def _publish_update(self, submission: Submission) -> None:
-        assert not self._state.settings.secure_aggregation, "an unmasked update must not be served"
-        self._inputs.add_object(submission.update_id, submission.chunks)
-
-    def _count_update_bytes(self, submission: Submission) -> int:
-        return submission.chunks.count_bytes(range(self._chunk_count))
-
-    def _announce_submission(self, submission: Submission) -> None:
-        self._submission, self._has_streamed_update = submission, True
-        self._publish_update(submission)
-        self._upload = Upload(self._key, self._chunk_count, self._services.bandwidth)
-        self._upload.set_owners(self._assignment.owners if self._assignment else {})
-
-    def _withdraw_submission(self, submission: Submission) -> None:
-        if self._submission is submission:
-            self._upload.finish_measurement()
-            self._submission = self.update = None
-        submission.chunks.mark_final()
-        self._services.workspace.return_update_scratch(submission.scratch)
+    def _advance_merge(self, directive: Directive | None, announcements: Announcements) -> None:
+        assignment = self._assign_owners(directive)
+        if directive is not None and directive.model is None:
+            if directive.updates:
+                self._seal_updates(directive.updates, assignment)
+            elif self._reducer is None:
+                self._seal_updates(self._aggregation.predict_updates(announcements), assignment)
+        self.own_update.withdraw_if_corrupt()
+        self._scatter_updates({} if directive and directive.sealed_updates else announcements, assignment)
+        self._reduce_chunks()
+        self._prepare_buffers(assignment)
+        self._aggregation.advance_round(announcements)
 
     def _assign_owners(self, directive: Directive | None) -> Assignment:
         plan = (directive.owner_weights, directive.excluded_owners) if directive else (self._state.owner_weights, ())
         if self._assignment is None or self._assignment.plan_inputs != plan:
             self._assignment = Assignment(self._state.members, self._key, self._chunk_count, *plan)
             self._scattered_ids = None
-            self._upload.set_owners(self._assignment.owners)
+            self.own_update.set_owners(self._assignment.owners)
             if self._reducer is not None:
                 self._reducer.set_assignment(self._assignment)
             if self.download is not None and self.download.difference is not None:
                 self._services.downloader.assign_sources(self.download, self._assignment.gather_sources)
         return self._assignment
 
-    def _scatter_updates(self, announcements: Mapping[Key, Announcement | None], assignment: Assignment) -> None:
+    def _scatter_updates(self, announcements: Announcements, assignment: Assignment) -> None:
         """Step 2, scatter: pull the owned chunks of every announced update, and after the seal of every listed one."""
-        if self._submission is not None and self.update is not None and self._submission.chunks.has_lost_chunks:
-            self._withdraw_submission(self._submission)
-        update_ids = (
-            {update.signer: update.update_id for update in self._reducer.group_updates} if self._reducer else {}
-        )
+        reducer = self._reducer
+        update_ids = {update.signer: update.update_id for update in reducer.merge.group_updates} if reducer else {}
         update_ids |= {key: item.update_id for key, item in announcements.items() if item}
-        fetch_specs = self._inputs.fetch_specs
-        if update_ids != self._scattered_ids:
-            self._scattered_ids, chunk_bytes = update_ids, self.update_bytes / self._chunk_count
-            sites = {self._get_object_id(update_id): key for key, update_id in update_ids.items() if key != self._key}
-            indices, get_chunks = self._list_input_chunks(assignment, not announcements), self._inputs.get_chunks
-            fetch_specs = {
-                object_id: FetchSpec(Priority.UPDATES, get_chunks(object_id), dict.fromkeys(indices, key), chunk_bytes)
-                for object_id, key in sites.items()
-            } | (self._reducer.fetch_specs if self._reducer else {})
+        has_new_sources = reducer is not None and reducer.refresh_sources()
+        if update_ids == self._scattered_ids and not has_new_sources:
+            self._inputs.set_fetch_specs(self._inputs.fetch_specs)
+            return
+        self._scattered_ids = update_ids
+        indices = reducer.list_input_chunks(is_sealed=not announcements) if reducer else assignment.owned_chunks
+        chunk_bytes = self.update_bytes / self._chunk_count
+        fetch_specs = {}
+        for site, update_id in update_ids.items():
+            if site != self._key:
+                object_id = self._aggregation.get_object_id(update_id)
+                chunks = self._inputs.get_chunks(object_id)
+                fetch_specs[object_id] = FetchSpec(Priority.UPDATES, chunks, dict.fromkeys(indices, site), chunk_bytes)
+        if reducer is not None:
+            fetch_specs.update(reducer.fetch_specs)
         self._inputs.set_fetch_specs(fetch_specs)
-
-    def _list_input_chunks(self, assignment: Assignment, is_sealed: bool) -> list[int]:
-        """An inherited chunk that this peer has already gathered needs no inputs, except for a partial sum."""
-        is_final = is_sealed and self._state.members.group_count == 1
-        merged_chunks = self._reducer.difference.chunks if self._reducer and is_final else ()
-        return [index for index in assignment.owned_chunks if index not in merged_chunks]
 
     def _seal_updates(self, updates: tuple[UpdateHeader, ...], assignment: Assignment) -> None:
         """Step 3, seal: another list is another merge, which reuses the inputs and partial sums that it shares."""
-        if not updates or self._is_merging(updates):
+        if not updates or (self._reducer is not None and self._reducer.merge.has_updates(updates)):
             return
-        services, state = self._services, self._state
-        chunks, chunk_bytes = (
-            ChunkSet(services.workspace.get_difference_scratch()),
-            self.update_bytes / self._chunk_count,
-        )
-        merge_id = compute_merge_id(state.entry_hash, updates, self._scale)
-        difference = Difference(merge_id, state.model_hash, chunks, chunk_bytes)
+        state = self._state
+        services = self._services
+        merge_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
+        chunks = ChunkSet(services.workspace.get_difference_scratch())
+        difference = Difference(merge_id, state.model_hash, chunks, self.update_bytes / self._chunk_count)
         services.differences.add_difference(self.round_number, difference)
+        reducer = self._aggregation.create_reducer(Merge(state, updates, difference, self._inputs, services))
+        reducer.set_assignment(assignment)
+        self._replace_reducer(reducer)
+
+    def _replace_reducer(self, reducer: Reducer | None) -> None:
         self._reduce_job.cancel()
-        self._reducer = self._create_reducer(updates, difference)
-        self._reducer.set_assignment(assignment)
+        self._reducer = reducer
         self._scattered_ids = None
-
-    def _predict_updates(self, announcements: Mapping[Key, Announcement | None]) -> tuple[UpdateHeader, ...]:
-        """Return the list that the leader will seal if every announced update gets signed, or () while that is open.
-
-        Merging it at once overlaps the gather with the slowest submission. `clipped_mean` needs the signed distances.
-        """
-        state, announced = self._state, {key: item for key, item in announcements.items() if item}
-        is_complete = len(announced) == len(announcements if state.settings.close_early else state.members)
-        is_predictable = state.members.group_count == 1 and state.settings.merge != "clipped_mean"
-        if not (is_complete and is_predictable and len(announced) >= state.min_updates):
-            return ()
-        return tuple(
-            UpdateHeader(
-                key, b"", self.round_number, b"", b"", b"", item.sample_count, None, {}, {}, 0.0, item.update_id
-            )
-            for key, item in announced.items()
-        )
-
-    def _is_merging(self, updates: tuple[UpdateHeader, ...]) -> bool:
-        if self._reducer is None:
-            return False
-        return self._reducer.updates is updates or [*map(_get_id, self._reducer.updates)] == [*map(_get_id, updates)]
-
-    def _create_reducer(self, updates: tuple[UpdateHeader, ...], difference: Difference) -> Reducer:
-        runtime = self._services.runtime
-        return Reducer(self._state, self._key, updates, difference, self._inputs, self._codec, self._store, runtime)
 
     def _reduce_chunks(self) -> None:
         """Step 4, reduce. A peer without the base model catches up first."""
@@ -339,17 +225,19 @@ class RoundSession:
         if self._reducer is None or self._assignment is None or not self._store.get_model(self._state.model_hash):
             return
         # While the round waits for this site's submission, the gather must not take the processor from it.
-        is_submitting = self._submission is not None and self.update is None
-        if not is_submitting and (self.download is None or self.download.difference is not self._reducer.difference):
+        if self.own_update.is_streaming or not self._aggregation.can_gather:
+            return
+        difference = self._reducer.merge.difference
+        if self.download is None or self.download.difference is not difference:
             name, sources = self._services.workspace.get_file_name(), self._assignment.gather_sources
-            self._replace_download(Download(self.round_number, name, None, self._reducer.difference, sources=sources))
+            self._replace_download(Download(self.round_number, name, None, difference, sources=sources))
 
     def _bind_download(self, target: ModelId, updates: tuple[UpdateHeader, ...]) -> bool:
         """Return whether the running download gives `target`, the merge of `updates`, and let it use its holders."""
         if (download := self.download) is None or download.task is None or download.result not in (None, target):
             return False
-        if download.target is None and self._reducer is not None and self._is_merging(updates):
-            download.target = target if download.difference is self._reducer.difference else None
+        if download.target is None and self._reducer is not None and self._reducer.merge.has_updates(updates):
+            download.target = target if download.difference is self._reducer.merge.difference else None
         return download.target == target
 
     def _replace_download(self, download: Download | None) -> None:
@@ -358,16 +246,16 @@ class RoundSession:
         self.download = download and self._services.downloader.start_download(download)
 
     def _prepare_buffers(self, assignment: Assignment) -> None:
-        """Wait until the base model is held, so that a catch-up gets the disk space first."""
-        state, members = self._state, self._state.members
+        """Prepare the buffers once the base model is held, so that a catch-up gets the disk space first."""
+        state = self._state
         if self._is_prepared or self._reducer or not state.is_training or not self._store.get_model(state.model_hash):
             return
-        self._is_prepared, owned_bytes = True, self.update_bytes * len(assignment.owned_chunks) // self._chunk_count
-        self._start_preparation(
-            0 if self._has_streamed_update else self.update_bytes,
-            owned_bytes * (len(members.get_group(members.get_group_index(self._key))) - 1),
-            owned_bytes if state.settings.compression == "lossless" else self.update_bytes,
+        self._is_prepared = True
+        group_size = len(state.members.get_group(state.members.get_group_index(self._key)))
+        owned_bytes = self.update_bytes * len(assignment.owned_chunks) // self._chunk_count
+        expected_sizes = BufferSizes(
+            update_bytes=0 if self.own_update.was_announced else self.update_bytes,
+            input_bytes=owned_bytes * (group_size - 1),
+            difference_bytes=owned_bytes if state.settings.compression == "lossless" else self.update_bytes,
         )
-
-    def _start_preparation(self, update_bytes: int, input_bytes: int, difference_bytes: int) -> None:
-        self._prepare_job.start(self._services.workspace.prepare_round(update_bytes, input_bytes, difference_bytes))
+        self._prepare_job.start(self._services.workspace.prepare_round(self._aggregation.prepare_round(expected_sizes)))

@@ -40,6 +40,7 @@ class UpdateRequest:
     metrics: dict[str, float] = dataclasses.field(default_factory=dict)
     base_model_metrics: dict[str, float] = dataclasses.field(default_factory=dict)
     content_length: int | None = None
+    evaluation_sample_count: int | None = None
 
 
 class Submission:
@@ -75,7 +76,8 @@ class Submission:
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
         encoder = OrderedConsumer(functools.partial(self._encode_batch, ChunkSplitter(layout, runs), base))
-        hasher, batch_bytes = OrderedConsumer(self._hash_batch), min(layout.data_size // 16, tuning.WORK_BATCH_BYTES)
+        hasher = OrderedConsumer(functools.partial(_hash_batch, self._body_hash.update))
+        batch_bytes = min(layout.data_size // 16, tuning.WORK_BATCH_BYTES)
 
         async def process_batch(batch: list[bytes]) -> None:
             hashing = asyncio.ensure_future(runtime.run_blocking(hasher.create_job(batch)))
@@ -87,10 +89,6 @@ class Submission:
         async for _ in run_pipeline(process_batch(batch) async for batch in batches):
             pass
         return self._create_header(request)
-
-    def _hash_batch(self, batch: list[bytes]) -> None:
-        for data in batch:
-            self._body_hash.update(data)
 
     def _encode_batch(self, splitter: ChunkSplitter, base: StoredModel, batch: list[bytes]) -> None:
         chunks = dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
@@ -125,7 +123,21 @@ class Submission:
             distance=math.sqrt(math.fsum(self._squared_distances)),
             update_id=self.update_id,
             matrix_distance=math.sqrt(math.fsum(self._squared_matrix_distances)),
+            evaluation_sample_count=request.evaluation_sample_count,
         )
+
+
+async def hash_body(body: AsyncIterator[bytes], runtime: Runtime) -> bytes:
+    """Return the SHA-256 of a request body, which is computed in worker threads."""
+    body_hash = hashlib.sha256()
+    async for batch in _read_batches(b"", body, tuning.WORK_BATCH_BYTES):
+        await runtime.run_blocking(functools.partial(_hash_batch, body_hash.update, batch))
+    return body_hash.digest()
+
+
+def _hash_batch(update_hash: Callable[[bytes], None], batch: list[bytes]) -> None:
+    for data in batch:
+        update_hash(data)
 
 
 async def _read_header(body: AsyncIterator[bytes]) -> tuple[bytes, bytes]:

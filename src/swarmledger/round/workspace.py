@@ -2,12 +2,21 @@
 
 import collections
 import functools
+from typing import NamedTuple
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.disk import Disk, load_page_cache
 from swarmledger.storage.scratch import Scratch
+
+
+class BufferSizes(NamedTuple):
+    """The bytes that a round is expected to store of this site's update, of pulled inputs and of merged chunks."""
+
+    update_bytes: int
+    input_bytes: int
+    difference_bytes: int
 
 
 class Workspace:
@@ -60,14 +69,14 @@ class Workspace:
             self._store.active_partials.append(self.file_name)
         return self.file_name
 
-    async def prepare_round(self, update_bytes: int, input_bytes: int, difference_bytes: int) -> None:
+    async def prepare_round(self, sizes: BufferSizes) -> None:
         """Reserve the model's disk space, and fault in the pages for the expected sizes."""
         run_blocking, name = self._runtime.run_blocking, self.get_file_name()
         content, _ = await self._store.open_partial(name)
         self.is_file_reserved = True
-        self._update_scratch = self._update_scratch or (self.take_update_scratch() if update_bytes else None)
+        self._update_scratch = self._update_scratch or (self.take_update_scratch() if sizes.update_bytes else None)
         scratches = self._update_scratch, self.input_scratch, self.get_difference_scratch()
-        for scratch, byte_count in zip(scratches, (update_bytes, input_bytes, difference_bytes), strict=True):
+        for scratch, byte_count in zip(scratches, sizes, strict=True):
             if scratch is not None:
                 await run_blocking(functools.partial(scratch.prepare_space, byte_count))
         await run_blocking(lambda: load_page_cache(content.file, lambda: self.file_name == name))

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
-from swarmledger.round.session import RoundServices
+from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.masked_sums import MaskedSumFiles, MaskedSumHeader
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk

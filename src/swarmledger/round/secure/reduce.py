@@ -2,10 +2,9 @@
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
-from swarmledger.archive.differences import Difference
-from swarmledger.archive.model_store import ModelStore
-from swarmledger.ledger.entry import MaskedList, UpdateHeader
+from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.ring import RoundRing
@@ -15,14 +14,14 @@ from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import add_payload
 from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.sum_holders import assign_sum_holders
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.inputs import FetchSpec, Inputs
-from swarmledger.round.reduce import Reducer
+from swarmledger.round.merge import Merge
 from swarmledger.round.secure.masks import apply_masks
 from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
 from swarmledger.runtime.tasks import run_until_first
-from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 from swarmledger.transfer.scheduler import Priority
@@ -31,124 +30,140 @@ from swarmledger.transport.rpc import RpcError
 logger = logging.getLogger(__name__)
 
 
-class MaskedReducer(Reducer):
-    """One list at one scale. Its masked sum is named by its inputs, so it outlives this object like any other input."""
+class MaskedRound(NamedTuple):
+    """What all reducers of one round share."""
 
-    def __init__(
-        self,
-        state: StudyState,
-        key: Key,
-        updates: tuple[UpdateHeader, ...],
-        difference: Difference,
-        inputs: Inputs,
-        codec: Codec,
-        store: ModelStore,
-        runtime: Runtime,
-        ring: RoundRing,
-        scale: bytes,
-        seeds: SeedExchange,
-    ) -> None:
-        super().__init__(state, key, updates, difference, inputs, codec, store, runtime)
-        self.added_chunks: list[int] = []
+    state: StudyState
+    key: Key
+    ring: RoundRing
+    difference_codec: Codec
+    inputs: Inputs
+    seeds: SeedExchange
+    get_decided_list: Callable[[], MaskedList | None]
+    get_stored_plan_id: Callable[[Key], bytes | None]
+    """Returns the plan whose masked sums an online member reports to hold."""
+
+
+class MaskedReducer:
+    """One list at one scale, and the `Arithmetic` of its merge.
+
+    Its masked sum is named by its inputs, so it outlives this object like any other input.
+    """
+
+    def __init__(self, merge: Merge, scale: bytes, masked_round: MaskedRound) -> None:
+        self.merge = merge
+        self.plan_id = b""
+        """Names the list and the owners: those of the current assignment, and then the decided ones."""
+        self.listed_sites = {compute_masked_id(item.update_id, scale): item.signer for item in merge.group_updates}
+        """The sites of the group's listed updates, by object ID."""
+        self.masked_sum_id = compute_masked_id(merge.sum_ids.get(merge.group_index, merge.difference.merge_id), scale)
+        self.held_chunks: list[int] = []
+        """The chunks whose masked sums this peer holds under `plan_id`, as their owner or as a copy."""
+        self.fetch_specs: dict[bytes, FetchSpec] = {}
+        self._round = masked_round
+        self._scale = masked_round.ring.decode_scale(scale)
+        self._masked_sum = masked_round.inputs.get_chunks(self.masked_sum_id)
+        self._added_chunks: list[int] = []
         """The owned chunks whose masked sums this peer computes from the updates."""
-        self._key = key
-        self._scale = scale
-        self._decoded_scale = ring.decode_scale(scale)
-        self._ring = ring
-        self._seeds = seeds
-        self.masked_sum_id = compute_masked_id(self._sum_ids.get(self._group_index, difference.merge_id), scale)
-        self._masked_sum = inputs.get_chunks(self.masked_sum_id)
         self._masks: list[Mask] = []
         self._has_wrong_masks = False
-        self._merge_demands: dict[bytes, FetchSpec] = {}
-        self.held_chunks: list[int] = []
         self._decided_holders: dict[int, list[Key]] | None = None
 
     @property
     def has_masked_sums(self) -> bool:
-        """Whether this peer holds its own and its copied sums: of the current plan, and then of the decided one."""
         return self._masked_sum.has_chunks(self.held_chunks) and not self._has_wrong_masks
 
     def set_assignment(self, assignment: Assignment) -> None:
         """Before the decision, the only transfers beside the scatter are the copies."""
-        super().set_assignment(assignment)
-        self._merge_demands = self.fetch_specs
+        self.merge.set_assignment(assignment)
         if self._decided_holders is None:
-            holders = self._list_holders(assignment)
-            self.held_chunks = [index for index, keys in holders.items() if self._key in keys]
-            self.added_chunks[:] = self._summed_chunks
-            self.fetch_specs = self._demand_sums(
-                {i: holders[i][0] for i in self.held_chunks if holders[i][0] != self._key}
-            )
+            holders = self._set_plan(assignment)
+            owners = {index: holders[index][0] for index in self.held_chunks}
+            self._added_chunks[:] = self.merge.summed_chunks
+            self.fetch_specs = self._create_sum_specs({i: key for i, key in owners.items() if key != self._round.key})
 
-    def find_missing_sums(self, decided: MaskedList, is_secured: Callable[[Key], bool]) -> None:
-        """After the decision, take an inherited chunk's sum from a holder that `is_secured`, or else from the sites."""
+    def refresh_sources(self) -> bool:
+        """After the decision, take an inherited chunk's sum from a member that holds it, or else from the sites."""
+        masked_round = self._round
+        if (decided := masked_round.get_decided_list()) is None:
+            return False
         if self._decided_holders is None:
+            members = masked_round.state.members
             plan_inputs = decided.owner_weights, decided.excluded_owners
-            holders = self._list_holders(
-                Assignment(self._state.members, self._key, self._ring.chunk_count, *plan_inputs)
-            )
-            self._decided_holders = holders
-            self.held_chunks = [index for index, keys in holders.items() if self._key in keys]
-        missing = list(self._masked_sum.find_missing(self._summed_chunks))
-        # The first holder, which is the previous owner, may have been replaced for its slow link.
+            assignment = Assignment(members, masked_round.key, masked_round.ring.chunk_count, *plan_inputs)
+            self._decided_holders = self._set_plan(assignment)
+        missing = list(self._masked_sum.find_missing(self.merge.summed_chunks))
+        # The last holder is preferred, because the first is the previous owner, whose link may be the slow one.
         sources = {
             index: key
             for index in missing
             for key in self._decided_holders.get(index, ())
-            if key != self._key and is_secured(key)
+            if key != masked_round.key and masked_round.get_stored_plan_id(key) == self.plan_id
         }
-        self.added_chunks[:] = [index for index in missing if index not in sources]
-        self.fetch_specs = self._merge_demands | self._demand_sums(sources)
+        self._added_chunks[:] = [index for index in missing if index not in sources]
+        self.fetch_specs = self.merge.fetch_specs | self._create_sum_specs(sources)
+        return True
+
+    def list_input_chunks(self, *, is_sealed: bool) -> list[int]:
+        return self._added_chunks
 
     async def reduce_chunks(self, base: StoredModel) -> None:
-        if not self.group_updates:
+        if not self.listed_sites:
             return await self._reduce_inputs(base, [])
-        object_ids = (compute_masked_id(update.update_id, self._scale) for update in self.group_updates)
-        updates = [self._inputs.get_chunks(object_id) for object_id in object_ids]
+        updates = [self._round.inputs.get_chunks(object_id) for object_id in self.listed_sites]
         await run_until_first(
-            self._run_stage(base, self.added_chunks, updates, self._masked_sum, self._add_masked_updates),
+            self.merge.run_stage(base, self._added_chunks, updates, self._masked_sum, _add_masked_updates),
             self._unmask_sums(base),
         )
 
-    async def _unmask_sums(self, base: StoredModel) -> None:
-        await self._inputs.changed.wait_until(lambda: self._summed_chunks and self._decided_holders is not None)
-        self._masks = self._masks or await self._seeds.recover_masks()
-        await self._reduce_inputs(base, [self._masked_sum])
-
-    async def _reduce_inputs(self, base: StoredModel, updates: list[ChunkSet]) -> None:
-        try:
-            await super()._reduce_inputs(base, updates)
-        except WrongMaskError as error:
-            if not self._has_wrong_masks:
-                logger.error("round %d cannot be merged: %s", self._state.round + 1, error)
-            self._masks, self._has_wrong_masks = [], True
-            raise RpcError(str(error)) from error
-
-    def _list_holders(self, assignment: Assignment) -> dict[int, list[Key]]:
-        if not self.group_updates:
-            return {}
-        holders = assign_sum_holders(
-            self._state.members, self._group_index, *assignment.plan_inputs, self.group_updates
-        )
-        return {index: holders[owner] for index, owner in assignment.owners.items()}
-
-    def _demand_sums(self, sources: Mapping[int, Key]) -> dict[bytes, FetchSpec]:
-        chunk_bytes = self._ring.payload_bytes / self._ring.chunk_count
-        return {self.masked_sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
-
-    def _add_masked_updates(self, index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-        total = bytearray(updates[0])
-        for update in updates[1:]:
-            add_payload(total, update)
-        return EncodedChunk(total, hash_chunk(total))
-
-    def _add_updates(self, index: int, updates: Sequence[Buffer], base: Buffer) -> Buffer:
-        """The only input is the masked sum."""
-        apply_masks(total := bytearray(updates[0]), index, self._masks, is_removal=True)
+    def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
+        """Unmask the only input, which is the masked sum."""
+        total = bytearray(inputs[0])
+        apply_masks(total, index, self._masks, is_removal=True)
         return total
 
-    def _combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-        sample_count = sum(update.sample_count for update in self.updates)
-        data = self._ring.codec.combine_sums(index, sums, len(self.updates), sample_count, base, self._decoded_scale)
-        return EncodedChunk(data, hash_chunk(self._codec.decode_merged(index, data, base)), "int8")
+    def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
+        merge = self.merge
+        data = self._round.ring.codec.combine_sums(
+            index, sums, len(merge.updates), merge.sample_count, base, self._scale
+        )
+        return EncodedChunk(data, hash_chunk(self._round.difference_codec.decode_merged(index, data, base)), "int8")
+
+    async def _unmask_sums(self, base: StoredModel) -> None:
+        changed = self._round.inputs.changed
+        await changed.wait_until(lambda: self.merge.summed_chunks and self._decided_holders is not None)
+        self._masks = self._masks or await self._round.seeds.recover_masks()
+        await self._reduce_inputs(base, [self._masked_sum])
+
+    async def _reduce_inputs(self, base: StoredModel, inputs: list[ChunkSet]) -> None:
+        try:
+            await self.merge.reduce_inputs(base, inputs, self)
+        except WrongMaskError as error:
+            if not self._has_wrong_masks:
+                logger.error("round %d cannot be merged: %s", self._round.state.round + 1, error)
+            self._masks = []
+            self._has_wrong_masks = True
+            raise RpcError(str(error)) from error
+
+    def _set_plan(self, assignment: Assignment) -> dict[int, list[Key]]:
+        """Set `plan_id` and `held_chunks`, and return the holders of each chunk's masked sum, the owner first."""
+        merge = self.merge
+        holders: dict[int, list[Key]] = {}
+        if merge.group_updates:
+            members = self._round.state.members
+            by_owner = assign_sum_holders(members, merge.group_index, *assignment.plan_inputs, merge.group_updates)
+            holders = {index: by_owner[owner] for index, owner in assignment.owners.items()}
+        self.plan_id = compute_plan_id(merge.difference.merge_id, *assignment.plan_inputs)
+        self.held_chunks = [index for index, keys in holders.items() if self._round.key in keys]
+        return holders
+
+    def _create_sum_specs(self, sources: Mapping[int, Key]) -> dict[bytes, FetchSpec]:
+        chunk_bytes = self._round.ring.payload_bytes / self._round.ring.chunk_count
+        return {self.masked_sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
+
+
+def _add_masked_updates(index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
+    total = bytearray(updates[0])
+    for update in updates[1:]:
+        add_payload(total, update)
+    return EncodedChunk(total, hash_chunk(total))

@@ -1,0 +1,147 @@
+"""The merge of one update list at one owner: each chunk is computed as soon as its inputs have arrived."""
+
+import functools
+import itertools
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from swarmledger import tuning
+from swarmledger.archive.differences import Difference
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.state import StudyState
+from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.phases import log_phase
+from swarmledger.round.assignment import Assignment
+from swarmledger.round.inputs import FetchSpec, Inputs
+from swarmledger.round.services import RoundServices
+from swarmledger.runtime.tasks import run_until_first
+from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+from swarmledger.transfer.scheduler import Priority
+
+ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
+"""Takes a chunk index, that chunk of each input, and that chunk of the base model."""
+
+
+class Arithmetic(Protocol):
+    """The two operations of a merge on the chunk at `index`. They run in worker threads."""
+
+    def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
+        """Return the partial sum of this peer's group."""
+
+    def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
+        """Return the merged chunk, from the partial sums of all groups."""
+
+
+class Merge:
+    """Writes the chunks that this peer combines to `difference`, where its own gather and the others' find them."""
+
+    def __init__(
+        self,
+        state: StudyState,
+        updates: tuple[UpdateHeader, ...],
+        difference: Difference,
+        inputs: Inputs,
+        services: RoundServices,
+    ) -> None:
+        groups: dict[int, list[UpdateHeader]] = {}
+        for update in updates:
+            groups.setdefault(state.members.get_group_index(update.signer), []).append(update)
+        self.updates = updates
+        self.difference = difference
+        self.sample_count = sum(update.sample_count for update in updates)
+        self.group_index = state.members.get_group_index(services.signer.key)
+        self.group_updates = groups.get(self.group_index, [])
+        self.sum_ids = {index: hash_value([item.update_id for item in group]) for index, group in groups.items()}
+        """A partial sum is named by its inputs, so it stays valid when another group's list changes."""
+        self.summed_chunks: list[int] = []
+        """The chunks whose partial sum this peer computes. `set_assignment` changes the list in place."""
+        self.fetch_specs: dict[bytes, FetchSpec] = {}
+        """What the assignment needs from other groups."""
+        self._combined_chunks: list[int] = []
+        self._state = state
+        self._inputs = inputs
+        self._store = services.store
+        self._runtime = services.runtime
+
+    def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
+        """Return whether this is the merge of `updates`. A predicted list equals the sealed one with the same IDs."""
+        if self.updates is updates:
+            return True
+        return [update.update_id for update in self.updates] == [update.update_id for update in updates]
+
+    def set_assignment(self, assignment: Assignment) -> None:
+        """The order of the chunks must be that of the gather's requests, or a late chunk blocks the others."""
+        self.summed_chunks[:] = assignment.owned_chunks
+        self._combined_chunks[:] = assignment.combined_chunks
+        difference = self.difference
+        sum_bytes = 2 * self._store.files.layout.chunk_size
+        self.fetch_specs = {
+            sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._inputs.get_chunks(sum_id), sources, sum_bytes)
+            for index, sum_id in self.sum_ids.items()
+            if index != self.group_index and (sources := assignment.get_owners(index, assignment.combined_chunks))
+        }
+        self.fetch_specs[difference.merge_id] = FetchSpec(
+            Priority.COMBINED_CHUNKS, difference.chunks, assignment.other_combiners, difference.chunk_bytes
+        )
+
+    def list_unmerged_chunks(self) -> list[int]:
+        """An inherited chunk that this peer has already gathered needs no inputs, except for a partial sum."""
+        if self._state.members.group_count > 1:
+            return self.summed_chunks
+        return list(self.difference.chunks.find_missing(self.summed_chunks))
+
+    async def reduce_inputs(self, base: StoredModel, inputs: list[ChunkSet], arithmetic: Arithmetic) -> None:
+        """Sum the group's `inputs` and combine the sums. Run until cancelled, because the assignment may change."""
+
+        def compute_partial_sum(index: int, chunks: Sequence[Buffer], base_chunk: Buffer) -> EncodedChunk:
+            data = arithmetic.sum_inputs(index, chunks, base_chunk)
+            return EncodedChunk(data, hash_chunk(data))
+
+        def compute_merged_chunk(index: int, chunks: Sequence[Buffer], base_chunk: Buffer) -> EncodedChunk:
+            return arithmetic.combine_sums(index, [arithmetic.sum_inputs(index, chunks, base_chunk)], base_chunk)
+
+        run_stage = functools.partial(self.run_stage, base)
+        if self._state.members.group_count == 1:
+            return await run_stage(self.summed_chunks, inputs, self.difference.chunks, compute_merged_chunk)
+        sums = {index: self._inputs.get_chunks(sum_id) for index, sum_id in self.sum_ids.items()}
+        stages = [run_stage(self._combined_chunks, [*sums.values()], self.difference.chunks, arithmetic.combine_sums)]
+        if inputs:
+            stages.append(run_stage(self.summed_chunks, inputs, sums[self.group_index], compute_partial_sum))
+        await run_until_first(*stages)
+
+    async def run_stage(
+        self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
+    ) -> None:
+        """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
+        # On a busy machine, each job waits for the scheduler and for one iteration of the event loop.
+        max_batch_count = max(1, 4 * tuning.WORK_BATCH_BYTES // (len(inputs) * self._store.files.layout.chunk_size))
+
+        def list_ready_indices(max_count: int = 1) -> list[int]:
+            missing = itertools.islice(output.find_missing(indices), max_count)
+            return list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
+
+        def compute_and_store(batch: list[int]) -> None:
+            for index in batch:
+                result = compute(index, [chunks.load_chunk(index).data for chunks in inputs], base.read_chunks(index))
+                for chunks in inputs:
+                    chunks.check_usable()
+                output.store_chunk(index, result)
+
+        # The job of a cancelled stage may have stored chunks since.
+        output.changed.notify()
+        while await self._inputs.changed.wait_until(list_ready_indices):
+            batch = list_ready_indices(max_batch_count)
+            try:
+                # Every member waits for these chunks, so they do not queue behind this peer's gather.
+                await self._runtime.run_blocking(functools.partial(compute_and_store, batch))
+            except CorruptModelError as error:
+                if error.model_hash in self._store.held:
+                    self._store.verify_model(base.model_hash)
+                raise
+            output.changed.notify()
+            self._inputs.changed.notify()
+            if indices is self.summed_chunks and output.has_chunks(indices):
+                log_phase(self._state.round + 1, "reduced")

@@ -1,0 +1,137 @@
+"""This site's update in one round, from the trainer's request until the owners have pulled it."""
+
+import contextlib
+from collections.abc import Iterator, Mapping
+
+from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState
+from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.messages import Announcement
+from swarmledger.protocol.phases import log_phase
+from swarmledger.round.aggregation import Aggregation
+from swarmledger.round.services import RoundServices
+from swarmledger.round.submit import Submission
+from swarmledger.round.upload import Upload
+from swarmledger.transport.rpc import BulkReply
+
+
+class OwnUpdate:
+    """At most one submission is announced at a time. `header` is set only for the announced one."""
+
+    def __init__(self, state: StudyState, aggregation: Aggregation, services: RoundServices) -> None:
+        self.header: UpdateHeader | None = None
+        """The signed header."""
+        self.receiving_count = 0
+        """The number of trainer requests whose body is being read."""
+        self.was_announced = False
+        """Whether any submission of this round has been announced."""
+        self._state = state
+        self._aggregation = aggregation
+        self._services = services
+        self._submission: Submission | None = None
+        self._owners: Mapping[int, Key] = {}
+        self._upload = self._create_upload()
+
+    @property
+    def announcement(self) -> Announcement | None:
+        return Announcement(self._submission.update_id, self._submission.sample_count) if self._submission else None
+
+    @property
+    def is_streaming(self) -> bool:
+        """Whether the announced update is still arriving from the trainer."""
+        return self._submission is not None and self.header is None
+
+    @property
+    def upload_remaining_fraction(self) -> float:
+        return self._upload.remaining_fraction if self._submission else 0.0
+
+    def estimate_upload_seconds(self) -> float:
+        """Return the time until the owners have the announced update."""
+        if self._submission is None:
+            return 0.0
+        return self._upload.estimate_remaining_seconds(self._aggregation.update_bytes, self._services.tasks.loop.time())
+
+    @contextlib.contextmanager
+    def open_submission(self, sample_count: int) -> Iterator[Submission]:
+        """Unless `sign_update` takes the submission, it is withdrawn at the end of the block.
+
+        Only the round's first attempt is announced while it is read, so that a trainer which keeps failing does not
+        make the owners pull one update after another.
+        """
+        services = self._services
+        name = self._state.members.get_member(services.signer.key).name
+        submission = self._aggregation.create_submission(name, sample_count, services.workspace.take_update_scratch())
+        self.receiving_count += 1
+        if not self.was_announced:
+            self._announce_submission(submission)
+        services.on_change()
+        try:
+            yield submission
+        finally:
+            self.receiving_count -= 1
+            if self.header is None or self._submission is not submission:
+                self._withdraw_submission(submission)
+            services.on_change()
+
+    def sign_update(self, submission: Submission, header: UpdateHeader) -> None:
+        if self._submission is not submission:
+            self._announce_submission(submission)
+        self.header = self._services.signer.sign_record(self._aggregation.finish_update(submission, header))
+        self._upload.start_measurement()
+        log_phase(self._state.round + 1, "submitted")
+
+    def set_owners(self, owners: Mapping[int, Key]) -> None:
+        self._owners = owners
+        self._upload.set_owners(owners)
+
+    def restart_upload(self) -> None:
+        """Publish the announced update again, after the aggregation's scale has changed."""
+        if self._submission is not None:
+            self._announce_submission(self._submission)
+            if self.header is not None:
+                self._upload.start_measurement()
+
+    def withdraw_if_corrupt(self) -> None:
+        if self._submission is not None and self.header is not None and self._submission.chunks.has_lost_chunks:
+            self._withdraw_submission(self._submission)
+
+    def close(self) -> None:
+        """A submission that is still being read is withdrawn by its own request."""
+        if self._submission is not None and self.header is not None:
+            self._withdraw_submission(self._submission)
+
+    def has_object_id(self, object_id: bytes) -> bool:
+        return self._submission is not None and object_id == self._aggregation.get_object_id(self._submission.update_id)
+
+    async def pace_reply(self, reply: BulkReply, recipient: Key, indices: list[int], byte_count: int) -> BulkReply:
+        """Wait for the link's send budget, and return `reply` so that sending it counts as progress of the upload."""
+        upload = self._upload
+        await self._services.pacer.acquire_send_budget(indices[0], byte_count)
+
+        async def send_update_chunks() -> tuple[object, Buffer]:
+            header, payload = await reply.produce()
+            upload.record_sent_chunks(indices, recipient, len(payload), self._services.tasks.loop.time())
+            return header, payload
+
+        return BulkReply(send_update_chunks)
+
+    def _create_upload(self) -> Upload:
+        services = self._services
+        upload = Upload(services.signer.key, services.store.files.layout.chunk_count, services.bandwidth)
+        upload.set_owners(self._owners)
+        return upload
+
+    def _announce_submission(self, submission: Submission) -> None:
+        self._submission = submission
+        self.was_announced = True
+        self._aggregation.publish_update(submission)
+        self._upload = self._create_upload()
+
+    def _withdraw_submission(self, submission: Submission) -> None:
+        if self._submission is submission:
+            self._upload.finish_measurement()
+            self._submission = None
+            self.header = None
+        submission.chunks.mark_final()
+        self._services.workspace.return_update_scratch(submission.scratch)

@@ -1,0 +1,173 @@
+"""A round with secure aggregation: the plain steps on masked updates, with the list's decision before the gather.
+
+| Step | What changes |
+|---|---|
+| Submit | The update is staged at the site, and its header has the amplitudes that the leader's scale follows |
+| Scatter | Owners pull masked codes, and every member of the group pulls its shares of the site's seeds |
+| Reduce | Owners add the masked chunks, and copy and save the sums. After the decision they unmask them |
+"""
+
+import msgspec
+
+from swarmledger.ledger.entry import MaskedList, UpdateHeader
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.secret_sharing import SECRET_SIZE
+from swarmledger.masking.seeds import Keyring
+from swarmledger.merge.codecs import create_codec
+from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.messages import Directive, SeedRequest, SharesRequest
+from swarmledger.round.aggregation import Announcements
+from swarmledger.round.inputs import Inputs
+from swarmledger.round.merge import Merge
+from swarmledger.round.secure.backup import MaskedSumBackup
+from swarmledger.round.secure.masks import PairMasks
+from swarmledger.round.secure.reduce import MaskedReducer, MaskedRound
+from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
+from swarmledger.round.secure.update import MaskedChunks, StagedSubmission
+from swarmledger.round.services import RoundServices
+from swarmledger.round.submit import Submission
+from swarmledger.round.workspace import BufferSizes
+from swarmledger.runtime.tasks import Job
+from swarmledger.storage.scratch import Scratch
+
+_DIFFERENCE_FRACTION = 2 / 3
+"""The size of the merged `int8` difference, relative to a masked update."""
+
+
+class MaskedAggregation:
+    """A member's `Aggregation`. It serves its update only masked, and each scale under a self seed of its own."""
+
+    def __init__(self, history: History, detector: FailureDetector, inputs: Inputs, services: RoundServices) -> None:
+        self._state = state = history.state
+        self._history = history
+        self._detector = detector
+        self._inputs = inputs
+        self._services = services
+        layout = services.store.files.layout
+        key = services.signer.key
+        self._ring = ring = RoundRing(state, layout)
+        self.update_bytes = ring.payload_bytes
+        self.scale = b""
+        keyring = Keyring(services.signer, state, services.runtime.create_token)
+        self._seeds = SeedExchange(
+            key, state.round + 1, keyring, self._get_decided_list, services.client, services.tasks, services.on_change
+        )
+        self._round = MaskedRound(
+            state=state,
+            key=key,
+            ring=ring,
+            difference_codec=create_codec(layout, "int8", "mean", None, b""),
+            inputs=inputs,
+            seeds=self._seeds,
+            get_decided_list=self._get_decided_list,
+            get_stored_plan_id=self._get_stored_plan_id,
+        )
+        self._mask_scratch = services.workspace.get_mask_scratch()
+        self._pair_masks = PairMasks(keyring, self._mask_scratch, ring)
+        self._mask_job = Job(services.tasks, services.on_change)
+        self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
+        self._reducer: MaskedReducer | None = None
+        """The last reducer that was created at the current scale."""
+
+    @property
+    def is_encoding_known(self) -> bool:
+        return bool(self.scale)
+
+    @property
+    def can_gather(self) -> bool:
+        return self._get_decided_list() is not None
+
+    @property
+    def stored_plan_id(self) -> bytes | None:
+        if (reducer := self._reducer) and reducer.has_masked_sums and reducer.plan_id in self._backup.saved_plan_ids:
+            return reducer.plan_id
+        return None
+
+    def apply_directive(self, directive: Directive) -> Directive:
+        """A decided list overrides the directive of a leader that has not learned of it."""
+        if (decided := self._get_decided_list()) is not None:
+            directive = msgspec.structs.replace(directive, updates=decided.updates, scale=decided.scale)
+        if directive.scale and directive.scale != self.scale:
+            self.scale = directive.scale
+            self._reducer = None
+        return directive
+
+    def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
+        return StagedSubmission(
+            member_name=member_name,
+            sample_count=sample_count,
+            scratch=scratch,
+            ring=self._ring,
+            expected_scale=self.scale,
+            code_scratch=self._mask_scratch,
+            store=self._services.store,
+            runtime=self._services.runtime,
+        )
+
+    def get_object_id(self, update_id: bytes) -> bytes:
+        return compute_masked_id(update_id, self.scale)
+
+    def publish_update(self, submission: Submission) -> None:
+        assert isinstance(submission, StagedSubmission)
+        if self.scale and (object_id := self.get_object_id(submission.update_id)) not in self._seeds.held:
+            self_seed = self._services.runtime.create_token(SECRET_SIZE)
+            scale = self._ring.decode_scale(self.scale)
+            self._seeds.share_seeds(object_id, self_seed)
+            self._inputs.add_object(object_id, MaskedChunks(submission, scale, self_seed, self._pair_masks))
+
+    def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
+        """Blind the hashes of the plain bytes, which would let a member confirm a guess of the update."""
+        signer = self._services.signer
+        return msgspec.structs.replace(
+            header,
+            update_hash=signer.blind_hash(header.round, header.update_hash),
+            manifest_hash=signer.blind_hash(header.round, header.manifest_hash),
+        )
+
+    def predict_updates(self, announcements: Announcements) -> tuple[UpdateHeader, ...]:
+        """The gather waits for the list's decision, so a predicted list would gain nothing."""
+        return ()
+
+    def create_reducer(self, merge: Merge) -> MaskedReducer:
+        self._reducer = MaskedReducer(merge, self.scale, self._round)
+        return self._reducer
+
+    def advance_round(self, announcements: Announcements) -> None:
+        sites = {self.get_object_id(item.update_id): key for key, item in announcements.items() if item}
+        reducer = self._reducer
+        self._seeds.fetch_shares(sites | (reducer.listed_sites if reducer else {}))
+        if reducer is not None:
+            self._backup.save_plan(reducer.plan_id, reducer.listed_sites, reducer.masked_sum_id, reducer.held_chunks)
+
+    def list_incomplete_sites(self) -> list[Key]:
+        """An update has not arrived until its shares have."""
+        listed_sites = self._reducer.listed_sites if self._reducer else {}
+        return [key for object_id, key in listed_sites.items() if object_id not in self._seeds.held]
+
+    def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
+        """This site's update is staged unencoded."""
+        self._mask_job.start(self._pair_masks.precompute_masks(self._services.runtime))
+        return expected_sizes._replace(
+            update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
+            difference_bytes=int(_DIFFERENCE_FRACTION * self.update_bytes),
+        )
+
+    async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:
+        if isinstance(request, SharesRequest):
+            return await self._seeds.serve_shares(source, request, timeout_seconds)
+        return await self._seeds.serve_release(request, timeout_seconds)
+
+    def close(self, *, is_committed: bool) -> None:
+        self._mask_job.cancel()
+        self._backup.close(is_committed=is_committed)
+        self._seeds.fetch_shares({})
+
+    def _get_decided_list(self) -> MaskedList | None:
+        state = self._history.state
+        return state.masked_list if state.round == self._state.round else None
+
+    def _get_stored_plan_id(self, member: Key) -> bytes | None:
+        seen = self._detector.online.get(member)
+        return seen.status.stored_plan_id if seen else None

@@ -1,0 +1,35 @@
+"""What the parts of a round's session use and do not own."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from swarmledger.archive.differences import Differences
+from swarmledger.archive.download import Downloader
+from swarmledger.archive.model_store import ModelStore
+from swarmledger.ledger.signing import Signer
+from swarmledger.round.workspace import Workspace
+from swarmledger.runtime.tasks import Tasks
+from swarmledger.runtime.threads import Runtime
+from swarmledger.storage.disk import Disk
+from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.transfer.client import DataClient
+from swarmledger.transfer.pacer import Pacer
+from swarmledger.transfer.scheduler import TransferScheduler
+
+
+class RoundServices(NamedTuple):
+    """A session calls `on_change` when one of its results has changed."""
+
+    signer: Signer
+    disk: Disk
+    store: ModelStore
+    workspace: Workspace
+    differences: Differences
+    downloader: Downloader
+    scheduler: TransferScheduler
+    client: DataClient
+    pacer: Pacer
+    bandwidth: BandwidthEstimator
+    tasks: Tasks
+    runtime: Runtime
+    on_change: Callable[[], None]
