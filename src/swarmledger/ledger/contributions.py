@@ -1,0 +1,168 @@
+"""The contribution rule: every sum that a round reveals has the contributions of no site, or of enough sites.
+
+| Sum | Fewest contributors |
+|---|---|
+| The merged model | `min_updates` |
+| With secure aggregation, each group's sum | `min_group_updates` |
+| With secure aggregation, a weighted difference of two sums from one base model | `min_group_updates` |
+
+The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
+"""
+
+import bisect
+import collections
+import dataclasses
+import math
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
+from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, EarlierSum
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.settings import StudySettings
+from swarmledger.ledger.signing import Key
+
+CANCELLING_WEIGHT_RATIO = 1.25
+"""Repeated updates whose weights changed by factors this close to each other nearly cancel in one difference."""
+
+
+class Shortfall(NamedTuple):
+    """A sum of the updates of `keys` that has only `contributor_count` of `required_count` contributors.
+
+    `group_index` is None for the merged model. With REPEATED_UPDATE, the count is that of a difference of two sums.
+    """
+
+    reason: ExclusionReason
+    group_index: int | None
+    keys: frozenset[Key]
+    contributor_count: int
+    required_count: int
+
+
+class Selection(NamedTuple):
+    """The `updates` that a round may merge, possibly none, and the `shortfalls` that leave out all others."""
+
+    updates: list[UpdateHeader]
+    shortfalls: list[Shortfall]
+
+    def get_reason(self, key: Key) -> ExclusionReason | None:
+        return next((shortfall.reason for shortfall in self.shortfalls if key in shortfall.keys), None)
+
+
+def find_contributors(updates: Sequence[UpdateHeader], settings: StudySettings) -> set[Key]:
+    """Return the signers of the updates that change the weights enough to hide the others in their sum.
+
+    The weights are the matrices, because a forward pass alone changes BatchNorm statistics. If no update changes a
+    matrix, they are all floats. A change is negligible if the largest one is `max_distance_ratio` times as large.
+    """
+    has_matrix_change = any(update.matrix_distance for update in updates)
+    changes = {update.signer: update.matrix_distance if has_matrix_change else update.distance for update in updates}
+    negligible_change = 0.0
+    if settings.max_distance_ratio and changes:
+        # The merge shortens a clipped update, so that it outweighs the others less.
+        largest_change = min(max(changes.values()), settings.effective_clip_distance)
+        negligible_change = largest_change / settings.max_distance_ratio
+    return {key for key, change in changes.items() if change > negligible_change or change == math.inf}
+
+
+@dataclasses.dataclass(frozen=True)
+class ContributionRule:
+    """The rule for the open round. `min_updates` is the value in effect."""
+
+    members: MemberSet
+    settings: StudySettings
+    min_updates: int
+
+    @property
+    def min_group_updates(self) -> int:
+        """A majority of a group can recover its seeds, so more contributors would withstand no more colluders."""
+        group_size = len(self.members) // self.members.group_count
+        return max(MIN_SUM_UPDATE_COUNT, min(self.min_updates, group_size // 2 + 2))
+
+    def select_updates(self, updates: Iterable[UpdateHeader]) -> Selection:
+        """Keep the order of `updates`, which has no outliers. A sum is merged or left out as a whole."""
+        selected = list(updates)
+        shortfalls = []
+        if self.settings.secure_aggregation:
+            groups = collections.defaultdict(list)
+            for update in selected:
+                groups[self.members.get_group_index(update.signer)].append(update)
+            for group_index, group_updates in sorted(groups.items()):
+                if shortfall := self._find_shortfall(group_updates, group_index, self.min_group_updates):
+                    shortfalls.append(shortfall)
+            excluded_keys = {key for shortfall in shortfalls for key in shortfall.keys}
+            selected = [update for update in selected if update.signer not in excluded_keys]
+        if selected or not shortfalls:
+            if shortfall := self._find_shortfall(selected, None, self.min_updates):
+                return Selection([], [*shortfalls, shortfall])
+        return Selection(selected, shortfalls)
+
+    def _find_shortfall(
+        self, updates: Sequence[UpdateHeader], group_index: int | None, required_count: int
+    ) -> Shortfall | None:
+        keys = frozenset(update.signer for update in updates)
+        contributors = find_contributors(updates, self.settings)
+        # A sum of only unchanged updates reveals nothing. It records the scores of a round that only evaluates.
+        if (count := len(contributors or keys)) < required_count:
+            return Shortfall(ExclusionReason.TOO_FEW_UPDATES, group_index, keys, count, required_count)
+        earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
+        for update in updates:
+            for earlier in update.earlier_sums:
+                earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
+        changed_count = sum(update.distance > 0 for update in updates)
+        for records in earlier_sums.values():
+            if _is_same_sum(records, changed_count):
+                continue
+            if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
+                return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
+        return None
+
+
+def describe_earlier_sums(
+    key: Key,
+    listed: Sequence[UpdateHeader],
+    members: MemberSet,
+    settings: StudySettings,
+    weight_ratio: float | None,
+) -> list[EarlierSum]:
+    """Return the records of site `key` for an earlier round, which had these `listed` updates, members and settings.
+
+    `weight_ratio` is the site's new weight divided by the earlier one, or None unless the values are equal.
+    """
+    group_index = members.get_group_index(key)
+    sums = {group_index: [update for update in listed if members.get_group_index(update.signer) == group_index]}
+    if members.group_count > 1:
+        sums[ALL_GROUPS] = list(listed)
+    records = []
+    for index, updates in sums.items():
+        contributors = find_contributors(updates, settings)
+        record = EarlierSum(
+            round=updates[0].round,
+            group_index=index,
+            changed_count=sum(update.distance > 0 for update in updates),
+            is_repeated=weight_ratio is not None,
+            weight_ratio=weight_ratio or 1.0,
+            contributor_count=len(contributors),
+            was_contributor=key in contributors,
+        )
+        records.append(record)
+    return records
+
+
+def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
+    """Return whether a sum of `changed_count` changed updates is a multiple of the earlier sum of `records`."""
+    has_same_sites = all(record.changed_count == changed_count == len(records) for record in records.values())
+    has_same_values = all(record.is_repeated for record in records.values())
+    return has_same_sites and has_same_values and len({record.weight_ratio for record in records.values()}) == 1
+
+
+def _count_difference_contributors(records: dict[Key, EarlierSum], contributors: set[Key]) -> int:
+    """Return the fewest contributors that remain in the new sum minus any multiple of the earlier sum of `records`."""
+    common_keys = {key for key, record in records.items() if record.was_contributor}
+    known_keys = contributors | common_keys
+    absent_count = next(iter(records.values())).contributor_count - len(common_keys)
+    ratios = sorted(record.weight_ratio for key, record in records.items() if record.is_repeated and key in known_keys)
+    cancelled_counts = [
+        bisect.bisect_right(ratios, ratio * CANCELLING_WEIGHT_RATIO) - index for index, ratio in enumerate(ratios)
+    ]
+    return len(known_keys) + absent_count - max(cancelled_counts, default=0)
