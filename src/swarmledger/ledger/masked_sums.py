@@ -14,18 +14,25 @@ from swarmledger.ledger.signing import Key, is_exchange_key
 MIN_SUM_UPDATE_COUNT = 3
 """From a sum of two updates, each of the two sites can compute the other's."""
 
+ALL_GROUPS = -1
+
 
 class EarlierSum(Record, frozen=True):
-    """A group's sum in a decided list, which had an update of the same site from the same base model.
+    """A sum of a decided list, which had an update of the same site from the same base model.
 
-    `changed_count` is its number of updates at a distance above 0. `is_repeated` says that the site's two updates have
-    equal values and an equal weight, so that they cancel in the difference of the sums.
+    `group_index` is ALL_GROUPS for the total of several groups. `changed_count` is the sum's number of updates at a
+    distance above 0, and `was_contributor` says whether the site is among its `contributor_count` contributors.
+    `is_repeated` says that the site's two updates have equal values, and in format 2 also an equal weight.
+    `weight_ratio` is then the new weight divided by the earlier one.
     """
 
     round: int
     group_index: int
     changed_count: int
     is_repeated: bool
+    weight_ratio: float = 1.0
+    contributor_count: int = 0
+    was_contributor: bool = False
 
 
 class _Update(Protocol):

@@ -1,5 +1,6 @@
 """Study settings: the content of study.toml, which the ledger records and proposals change."""
 
+import math
 from collections.abc import Iterator, Mapping
 from typing import Annotated, Any, Literal
 
@@ -14,6 +15,7 @@ MAX_SETTINGS_BYTES = 64 * 1024
 DEFAULT_MAX_GROUP_SIZE = 64
 DEFAULT_MIN_UPDATES = 3
 """With two updates, each of the two sites can compute the other's from the merged model."""
+DEFAULT_MAX_SAMPLE_COUNT_RATIO = 10_000.0
 
 Count = Annotated[int, Meta(ge=1, le=2**40)]
 
@@ -57,6 +59,16 @@ class StudySettings(_Table, frozen=True):
     compression: Literal["lossless", "int8", "int4"] = "lossless"
     max_steps_per_round: Count | None = None
     secure_aggregation: bool = False
+    max_sample_count_ratio: Annotated[float, Meta(ge=0, le=1e100)] | None = None
+    """None stands for DEFAULT_MAX_SAMPLE_COUNT_RATIO."""
+
+    @property
+    def effective_clip_distance(self) -> float:
+        return (self.merge == "clipped_mean" and self.clip_distance) or math.inf
+
+    @property
+    def effective_sample_count_ratio(self) -> float:
+        return DEFAULT_MAX_SAMPLE_COUNT_RATIO if self.max_sample_count_ratio is None else self.max_sample_count_ratio
 
     @property
     def update_encoding(self) -> str:
@@ -89,11 +101,11 @@ def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT
             f'invalid study settings: merge = "median" needs compression = "lossless", got "{settings.compression}". '
             'Rounding errors do not cancel in a median; merge = "clipped_mean" supports compression'
         )
-    if 0 < settings.max_distance_ratio <= 1:
-        raise LedgerError(
-            "invalid study settings: max_distance_ratio must be greater than 1, or 0 to exclude no outliers, "
-            f"got {settings.max_distance_ratio:g}"
-        )
+    for name in ("max_distance_ratio", "max_sample_count_ratio"):
+        if 0 < (ratio := getattr(settings, name) or 0) <= 1:
+            raise LedgerError(
+                f"invalid study settings: {name} must be greater than 1, or 0 to exclude no outliers, got {ratio:g}"
+            )
     return settings
 
 

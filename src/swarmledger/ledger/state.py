@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     DECODE_ERRORS,
     HASH_SIZE,
@@ -133,6 +134,10 @@ class StudyState:
         """The fewest updates that the open round may merge."""
         count = self.settings.min_updates or min(DEFAULT_MIN_UPDATES, self.members.majority)
         return max(count, MIN_SUM_UPDATE_COUNT) if self.settings.secure_aggregation else count
+
+    @property
+    def contribution_rule(self) -> ContributionRule:
+        return ContributionRule(self.members, self.settings, self.min_updates)
 
     @property
     def is_finished(self) -> bool:
