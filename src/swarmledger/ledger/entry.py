@@ -31,6 +31,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `matrix_distance` covers only the floats with two or more dimensions, because running variances dominate `distance`.
     `earlier_sums` are the masked sums with an update of this site from the same base model.
     `evaluation_sample_count` is the number of samples behind `base_model_metrics`, if the trainer stated it.
+    `sample_count` is the update's weight. It is a multiple of `reported_sample_count` if the site has reweighted it.
     """
 
     round: int
@@ -47,6 +48,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     matrix_distance: float = 0.0
     earlier_sums: tuple[EarlierSum, ...] = ()
     evaluation_sample_count: int | None = None
+    reported_sample_count: int | None = None
 
 
 class Evaluation(SignedRecord, frozen=True):

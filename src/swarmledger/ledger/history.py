@@ -197,7 +197,8 @@ class History:
             for items in self.recent_divergences:
                 items[:] = [item for item in items if item.round <= revert.round]
         if entry.updates or entry.excluded_updates:
-            divergences = find_divergences(entry.updates, entry.excluded_updates, self.sample_counts)
+            max_ratio = self._previous_state.settings.effective_sample_count_ratio
+            divergences = find_divergences(entry.updates, entry.excluded_updates, self.sample_counts, max_ratio)
             self.recent_divergences.append(list(divergences))
         for update in entry.updates:
             self.last_merged_rounds[update.signer] = entry.round

@@ -1,8 +1,9 @@
-"""Which updates are too far from the base model to merge, and which only cause a warning.
+"""Which updates are too far from the base model or too heavy to merge, and which only cause a warning.
 
 The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
 """
 
+import itertools
 import math
 import statistics
 from collections.abc import Collection, Iterator, Mapping
@@ -17,14 +18,19 @@ DIVERGENT_DISTANCE_RATIO = 10
 _INFLUENTIAL_DISTANCE_RATIO, _MIN_INFLUENCE = 6, 1.25
 DIVERGENT_SAMPLE_COUNT_RATIO = 100
 _MIN_MEDIAN_UPDATE_COUNT = 3
+# A dominant sample count causes a warning from this fraction of the ratio that excludes it.
+_DOMINANCE_WARNING_FRACTION = 0.01
 
 
 class Divergence(NamedTuple):
-    """A `quantity` of one site's update that is `ratio` times the expected value."""
+    """A `quantity` of one site's update that is `ratio` times the expected value.
+
+    The `sample_share` is the site's sample count, and is compared with the total of the smaller sites.
+    """
 
     round: int
     key: Key
-    quantity: Literal["distance", "sample_count"]
+    quantity: Literal["distance", "sample_count", "sample_share"]
     ratio: float
     is_merged: bool
 
@@ -48,12 +54,28 @@ def find_outliers(updates: Collection[UpdateHeader], max_ratio: float, previous_
     return {update.signer for update in updates if _get_distance(update) >= max_ratio * reference}
 
 
+def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:
+    """Return the minority of sites whose sample counts are at least `max_ratio` times that of every other site.
+
+    A comparison with the median would exclude a real site that holds half of the samples among many small ones.
+    """
+    trained = _sort_trained_updates(updates)
+    for index in range(len(trained) // 2 + 1, len(trained)):
+        if max_ratio and trained[index].sample_count >= max_ratio * trained[index - 1].sample_count:
+            return {update.signer for update in trained[index:]}
+    return set()
+
+
 def find_divergences(
-    merged: Collection[UpdateHeader], excluded: Collection[UpdateHeader], previous_sample_counts: Mapping[Key, int]
+    merged: Collection[UpdateHeader],
+    excluded: Collection[UpdateHeader],
+    previous_sample_counts: Mapping[Key, int],
+    max_sample_count_ratio: float,
 ) -> Iterator[Divergence]:
     all_updates, total_sample_count = [*merged, *excluded], sum(update.sample_count for update in merged)
     median = compute_median_distance(all_updates)
     matrix_median = statistics.median_low([update.matrix_distance for update in all_updates] or [0.0])
+    sample_shares = _find_divergent_shares(all_updates, max_sample_count_ratio)
     for is_merged, updates in ((True, merged), (False, excluded)):
         for update in updates:
             whole_ratio = _compute_ratio(_get_distance(update), median)
@@ -69,6 +91,30 @@ def find_divergences(
             ratio = update.sample_count / previous_sample_counts.get(update.signer, update.sample_count)
             if ratio >= DIVERGENT_SAMPLE_COUNT_RATIO:
                 yield Divergence(update.round, update.signer, "sample_count", ratio, is_merged)
+            elif update.signer in sample_shares:
+                yield Divergence(update.round, update.signer, "sample_share", sample_shares[update.signer], is_merged)
+
+
+def _find_divergent_shares(updates: Collection[UpdateHeader], max_ratio: float) -> dict[Key, float]:
+    """Return the sites that outweigh all smaller ones together, with that ratio.
+
+    Unless they are a minority, the smaller sites may be the faulty ones, so only `max_ratio` causes a warning then.
+    """
+    trained = _sort_trained_updates(updates)
+    totals = list(itertools.accumulate(update.sample_count for update in trained))
+    warning_ratio = max(max_ratio * _DOMINANCE_WARNING_FRACTION, DIVERGENT_SAMPLE_COUNT_RATIO)
+    for index in range(max(1, len(trained) // 2), len(trained)):
+        sample_count = trained[index].sample_count
+        is_minority = 2 * index > len(trained)
+        exceeds_max_ratio = sample_count >= max_ratio * trained[index - 1].sample_count
+        if max_ratio and (exceeds_max_ratio or (is_minority and sample_count >= warning_ratio * totals[index - 1])):
+            return {update.signer: update.sample_count / totals[index - 1] for update in trained[index:]}
+    return {}
+
+
+def _sort_trained_updates(updates: Collection[UpdateHeader]) -> list[UpdateHeader]:
+    """The sample count of a site that only evaluates says nothing about the size of a training set."""
+    return sorted((update for update in updates if update.distance), key=lambda update: update.sample_count)
 
 
 def _compute_ratio(distance: float, median: float) -> float:

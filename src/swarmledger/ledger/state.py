@@ -47,7 +47,7 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT, select_summable_updates
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
-from swarmledger.ledger.outliers import compute_median_distance, find_outliers
+from swarmledger.ledger.outliers import compute_median_distance, find_dominant_sites, find_outliers
 from swarmledger.ledger.settings import DEFAULT_MIN_UPDATES, StudySettings
 from swarmledger.ledger.signing import Key, verify_record
 
@@ -150,7 +150,11 @@ class StudyState:
 
     def find_outliers(self, updates: Collection[UpdateHeader]) -> set[Key]:
         """Return the sites that the open round excludes, given all of its announced `updates`."""
-        return find_outliers(updates, self.settings.max_distance_ratio, self.median_distance)
+        outliers = find_outliers(updates, self.settings.max_distance_ratio, self.median_distance)
+        # The last entry's version decides, because a list that was decided before an upgrade must still be merged.
+        if self.format_version >= 3:
+            outliers |= find_dominant_sites(updates, self.settings.effective_sample_count_ratio)
+        return outliers
 
     def is_trusted(self, key: Key, incarnation: bytes) -> bool:
         """Return whether the data directory `incarnation` of `key` is a voter of the open instance."""

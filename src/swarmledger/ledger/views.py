@@ -164,6 +164,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]
         "update_hash": update.update_hash.hex(),
         "base_model_hash": update.base_model_hash.hex(),
         "sample_count": update.sample_count,
+        **({"reported_sample_count": update.reported_sample_count} if update.reported_sample_count else {}),
         "step_count": update.step_count,
         "metrics": update.metrics,
         "base_model_metrics": update.base_model_metrics,

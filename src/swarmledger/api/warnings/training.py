@@ -64,6 +64,11 @@ def check_step_counts(history: History) -> Iterator[Alert]:
 def _describe_divergence(divergence: Divergence) -> str:
     if divergence.quantity == "sample_count":
         cause = f"{divergence.ratio:.3g} times its previous sample_count"
+    elif divergence.quantity == "sample_share":
+        cause = (
+            f"{divergence.ratio:.3g} times the sample_count of all smaller sites together; "
+            "if that is right, raise max_sample_count_ratio"
+        )
     elif divergence.ratio == math.inf:
         cause = "infinitely far from the base model"
     else:
