@@ -112,3 +112,20 @@ def test_fork_warnings_and_outliers_have_their_tone(peer, page):
     expect(page.locator("#summary .figure.bad").first).to_have_text("Forked")
     expect(page.locator("#warnings li")).to_have_class(list(tones.values()))
     expect(get_row(page, "site-0004").locator(".rejected")).to_have_attribute("title", "round 40: outlier")
+
+
+def test_round_that_is_older_than_the_page_can_be_opened(cluster, page):
+    peer = write_large_study(cluster, 40, round_count=260)
+    peer.start()
+    page.goto(get_login_url(peer))
+    details = page.locator("#details")
+    get_row(page, "site-0039").get_by_text("round 5").click()
+    expect(details).to_contain_text(peer.get_entry(5)["model_hash"])
+    expect(details).to_contain_text("Scoreauc ")
+    page.get_by_label("Rank the rounds by").select_option(label="lowest auc")
+    best = run_json_command("log", peer.path, "--best", "auc", "--mode", "min")
+    assert best["round"] < 60
+    page.locator("#best").get_by_text(f"Round {best['round']}", exact=True).click()
+    expect(details).to_contain_text(f"auc {best['value']:.6g}")
+    page.get_by_label("Show the details of round").fill("999")
+    expect(details).to_have_text("This site's newest round is 260.")

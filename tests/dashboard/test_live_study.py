@@ -157,3 +157,45 @@ def test_members_of_other_groups_are_not_shown_as_offline(create_cluster, page):
     assert page.locator(".open.offline").count() == 0
     cluster[7].kill()
     expect(get_row(page, cluster[7].name).locator(".outcome")).to_contain_text("missing since round")
+
+
+def test_mode_and_each_cause_of_an_absence_are_shown(create_cluster, page):
+    cluster = create_cluster(4, round_interval_seconds=0.3, compression="int8", secure_aggregation=True)
+    cluster.start_trainers()
+    page.goto(get_login_url(cluster[0]))
+    expect(page.locator("#mode")).to_have_text("secure aggregation, mean")
+    expect(page.locator("#changes")).to_contain_text("Founded with 4 memberssecure aggregation, mean")
+    row = get_row(page, cluster[3].name)
+    expect(row.locator(".merged").first).to_be_visible()
+    cluster.stop_trainers([cluster[3]])
+    cluster[3].kill()
+    expect(row.locator(".outcome")).to_contain_text(": offline")
+    cluster[3].start()
+    expect(row.locator(".outcome")).to_contain_text(re.compile(r"round \d+: offline; since round \d+: "))
+    for round_text, reason in re.findall(r"round (\d+): ([a-z ]*[a-z])", row.locator(".outcome").text_content()):
+        exclusion = {"member": cluster[3].name, "reason": reason.replace(" ", "_")}
+        assert exclusion in cluster[0].get_entry(int(round_text))["excluded"]
+    for peer in cluster:
+        change = {"type": "set", "settings": {"secure_aggregation": False}}
+        wait_until(lambda peer=peer, change=change: peer.request("POST", "/v1/proposals", change))
+    expect(page.locator("#mode")).to_have_text("int8, updates not masked, mean")
+    expect(page.locator("#changes")).to_contain_text("then int8, updates not masked, mean")
+    row.locator(".link").first.click()
+    expect(page.locator("#details")).to_contain_text("Modesecure aggregation, mean")
+
+
+def test_open_page_of_a_joiner_gets_the_whole_history(create_cluster, page):
+    cluster = create_cluster(2, round_interval_seconds=0.02)
+    cluster.start_trainers()
+    wait_until(lambda: cluster[0].get_status()["committed_round"] > 110)
+    for peer in cluster:
+        peer.request("POST", "/v1/proposals", {"type": "pause"})
+    joiner = cluster.add_site("joiner")
+    joiner.start()
+    page.goto(get_login_url(joiner))
+    expect(page.locator("#summary")).to_contain_text("No history received yet")
+    record = json.loads((joiner.path / "member.json").read_text())
+    for peer in cluster[:2]:
+        peer.request("POST", "/v1/proposals", {"type": "add", "record": record})
+    expect(get_row(page, cluster[0].name).locator("[data-round].cell")).to_have_count(32)
+    expect(page.locator("#changes")).to_contain_text("pause")

@@ -1,6 +1,7 @@
 """The dashboard: static files, which hold no study data and need no token, and the data that they poll."""
 
 import importlib.resources
+from collections.abc import Iterable
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -14,6 +15,7 @@ from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import average_metrics
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_change, describe_entry
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.view import PeerView
@@ -42,6 +44,7 @@ _MAX_CHANGE_ROUND_COUNT = 20
 
 class _DashboardQuery(msgspec.Struct):
     after_round: Annotated[int, msgspec.Meta(ge=0)] = 0
+    selected_round: Annotated[int, msgspec.Meta(ge=0)] | None = None
     metric: str | None = None
     mode: Literal["max", "min"] = "max"
 
@@ -53,20 +56,24 @@ async def get_static_file(request: web.Request) -> web.Response:
 
 
 async def get_dashboard_data(request: web.Request) -> web.Response:
-    """Entries are immutable, so the page asks only for those after `after_round`."""
+    """Entries are immutable, so the page asks only for those after `after_round`, and for `selected_round`."""
     peer, query = request.app[PEER], parse_query(request, _DashboardQuery)
     round_limit = min(_MAX_ROUND_COUNT, _MAX_UPDATE_COUNT // len(peer.history.state.members))
     ranking = None if query.metric is None else Ranking(query.metric, query.mode)
-    score_fields = await request.app[SCORE_CACHE].get_fields(peer, ranking, round_limit)
+    score_fields = await request.app[SCORE_CACHE].get_fields(peer, ranking, round_limit, query.selected_round)
     view = get_view(request)
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]
+    selected_rounds = [query.selected_round] if query.selected_round else []
+    selected_rounds = [number for number in selected_rounds if history.first_round <= number <= state.round]
     document = {
         "study_name": state.settings.name,
         "version": SOFTWARE_VERSION,
         "founder_count": len(history.genesis.founders),
+        "founding_mode": _format_mode(history.genesis.settings),
+        "mode": _format_mode(state.settings),
         "status": describe_status(view),
         "diagnostics": describe_diagnostics(view),
         "is_member": is_member,
@@ -80,9 +87,13 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         **score_fields,
     }
 
+    def summarize_rounds(numbers: Iterable[int]) -> list[dict[str, Any]]:
+        return [_summarize_round(history, _read_entry(peer.database, number)) for number in numbers]
+
     def read_rounds() -> dict[str, Any]:
         return {
-            "rounds": [_summarize_round(history, _read_entry(peer.database, number)) for number in round_numbers],
+            "rounds": summarize_rounds(round_numbers),
+            "selected_rounds": summarize_rounds(selected_rounds),
             "changes": [_summarize_changes(history, _read_entry(peer.database, number)) for number in change_rounds],
         }
 
@@ -108,12 +119,18 @@ def _list_absences(history: History) -> list[dict[str, Any]]:
     return [
         {
             "member": member.name,
-            "first_round": first_round,
+            "causes": sorted((first_round, reason.name.lower()) for reason, first_round in first_rounds.items()),
             "reason": history.recent_exclusions[-1][member.key].name.lower(),
         }
         for member in history.state.members
-        if (first_round := history.first_missed_rounds.get(member.key)) is not None
+        if (first_rounds := history.absences.get(member.key))
     ]
+
+
+def _format_mode(settings: StudySettings) -> str:
+    """Name the encoding in effect, because secure aggregation overrides `compression`."""
+    encoding = "secure aggregation" if settings.secure_aggregation else f"{settings.compression}, updates not masked"
+    return f"{encoding}, {settings.merge}"
 
 
 def _read_entry(database: Database, round_number: int) -> CommittedEntry:
@@ -124,6 +141,7 @@ def _summarize_round(history: History, committed: CommittedEntry) -> dict[str, A
     entry, description = committed.entry, describe_entry(history, committed)
     return {
         **{name: description[name] for name in ("round", "proposed_at", "leader", "model_hash", "excluded")},
+        "mode": _format_mode(history.get_settings(entry.round)),
         "merged": [update["member"] for update in description["updates"]],
         "metrics": average_metrics((update.sample_count, update.metrics) for update in entry.updates),
         "reverted_to": revert.round if (revert := find_revert(entry.proposals)) else None,
@@ -136,6 +154,7 @@ def _summarize_changes(history: History, committed: CommittedEntry) -> dict[str,
     return {
         "round": description["round"],
         "proposed_at": description["proposed_at"],
+        "mode": _format_mode(history.get_settings(committed.entry.round + 1)),
         "member_count": len(description["next_members"]),
         "texts": texts + [f"new data directory at {name}" for name in description["new_incarnations"]],
     }

@@ -37,23 +37,28 @@ class ScoreCache:
         self._summaries: dict[Ranking | None, _Summary] = {}
         self._task: asyncio.Task[None] | None = None
 
-    async def get_fields(self, peer: Peer, ranking: Ranking | None, round_count: int) -> dict[str, Any]:
-        """Return the scores of the newest `round_count` rounds. `scores` is None until the first result."""
-        version, summary = (peer.history.state.round, peer.gossip.pending.digest), self._summaries.get(ranking)
+    async def get_fields(
+        self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None
+    ) -> dict[str, Any]:
+        """Return the scores of the newest `round_count` rounds and of `selected_round`, or None until they exist."""
+        version = peer.history.state.round, peer.gossip.pending.digest, selected_round
+        summary = self._summaries.get(ranking)
         if self._task is None and peer.history.is_complete and (summary is None or summary.version != version):
-            self._task = asyncio.create_task(self._update_summary(peer, ranking, round_count, version))
+            self._task = asyncio.create_task(self._update_summary(peer, ranking, round_count, selected_round, version))
         if (task := self._task) is not None:
             await asyncio.wait([task], timeout=_MAX_WAIT_SECONDS)
             if task.done():
                 task.result()
         summary = self._summaries.get(ranking) or next(reversed(self._summaries.values()), None)
-        return summary.fields if summary else {"scores": None, "score_names": [], "best": None}
+        return summary.fields if summary else {"scores": None, "selected_score": None, "score_names": [], "best": None}
 
-    async def _update_summary(self, peer: Peer, ranking: Ranking | None, round_count: int, version: object) -> None:
+    async def _update_summary(
+        self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None, version: object
+    ) -> None:
         history, state, scoreboard = peer.history, peer.history.state, create_scoreboard(peer)
         try:
             fields = await peer.runtime.run_blocking(
-                lambda: _summarize_scores(history, state, scoreboard, ranking, round_count)
+                lambda: _summarize_scores(history, state, scoreboard, ranking, round_count, selected_round)
             )
         finally:
             self._task = None
@@ -62,7 +67,12 @@ class ScoreCache:
 
 
 def _summarize_scores(
-    history: History, state: StudyState, scoreboard: Scoreboard, ranking: Ranking | None, round_count: int
+    history: History,
+    state: StudyState,
+    scoreboard: Scoreboard,
+    ranking: Ranking | None,
+    round_count: int,
+    selected_round: int | None,
 ) -> dict[str, Any]:
     names = sorted(scoreboard.index.metric_names)
     if names and (ranking is None or ranking.metric not in names):
@@ -72,7 +82,12 @@ def _summarize_scores(
     scores = scoreboard.compute_scores(state.members, first_round)
     for origin in {origin for _, origin in origin_rounds if origin < first_round}:
         scores |= scoreboard.compute_scores(state.members, origin, origin)
+    selected_score = None
+    if selected_round is not None and selected_round < len(scoreboard.origin_rounds):
+        origin = scoreboard.origin_rounds[selected_round]
+        selected_score = selected_round, scoreboard.compute_scores(state.members, origin, origin).get(origin, {})
     return {
+        "selected_score": selected_score,
         "scores": [(round_number, scores[origin]) for round_number, origin in origin_rounds if origin in scores],
         "score_names": names,
         "best": ranking and describe_best_round(history, scoreboard, *ranking),

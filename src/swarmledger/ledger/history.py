@@ -46,7 +46,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     model_hashes: list[bytes]
     departures: dict[Key, Departure]
     last_merged_rounds: dict[Key, int]
-    first_missed_rounds: dict[Key, int]
+    absences: dict[Key, dict[ExclusionReason, int]]
     applied_proposal_rounds: dict[bytes, int]
     change_rounds: list[int]
     membership_rounds: list[int]
@@ -83,8 +83,8 @@ class History:
         self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
         self.departures = dict(departures)
         self.last_merged_rounds: dict[Key, int] = {}
-        self.first_missed_rounds: dict[Key, int] = {}
-        """For each member that the last merge excluded, the first of the consecutive merges that did."""
+        self.absences: dict[Key, dict[ExclusionReason, int]] = {}
+        """For each member that the last merge excluded, each reason's first round in the consecutive exclusions."""
         self.applied_proposal_rounds: dict[bytes, int] = {}
         self.change_rounds: list[int] = []
         """The rounds whose entries carry a proposal or an incarnation claim."""
@@ -206,8 +206,9 @@ class History:
         if entry.updates:
             self.last_updates = entry.updates
             self.recent_exclusions.append({members[index].key: reason for index, reason in entry.excluded})
-            self.first_missed_rounds = {
-                key: self.first_missed_rounds.get(key, entry.round) for key in self.recent_exclusions[-1]
+            self.absences = {
+                key: {reason: entry.round} | self.absences.get(key, {})
+                for key, reason in self.recent_exclusions[-1].items()
             }
 
     def _record_proposals(self, entry: Entry, previous: StudyState) -> None:

@@ -1,7 +1,7 @@
 // The four summary cards. `open_round` is null if this site takes no part in a round, and then has no view of the quorum.
 
 import { createElement, createName, createNote, formatCode, formatDuration } from "./elements.js";
-import { getRoundDelay } from "./health.js";
+import { getRoundDelay, isHistoryUnknown } from "./health.js";
 
 // The figure, tone and note of the first card, for the states in which this site does not collect updates.
 const CARD_BY_STATE = {
@@ -26,9 +26,17 @@ function createCard(title, figure, tone, fraction, ...note) {
     createElement("div", { class: `figure ${tone}` }, figure), createElement("div", { class: "meter" }, bar), createNote(...note));
 }
 
+// A joiner or a peer that catches up knows only its own newest round, not the study's.
+function createRoundTitle(data) {
+  const { status: { state, committed_round: round, max_rounds: maxRounds }, open_round: openRound } = data;
+  if (isHistoryUnknown(data)) return "No history received yet";
+  if (["learner", "catching_up", "removed"].includes(state)) return `This site at round ${round}`;
+  return openRound ? `Open round ${openRound.round}${maxRounds ? ` of ${maxRounds}` : ""}` : `Study at round ${round}`;
+}
+
 function createRoundCard(data) {
   const { status, open_round: openRound } = data;
-  const title = openRound ? `Open round ${openRound.round}${status.max_rounds ? ` of ${status.max_rounds}` : ""}` : `Study at round ${status.committed_round}`;
+  const title = createRoundTitle(data);
   if (status.state in CARD_BY_STATE || !openRound || status.leader === null) {
     const [figure, tone, note] = CARD_BY_STATE[status.state] ?? CATCH_UP_CARD;
     return createCard(title, figure, tone, status.state === "finished" ? 1 : 0, note);

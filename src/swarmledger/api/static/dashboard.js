@@ -6,7 +6,7 @@ import { createBestRound, createRankingOptions, createRoundDetails } from "./det
 import { createElement, createName, formatTime, updateChildren } from "./elements.js";
 import { Feed } from "./feed.js";
 import { createGrid, createLegend } from "./grid.js";
-import { getHealth } from "./health.js";
+import { getHealth, isHistoryUnknown } from "./health.js";
 import { createChanges, createProposals, createWarnings } from "./lists.js";
 
 const getElement = (id) => document.getElementById(id);
@@ -28,6 +28,7 @@ function renderPage() {
   document.title = `${warnings.length && !problem ? `(${warnings.length}) ` : ""}${label} · ${status.name} · ${data.study_name}`;
   renderSection("study", data.study_name);
   renderSection("state", createElement("span", { class: `badge ${tone}` }, label));
+  renderSection("mode", isHistoryUnknown(data) ? "" : data.mode);
   renderSection("identity", "This site: ", createName(status.name),
     ` · study ${status.study_id.slice(0, 12)} · swarmledger ${data.version}`, ` · ${formatTime(receivedAt)}`);
   renderSection("summary", createCards(data));
@@ -37,7 +38,9 @@ function renderPage() {
   getElement("ranking").hidden = !data.score_names.length;
   renderSection("best", createBestRound(data));
   getElement("round").max = status.committed_round;
-  renderSection("details", createRoundDetails(data, Number(getElement("round").value || status.committed_round)));
+  const { valueAsNumber: roundNumber } = getElement("round");
+  feed.selectedRound = Number.isSafeInteger(roundNumber) && roundNumber >= 0 ? roundNumber : null;
+  renderSection("details", createRoundDetails(data, feed.selectedRound ?? status.committed_round));
   renderSection("charts", createCharts(data));
   renderSection("proposals", createProposals(data.proposals));
   renderSection("changes", createChanges(data));

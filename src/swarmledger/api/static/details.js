@@ -1,6 +1,6 @@
 // The best round, and one chosen round in full. Whatever a tooltip of the grid or of a chart shows is text here.
 
-import { createElement, createName, createNameList, createNote, formatCode, formatNumber } from "./elements.js";
+import { createElement, createName, createNameList, createNote, createRoundLink, formatCode, formatNumber } from "./elements.js";
 
 const ADJECTIVE_BY_MODE = { max: "highest", min: "lowest" };
 const DIGIT_COUNT = 6;
@@ -17,7 +17,7 @@ export function createBestRound({ best, scores }) {
   if (!best) return createNote("No model has a score yet. Trainers report one with base_model_metrics or submit_evaluation.");
   const retainedText = best.best_retained_round === null ? "" : `; the best retained round is ${best.best_retained_round}`;
   return [
-    createElement("div", { class: "figure" }, `Round ${best.round}`),
+    createElement("div", { class: "figure" }, createRoundLink(best.round, `Round ${best.round}`)),
     createFields([
       ["Score", `${formatNumber(best.value, DIGIT_COUNT)}, the ${ADJECTIVE_BY_MODE[best.mode]} `, createName(best.metric)],
       ["Model hash", createHash(best.model_hash)],
@@ -29,19 +29,21 @@ export function createBestRound({ best, scores }) {
   ];
 }
 
-export function createRoundDetails({ rounds, scores, commit_times: commitTimes }, roundNumber) {
-  const round = rounds.find((candidate) => candidate.round === roundNumber);
-  const score = new Map(scores).get(roundNumber), commitSeconds = new Map(commitTimes).get(roundNumber);
+export function createRoundDetails(data, roundNumber) {
+  const { status, rounds, selected_rounds: selectedRounds, scores, selected_score: selectedScore } = data;
+  const round = [...rounds, ...selectedRounds].find((candidate) => candidate.round === roundNumber);
+  const score = selectedScore?.[0] === roundNumber ? selectedScore[1] : new Map(scores).get(roundNumber);
+  const commitSeconds = new Map(data.commit_times).get(roundNumber);
   if (roundNumber === 0) return createFields([["Round", "0, the initial model"], score && ["Score", formatMetrics(score)]]);
-  if (!round) {
-    const range = rounds.length ? `This page holds the rounds ${rounds[0].round} to ${rounds.at(-1).round}. ` : "";
-    return createNote(range, createElement("code", {}, "swarmledger log SITE_DIR"), " lists every committed round.");
-  }
+  if (roundNumber > status.committed_round) return createNote(`This site's newest round is ${status.committed_round}.`);
+  if (roundNumber < status.first_round) return createNote(`This site has not fetched round ${roundNumber} yet.`);
+  if (!round) return createNote(`Loading round ${roundNumber}.`);
   const exclusionsByReason = Map.groupBy(round.excluded, ({ reason }) => reason);
   const commitText = commitSeconds === undefined ? "" : ` · committed in ${formatNumber(commitSeconds)} s`;
   return createFields([
     [`Round ${round.round}`, new Date(round.proposed_at).toLocaleString(), " · led by ", createName(round.leader), commitText],
     ["Model hash", createHash(round.model_hash)],
+    ["Mode", round.mode],
     round.reverted_to !== null && ["Reverted", `to the model of round ${round.reverted_to}`],
     ["Merged", `${round.merged.length} of ${round.merged.length + round.excluded.length} sites`],
     ["Score", formatMetrics(score ?? {})],

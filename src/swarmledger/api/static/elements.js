@@ -31,6 +31,11 @@ export function createNote(...children) {
   return createElement("div", { class: "note" }, ...children);
 }
 
+// A click on an element with `data-round` shows that round's details.
+export function createRoundLink(round, text) {
+  return createElement("span", { class: "link", "data-round": round }, text);
+}
+
 // Isolation keeps a right-to-left name from reordering the text around it.
 export function createName(name) {
   return createElement("bdi", {}, name);

@@ -10,6 +10,8 @@ export class Feed {
   receivedAt = null;
   // The query parameters that select the best round, or none for the peer's default.
   ranking = {};
+  // The round whose details the page shows, which may be older than `data.rounds`, or null for the newest.
+  selectedRound = null;
   #failure = null;
   #onChange;
 
@@ -34,11 +36,13 @@ export class Feed {
   async #fetchData() {
     const token = readToken(), previous = this.data, afterRound = previous?.status.committed_round ?? 0;
     if (!token) return LOGIN_HELP;
-    const response = await fetchWithToken(`v1/dashboard?${new URLSearchParams({ after_round: afterRound, ...this.ranking })}`, token);
+    const selection = this.selectedRound === null ? {} : { selected_round: this.selectedRound };
+    const query = new URLSearchParams({ after_round: afterRound, ...this.ranking, ...selection });
+    const response = await fetchWithToken(`v1/dashboard?${query}`, token);
     if (!response) return `This peer refused the token. ${LOGIN_HELP}`;
     const data = await response.json();
     if (!response.ok) return `The peer reports an error: ${data.message}`;
-    if (previous && (data.status.study_id !== previous.status.study_id || data.status.committed_round < afterRound)) {
+    if (previous && !continuesHistory(data.status, previous.status)) {
       this.data = null;
       return this.#fetchData();
     }
@@ -47,6 +51,12 @@ export class Feed {
     [this.data, this.receivedAt] = [{ ...data, rounds, changes }, new Date()];
     return null;
   }
+}
+
+// `first_round` changes when the peer starts from a checkpoint, and when it has fetched the rounds before it.
+function continuesHistory(status, previous) {
+  return status.study_id === previous.study_id && status.first_round === previous.first_round
+    && status.committed_round >= previous.committed_round;
 }
 
 function readToken() {

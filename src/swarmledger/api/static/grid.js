@@ -1,6 +1,6 @@
 // The grid of sites by rounds. This site comes first, then the sites that were excluded most recently and most often.
 
-import { createElement, createName, createNote, formatCode } from "./elements.js";
+import { createElement, createName, createNote, createRoundLink, formatCode } from "./elements.js";
 
 const COLUMN_COUNT = 32, NARROW_COLUMN_COUNT = 16, MAX_ROW_COUNT = 48, MAX_SPACIOUS_ROW_COUNT = 12;
 // Every category of exclusion has a symbol too, so that the grid does not depend on color vision.
@@ -121,6 +121,12 @@ function createCell(category, columnClass, attributes) {
 function describeExclusions({ isMember, absence, exclusions, outcomes }) {
   const last = exclusions.at(-1), counts = `${exclusions.length} of ${outcomes.size}`;
   if (!isMember) return "left the study";
-  if (absence) return `missing since round ${absence.first_round}: ${formatCode(absence.reason)}${last ? ` (${counts})` : ""}`;
+  if (absence) return [...describeAbsence(absence), last ? ` (${counts})` : ""];
   return last ? `${counts}, last in round ${last.round}: ${formatCode(last.reason)}` : "";
+}
+
+function describeAbsence({ causes, reason: currentReason }) {
+  const parts = causes.flatMap(([round, reason], index) =>
+    [index ? "; since " : "missing since ", createRoundLink(round, `round ${round}`), `: ${formatCode(reason)}`]);
+  return causes.at(-1)[1] === currentReason ? parts : [...parts, `; now ${formatCode(currentReason)}`];
 }

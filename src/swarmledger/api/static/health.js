@@ -19,6 +19,11 @@ export function getRoundDelay({ status, open_round: openRound }) {
   return isStalled ? { label: "stalled", tone: "bad" } : { label: "overdue", tone: "caution" };
 }
 
+// The members send a joiner no entry before they have approved it, so it knows only the genesis.
+export function isHistoryUnknown({ status }) {
+  return status.state === "learner" && status.committed_round === 0;
+}
+
 // The tone is "good" only without a warning.
 export function getHealth(data) {
   const { state } = data.status;

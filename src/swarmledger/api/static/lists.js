@@ -23,11 +23,11 @@ export function createProposals(proposals) {
   });
 }
 
-export function createChanges({ changes, change_count: changeCount, founder_count: founderCount }) {
-  const items = changes.toReversed().map(({ round, proposed_at: time, member_count: memberCount, texts }) =>
+export function createChanges({ changes, change_count: changeCount, founder_count: founderCount, founding_mode: foundingMode }) {
+  const items = changes.toReversed().map(({ round, proposed_at: time, member_count: memberCount, mode, texts }) =>
     createElement("li", {}, texts.map((text) => createElement("div", {}, text)),
-      createNote(`Round ${round} · ${new Date(time).toLocaleString()} · ${memberCount} members`)));
+      createNote(`Round ${round} · ${new Date(time).toLocaleString()} · ${memberCount} members · then ${mode}`)));
   const omission = createElement("li", { class: "note" },
     `The newest ${changes.length} of ${changeCount} rounds with changes. `, createElement("code", {}, "swarmledger log SITE_DIR"), " lists all.");
-  return changeCount > changes.length ? [omission, ...items] : [...items, createElement("li", {}, `Founded with ${founderCount} members`)];
+  return changeCount > changes.length ? [omission, ...items] : [...items, createElement("li", {}, `Founded with ${founderCount} members`, createNote(foundingMode))];
 }
