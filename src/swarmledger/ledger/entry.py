@@ -78,6 +78,9 @@ class ExclusionReason(enum.IntEnum):
     TOO_FEW_UPDATES = 10
     SUM_UNRECOVERABLE = 11
     REPEATED_UPDATE = 12
+    TRAINING_ENDED = 13
+    TRAINER_LOST = 14
+    UPDATE_REFUSED = 15
 
 
 class IncarnationClaim(SignedRecord, frozen=True):
@@ -149,6 +152,8 @@ class Entry(Record, frozen=True):
     pinned_rounds: tuple[int, ...] = ()
     checkpoint_hash: bytes = b""
     membership_hash: bytes = b""
+    awaited_keys: tuple[Key, ...] = ()
+    """The recovering peers for which the deadline was extended."""
 
     @property
     def position(self) -> Position:

@@ -1,6 +1,7 @@
 """Everything that peers send to each other."""
 
 import collections
+import enum
 from collections.abc import Iterable
 
 import msgspec
@@ -21,6 +22,7 @@ from swarmledger.ledger.entry import (
     UpdateHeader,
 )
 from swarmledger.ledger.governance import Proposal, SignedApprovals
+from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
@@ -47,6 +49,16 @@ class Announcement(Record, frozen=True):
     sample_count: int
 
 
+class TrainerState(enum.IntEnum):
+    """Whether a site will submit updates. See `peer/trainer.py`."""
+
+    TRAINING = 0
+    ENDED = 1
+    LOST = 2
+    REFUSED = 3
+    """The study's settings do not meet the site's `require_*` settings."""
+
+
 class DataStatus(Record, frozen=True):
     """The part of a status that describes the peer's update and models.
 
@@ -64,6 +76,7 @@ class DataStatus(Record, frozen=True):
     is_catching_up: bool
     is_link_too_slow: bool
     stored_plan_id: bytes | None = None
+    trainer_state: TrainerState = TrainerState.TRAINING
 
 
 class Status(DataStatus, frozen=True, kw_only=True):
@@ -201,6 +214,8 @@ class Directive(Record, frozen=True, tag=1):
     omitted_list_id: bytes = b""
     """Set only in transit; see `replica/directives.py`."""
     scale: bytes = b""
+    stall: NoMergeReport | None = None
+    """Why the round is overdue. With several groups only the leader hears every member."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

@@ -1,0 +1,92 @@
+"""Why a round merges nothing, and which settings would let it merge. Both follow from the contribution rule."""
+
+import dataclasses
+from collections.abc import Sequence
+
+from swarmledger.ledger.contributions import ContributionRule, find_contributors
+from swarmledger.ledger.encoding import Record
+from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader
+from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.outliers import find_dominant_sites
+from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
+from swarmledger.ledger.state import StudyState
+
+Exclusions = tuple[tuple[int, ExclusionReason], ...]
+
+
+class NoMergeReport(Record, frozen=True):
+    """The leader sends this for a stalled round, and every peer derives it from an entry. Members are indices here."""
+
+    excluded: Exclusions
+    """The reason of every member."""
+    update_count: int
+    """The updates that are no outliers."""
+    unchanged_indices: tuple[int, ...]
+    """The sites among those whose updates do not count as contributions."""
+    dominant_indices: tuple[int, ...]
+    """The outliers by their sample count. The others are outliers by their distance."""
+    shortfall: tuple[int | None, int, int] | None
+    """The group index, and the actual and required contributor count, of the sum that lacks the fewest."""
+    sufficient_min_updates: int | None
+    """The highest lower value of the setting with which these updates would be merged."""
+    sufficient_group_size: int | None
+    """A higher `max_group_size` with which these updates would be merged."""
+
+
+def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], excluded: Exclusions) -> NoMergeReport:
+    """`updates` are all that the round after `state` has received, with the outliers."""
+    indices = state.members.indices
+    rule = state.contribution_rule
+    outlier_indices = {index for index, reason in excluded if reason is ExclusionReason.OUTLIER}
+    admitted = [update for update in updates if indices[update.signer] not in outlier_indices]
+    contributors = find_contributors(admitted, state.settings)
+    unchanged_keys = {update.signer for update in admitted} - contributors if contributors else set()
+    dominant_keys = find_dominant_sites(updates, state.settings.effective_sample_count_ratio)
+    shortfalls = rule.select_updates(admitted).shortfalls
+    counts = [
+        (item.group_index, item.contributor_count, item.required_count)
+        for item in shortfalls
+        if item.reason is ExclusionReason.TOO_FEW_UPDATES
+    ]
+    return NoMergeReport(
+        excluded=excluded,
+        update_count=len(admitted),
+        unchanged_indices=tuple(sorted(indices[key] for key in unchanged_keys)),
+        dominant_indices=tuple(sorted(outlier_indices.intersection(indices[key] for key in dominant_keys))),
+        shortfall=min(counts, key=lambda item: item[2] - item[1], default=None),
+        sufficient_min_updates=_find_min_updates(rule, admitted, {item.contributor_count for item in shortfalls}),
+        sufficient_group_size=_find_group_size(rule, admitted),
+    )
+
+
+def explain_entry(state: StudyState, entry: Entry | None) -> NoMergeReport | None:
+    """Return None unless `entry`, which led to `state`, has neither merged an update nor applied a change."""
+    if entry is None or entry.updates or entry.proposals:
+        return None
+    listed = [update for item in entry.decisions if item.masked_list for update in item.masked_list.updates]
+    updates = {update.signer: update for update in (*listed, *entry.excluded_updates)}
+    return explain_no_merge(state, list(updates.values()), entry.excluded)
+
+
+def _find_min_updates(rule: ContributionRule, updates: Sequence[UpdateHeader], counts: set[int]) -> int | None:
+    """`counts` are the contributor counts of the sums that were too small."""
+    lowest_count = MIN_SUM_UPDATE_COUNT if rule.settings.secure_aggregation else 1
+    for count in sorted({*counts, lowest_count}, reverse=True):
+        if lowest_count <= count < rule.min_updates and _is_merged(
+            dataclasses.replace(rule, min_updates=count), updates
+        ):
+            return count
+    return None
+
+
+def _find_group_size(rule: ContributionRule, updates: Sequence[UpdateHeader]) -> int | None:
+    group_size = min(len(rule.members), DEFAULT_MAX_GROUP_SIZE)
+    if rule.members.group_count == 1 or _is_merged(rule, updates):
+        return None
+    members = MemberSet(tuple(rule.members), group_size)
+    return group_size if _is_merged(dataclasses.replace(rule, members=members), updates) else None
+
+
+def _is_merged(rule: ContributionRule, updates: Sequence[UpdateHeader]) -> bool:
+    return bool(rule.select_updates(updates).updates)
