@@ -1,8 +1,10 @@
 from contextlib import ExitStack
 
 import pytest
+import tomlkit
 
 from tests.client.fake_peer import FakePeer
+from tests.support.cluster import PeerProcess
 
 
 @pytest.fixture
@@ -26,3 +28,20 @@ def serialize_model(tmp_path):
         return (tmp_path / "model.safetensors").read_bytes()
 
     return serialize
+
+
+@pytest.fixture
+def found_study(create_cluster):
+    """Return a function that starts real peers for two short rounds, with a checkpoint as the initial model."""
+
+    def found(model_path, site_count=1, **settings):
+        cluster = create_cluster(0, start=False)
+        defaults = {"name": "study", "round_interval_seconds": 60, "close_early": True, "max_steps_per_round": 2}
+        cluster.study_path.write_text(tomlkit.dumps(defaults | {"max_rounds": 2, "min_updates": site_count} | settings))
+        cluster.model_path = model_path
+        paths = cluster.create_loopback_sites(cluster.directory, site_count, cluster.ports.reserve(2 * site_count))
+        cluster.peers = [PeerProcess(path) for path in paths]
+        cluster.start()
+        return cluster
+
+    return found

@@ -9,6 +9,10 @@ import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlsplit
 
+import msgspec
+
+from swarmledger.ledger.tensor_catalog import CATALOG_METADATA_KEY, decode_catalog
+
 TOKEN = "test-token"
 
 
@@ -16,10 +20,20 @@ def hash_bytes(content):
     return hashlib.sha256(content).hexdigest()
 
 
+def remove_metadata(content, header):
+    """Return the canonical form of a file of `save_model`, which is what a peer serves."""
+    tensors = msgspec.json.encode({name: entry for name, entry in header.items() if name != "__metadata__"})
+    tensors += b" " * (-len(tensors) % 8)
+    return len(tensors).to_bytes(8, "little") + tensors + content[8 + int.from_bytes(content[:8], "little") :]
+
+
 class FakePeer:
     def __init__(self, site_directory, initial_model, *, auto_commit=False, max_rounds=None):
         self.site_directory = site_directory
-        self.models = [initial_model]
+        header = json.loads(initial_model[8 : 8 + int.from_bytes(initial_model[:8], "little")])
+        self.catalog = decode_catalog(header.get("__metadata__", {}).get(CATALOG_METADATA_KEY))
+        self.models = [remove_metadata(initial_model, header)]
+        self.format_version = 3
         self.auto_commit = auto_commit
         self.max_rounds = max_rounds
         self.state = "ready"
@@ -95,6 +109,10 @@ class _Handler(BaseHTTPRequestHandler):
             case ["status"]:
                 with peer.changed:
                     self.send_json(peer.get_status())
+            case ["tensor-catalog"]:
+                identity = {"study_id": hash_bytes(peer.models[0]), "member_key": peer.site_directory.name}
+                history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
+                self.send_json(identity | history | {"tensor_catalog": msgspec.to_builtins(peer.catalog)})
             case ["rounds", "latest"]:
                 self.send_json({"round": len(peer.models) - 1})
             case ["rounds", number, "update"] if int(number) in peer.updates:

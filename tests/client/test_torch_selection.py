@@ -110,12 +110,13 @@ def test_wrong_local_tensors_are_refused(train_two_rounds, serialize_model, patt
 def test_non_finite_local_parameter_is_restored(start_fake_peer, serialize_model):
     model = NetworkWithLoss()
     peer = start_fake_peer(serialize_model(model, "head.*"))
-    expected = serialize_model(model)
+    expected = copy.deepcopy(model.state_dict())
     callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, local_tensors="head.*")
     callback.on_train_begin()
     model.head.bias.data[0] = float("nan")
     callback.on_batch_end()
-    assert (serialize_model(model), peer.updates) == (expected, {})
+    torch.testing.assert_close(model.state_dict(), expected, rtol=0, atol=0)
+    assert peer.updates == {}
 
 
 def test_mask_with_infinity_stays_local(train_two_rounds, serialize_model):

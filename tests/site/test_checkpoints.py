@@ -86,3 +86,19 @@ def test_header_length_that_equals_a_signature_is_accepted(tmp_path):
     header = json.dumps({"a": {"dtype": "U8", "shape": [1], "data_offsets": [0, 1]}}).encode().ljust(0x0280)
     (tmp_path / "model").write_bytes(len(header).to_bytes(8, "little") + header + b"\1")
     assert ModelFile(tmp_path / "model").layout.data_size == 1
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_hidden_files_and_directories_are_ignored(tmp_path, is_sharded):
+    if is_sharded:
+        write_shards(tmp_path)
+    else:
+        safetensors.numpy.save_file(WEIGHTS, tmp_path / "model.safetensors")
+    for path in list(tmp_path.iterdir()):
+        path.with_name(f"._{path.name}").write_bytes(b"\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X        \xb0")
+        path.with_name(f".#{path.name}").symlink_to("editor-lock")
+    (tmp_path / "backup.safetensors").mkdir()
+    check_complete_checkpoint(tmp_path)
+    assert ModelFile(tmp_path).compute_digest().model_hash == hashlib.sha256(safetensors.numpy.save(WEIGHTS)).digest()
+    with pytest.raises(SwarmLedgerError, match="AppleDouble"):
+        ModelFile(min(tmp_path.glob("._*.safetensors")))

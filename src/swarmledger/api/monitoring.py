@@ -93,6 +93,19 @@ async def get_diagnostics(request: web.Request) -> web.Response:
     return create_json_response(describe_diagnostics(get_view(request)))
 
 
+async def get_tensor_catalog(request: web.Request) -> web.Response:
+    history, key = request.app[PEER].history, get_view(request).key
+    return create_json_response(
+        {
+            "study_id": history.state.study_id.hex(),
+            "member_key": key.hex(),
+            "format_version": history.genesis.format_version,
+            "has_contributed": key in history.last_merged_rounds,
+            "tensor_catalog": history.genesis.tensor_catalog,
+        }
+    )
+
+
 async def get_metrics(request: web.Request) -> web.Response:
     # Imported on the first scrape, so that a peer that is never scraped does not hold the library in memory.
     from swarmledger.api.metrics import create_metrics_response
@@ -111,5 +124,6 @@ READ_ROUTES = [
     web.get("/v1/status", get_status),
     web.get("/v1/members", get_members),
     web.get("/v1/diagnostics", get_diagnostics),
+    web.get("/v1/tensor-catalog", get_tensor_catalog),
     web.get("/metrics", get_metrics),
 ]

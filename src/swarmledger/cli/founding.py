@@ -21,6 +21,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis, Predecessor
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG
 from swarmledger.merge.codecs import describe_savings, estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_manifest
@@ -161,8 +162,8 @@ def join_command(
     print_line(f"Start the peer with `swarmledger run {site.path}`.")
 
 
-def hash_model_file(path: Path) -> tuple[ModelLayout, ModelDigest]:
-    model = ModelFile(path)
+def hash_model_file(path: Path, genesis: Genesis | None = None) -> tuple[ModelLayout, ModelDigest]:
+    model = ModelFile(path, genesis)
     with show_progress("Hashing the model", model.layout.data_size) as advance:
         return model.layout, model.compute_digest(advance)
 
@@ -204,7 +205,7 @@ def _read_predecessor(
 ) -> tuple[ModelLayout, ModelDigest, Predecessor]:
     entry = reader.describe_round(round_number)
     if model_path is not None:
-        layout, digest = hash_model_file(model_path)
+        layout, digest = hash_model_file(model_path, reader.genesis)
     else:
         layout = reader.models.layout
         with show_progress("Verifying the model", layout.file_size) as advance:
@@ -215,4 +216,6 @@ def _read_predecessor(
             f"{model_path} is not the model of round {round_number}: its hash is {digest.model_hash.hex()}, "
             f"and the ledger has {entry['model_hash']}"
         )
+    if reader.genesis.tensor_catalog != EMPTY_CATALOG:
+        digest = digest._replace(tensor_catalog=reader.genesis.tensor_catalog)
     return layout, digest, Predecessor(reader.history.state.study_id, round_number, bytes.fromhex(entry["entry_hash"]))

@@ -5,18 +5,18 @@ from typing import Any
 
 import click
 
-from swarmledger.cli.founding import hash_model_file
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, OUTPUT_FILE, json_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
 from swarmledger.cli.records import verify_stored_models
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.site.audit import create_bundle, find_model_round, read_bundle, verify_bundle
 from swarmledger.site.bundle_file import write_bundle
 from swarmledger.site.directory import Site
 from swarmledger.site.founding import check_study_id
-from swarmledger.site.model_file import ModelFile
+from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.verification import verify_ledger
 from swarmledger.text import format_list
@@ -51,13 +51,22 @@ def audit_command(site_directory: Path, model_path: Path, output_path: Path, as_
     site.check_output_path(output_path)
     if output_path.exists() and any(map(output_path.samefile, ModelFile(model_path).file_paths)):
         raise click.UsageError("--output must not be the --model file")
-    _, digest = hash_model_file(model_path)
+    digest = _hash_study_model(model_path, site.read_genesis())
     with SiteReader(site) as reader:
         model_round = find_model_round(reader, digest.model_hash)
         with show_progress("Verifying entries", model_round) as advance:
             bundle = create_bundle(reader, model_round, advance)
         write_bundle(output_path, bundle, reader.iterate_encoded_entries(model_round))
     _print_summary(bundle.summary, as_json, f"Check it anywhere with `swarmledger verify --bundle {output_path}`.")
+
+
+def _hash_study_model(path: Path, genesis: Genesis) -> ModelDigest:
+    model = ModelFile(path, genesis)
+    if model.unverified_names:
+        names = format_list([repr(name) for name in model.unverified_names])
+        click.echo(f"Note: the ledger does not cover these local tensors of the checkpoint: {names}", err=True)
+    with show_progress("Hashing the model", model.layout.data_size) as advance:
+        return model.compute_digest(advance)
 
 
 def _read_study_id(site_directory: Path | None) -> str | None:
@@ -107,7 +116,10 @@ def _verify_bundle_file(bundle_path: Path, model_path: Path | None, study_id: st
             genesis = verify_bundle(bundle_path, bundle, outline, advance)
     check_study_id(genesis, study_id, bundle_path)
     if model_path is not None:
-        model_hash = hash_model_file(model_path)[1].model_hash.hex()
+        try:
+            model_hash = _hash_study_model(model_path, genesis).model_hash.hex()
+        except SwarmLedgerError as error:
+            raise SwarmLedgerError(f"{error}; the bundle describes {bundle.summary['model_hash']}") from None
         if model_hash != bundle.summary["model_hash"]:
             raise SwarmLedgerError(
                 f"{model_path} has the hash {model_hash}, but the bundle describes {bundle.summary['model_hash']}"
@@ -121,6 +133,8 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
         print_json(summary)
         return
     print_fields({name: summary[name] for name in ("study_id", "study", "round", "model_hash")})
+    if frozen_tensors := summary.get("frozen_tensors"):
+        print_line(f"The model depends on {len(frozen_tensors)} frozen local tensors; the bundle has their hashes.")
     if predecessor := summary["predecessor"]:
         print_line(f"The initial model is from round {predecessor['round']} of the study {predecessor['study_id']}.")
     columns = ("member", "fingerprint", "update_count", "first_round", "last_round", "last_sample_count")

@@ -62,6 +62,15 @@ class Client:
                 return None
             raise
 
+    def get_tensor_catalog(self) -> dict[str, Any]:
+        """Return `GET /v1/tensor-catalog`, which describes the study's local tensors. Waits through outages."""
+        backoff = Backoff()
+        while True:
+            try:
+                return dict(self._connection.request_json("GET", "/v1/tensor-catalog"))
+            except SwarmLedgerError as error:
+                backoff.handle_error(error)
+
     def get_outcome(self, round_number: int) -> Outcome | None:
         """Return the outcome of this site's update for `round_number`, or None if the peer has none."""
         return fetch_outcome(self._connection, round_number)

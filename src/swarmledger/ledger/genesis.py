@@ -13,6 +13,7 @@ from swarmledger.ledger.format_1 import SETTING_NAMES
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, check_member
 from swarmledger.ledger.settings import StudySettings, parse_settings
 from swarmledger.ledger.signing import KEY_SIZE
+from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG, FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 
 MEMBER_RECORD_VERSION = 1
 # The end of the year 9999, which is the last that `datetime` can format.
@@ -39,6 +40,7 @@ class Genesis(Record, frozen=True):
     model_hash: bytes
     manifest_hash: bytes
     predecessor: Predecessor | None = None
+    tensor_catalog: TensorCatalog = EMPTY_CATALOG
 
     def get_encoded_fields(self) -> Sequence[object]:
         """The settings are a map in field order. Format 2 omits those that are None or False."""
@@ -77,6 +79,7 @@ class _GenesisDocument(_VersionedDocument):
     model_hash: str
     manifest_hash: str
     predecessor: _PredecessorDocument | None
+    tensor_catalog: TensorCatalog = EMPTY_CATALOG
 
 
 DocumentT = TypeVar("DocumentT", bound=_VersionedDocument)
@@ -86,6 +89,8 @@ def check_genesis(genesis: Genesis) -> None:
     check_format_version("the genesis", genesis.format_version)
     if parse_settings(_format_settings(genesis), genesis.format_version) != genesis.settings:
         raise LedgerError(f"the genesis has settings that its format version {genesis.format_version} lacks")
+    if genesis.format_version < FIRST_CATALOG_FORMAT_VERSION and genesis.tensor_catalog != EMPTY_CATALOG:
+        raise LedgerError(f"the genesis has a tensor_catalog, which its format version {genesis.format_version} lacks")
     if not genesis.founders:
         raise LedgerError("a study needs at least one founder")
     for founder in genesis.founders:
@@ -116,6 +121,7 @@ def parse_member(document: Any) -> Member:
 
 def format_genesis(genesis: Genesis) -> dict[str, Any]:
     """Return the content of genesis.json."""
+    has_catalog = genesis.tensor_catalog != EMPTY_CATALOG
     return {
         "format_version": genesis.format_version,
         "created_at_milliseconds": genesis.created_at_milliseconds,
@@ -125,6 +131,7 @@ def format_genesis(genesis: Genesis) -> dict[str, Any]:
         "manifest_hash": genesis.manifest_hash.hex(),
         "predecessor": _format_predecessor(genesis.predecessor),
         "tensors": genesis.tensors,
+        **({"tensor_catalog": msgspec.to_builtins(genesis.tensor_catalog)} if has_catalog else {}),
     }
 
 
@@ -140,6 +147,7 @@ def parse_genesis(document: Any) -> Genesis:
         model_hash=_parse_hex("model_hash", fields.model_hash),
         manifest_hash=_parse_hex("manifest_hash", fields.manifest_hash),
         predecessor=None if predecessor is None else _create_predecessor(predecessor),
+        tensor_catalog=fields.tensor_catalog,
     )
     check_genesis(genesis)
     return genesis

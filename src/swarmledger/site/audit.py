@@ -20,6 +20,7 @@ from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.signing import Key, format_fingerprint, verify_record
+from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
 from swarmledger.ledger.views import describe_entry, describe_evaluations, describe_genesis
 from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_bundle
 from swarmledger.site.entry_verification import decode_entry, verify_entries
@@ -165,12 +166,14 @@ def _summarize_entries(
         history.append_entry(committed.entry)
     if (history.state.round, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
+    frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
     return {
         "study_id": history.state.study_id.hex(),
         "study": history.state.settings.name,
         "round": history.state.round,
         "model_hash": history.state.model_hash.hex(),
         "predecessor": format_genesis(genesis)["predecessor"],
+        **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
         "evaluations": _summarize_scores(history, scores),
         "entry": describe_entry(history, committed) if committed else describe_genesis(history),

@@ -1,6 +1,7 @@
 """The files of a user's checkpoint: one safetensors file, or the shards that an index lists."""
 
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,9 +10,12 @@ import msgspec
 from swarmledger.documents import convert_document
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors, read_json
+from swarmledger.ledger.encoding import DECODE_ERRORS
+from swarmledger.ledger.tensor_catalog import CATALOG_METADATA_KEY, EMPTY_CATALOG, TensorCatalog, decode_catalog
 from swarmledger.merge.schema import (
     HEADER_PREFIX_BYTES,
     MAX_HEADER_BYTES,
+    METADATA_KEY,
     SchemaError,
     TensorSpec,
     describe_tensor,
@@ -27,6 +31,7 @@ _ARRAY_ADVICE = "convert its arrays with safetensors.numpy.save_file(arrays_by_n
 _FORMAT_BY_SIGNATURE = {
     rb"PK\x03\x04": f"a ZIP archive. For a PyTorch checkpoint, {_PYTORCH_ADVICE}; for .npz or .keras, {_ARRAY_ADVICE}",
     rb"\x80[\x02-\x05]": f"a pickle. For a PyTorch checkpoint, {_PYTORCH_ADVICE}",
+    rb"\x00\x05\x16\x07": 'an AppleDouble file of macOS; pass the file whose name lacks the leading "._"',
     rb"\x93NUMPY": f"a NumPy array; {_ARRAY_ADVICE}",
     rb"\x89HDF": f"an HDF5 file; {_ARRAY_ADVICE}",
     rb"\x1f\x8b|\x28\xb5\x2f\xfd|\xfd7zXZ|BZh": "a compressed file; extract the model from it",
@@ -34,6 +39,7 @@ _FORMAT_BY_SIGNATURE = {
     rb"(?i)\s*<(!doctype|html)": "a web page; download the model again",
 }
 _SIGNATURE_BYTES = 64
+_READ_BYTES = 1024 * 1024
 
 
 class TensorLocation(NamedTuple):
@@ -42,15 +48,33 @@ class TensorLocation(NamedTuple):
     offset: int
     byte_count: int
 
+    def iterate_blocks(self) -> Iterator[bytes]:
+        byte_count = self.byte_count
+        with self.path.open("rb") as file:
+            file.seek(self.offset)
+            while byte_count:
+                block = file.read(min(byte_count, _READ_BYTES))
+                if not block:
+                    raise SchemaError(f"{self.path.name} was truncated while it was read")
+                byte_count -= len(block)
+                yield block
+
 
 class _ShardIndex(msgspec.Struct):
     weight_map: dict[str, str]
 
 
+class _Metadata(msgspec.Struct):
+    catalog: str | None = msgspec.field(default=None, name=CATALOG_METADATA_KEY)
+
+
+class _Header(msgspec.Struct):
+    metadata: _Metadata | None = msgspec.field(default=None, name=METADATA_KEY)
+
+
 def locate_tensors(path: Path) -> list[TensorLocation]:
     """Read the headers of a safetensors file, of an index's shards, or of the only checkpoint in a directory."""
-    if path.is_dir():
-        path = _find_checkpoint(path)
+    path = find_checkpoint(path)
     if path.suffix.lower() != ".json":
         return _read_header(path)
     weight_map, locations = _read_weight_map(path), []
@@ -69,11 +93,10 @@ def locate_tensors(path: Path) -> list[TensorLocation]:
 
 def check_complete_checkpoint(path: Path) -> None:
     """Refuse one shard of several. Only a new study needs this: elsewhere the ledger's hash identifies the model."""
-    if path.is_dir():
-        path = _find_checkpoint(path)
+    path = find_checkpoint(path)
     if path.suffix.lower() == ".json":
         return
-    for index_path in sorted(path.parent.glob(_INDEX_PATTERN)):
+    for index_path in _list_files(path.parent, _INDEX_PATTERN):
         try:
             shard_names = set(_read_weight_map(index_path).values())
         except SwarmLedgerError:
@@ -87,12 +110,42 @@ def check_complete_checkpoint(path: Path) -> None:
         )
 
 
-def _find_checkpoint(directory: Path) -> Path:
-    index_paths = sorted(directory.glob(_INDEX_PATTERN))
+def list_checkpoint_files(path: Path) -> list[Path]:
+    return list(dict.fromkeys(location.path for location in locate_tensors(path)))
+
+
+def read_catalog(path: Path) -> TensorCatalog:
+    """Return what `save_model` recorded in a checkpoint that `locate_tensors` accepts."""
+    path = find_checkpoint(path)
+    if path.suffix.lower() == ".json":
+        return EMPTY_CATALOG
+    with attribute_errors(path), path.open("rb") as file:
+        header_json = file.read(parse_header_length(file.read(HEADER_PREFIX_BYTES)))
+        try:
+            metadata = msgspec.json.decode(header_json, type=_Header).metadata
+        except DECODE_ERRORS as error:
+            raise SchemaError(f"the safetensors header has invalid metadata: {error}") from None
+        return decode_catalog(metadata.catalog if metadata else None)
+
+
+def find_checkpoint(path: Path) -> Path:
+    """Return `path`, or for a directory its only safetensors file or index of shards."""
+    return _find_in_directory(path) if path.is_dir() else path
+
+
+def _list_files(directory: Path, pattern: str) -> list[Path]:
+    """Skip directories and hidden files, such as the `._NAME` that macOS adds to a copy."""
+    return sorted(path for path in directory.glob(pattern) if not path.name.startswith(".") and not path.is_dir())
+
+
+def _find_in_directory(directory: Path) -> Path:
+    index_paths = _list_files(directory, _INDEX_PATTERN)
     shard_names = {name for path in index_paths for name in _read_weight_map(path).values()}
-    paths = index_paths + sorted(path for path in directory.glob("*.safetensors") if path.name not in shard_names)
+    paths = index_paths + [path for path in _list_files(directory, "*.safetensors") if path.name not in shard_names]
     if len(paths) != 1:
         found = f"several checkpoints; pass one of {format_list(paths)}" if paths else "no .safetensors file"
+        if not paths and (checkpoint_directories := sorted(directory.glob("checkpoint-*/"))):
+            found += f"; pass one of {format_list(checkpoint_directories)}"
         raise SwarmLedgerError(f"the directory {directory} contains {found}")
     return paths[0]
 

@@ -37,6 +37,7 @@ def create_genesis(
         model_hash=digest.model_hash,
         manifest_hash=digest.manifest_hash,
         predecessor=predecessor,
+        tensor_catalog=digest.tensor_catalog,
     )
     check_genesis(genesis)
     create_initial_state(genesis)

@@ -7,18 +7,20 @@ from typing import NamedTuple
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
+from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG, TensorCatalog
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError
 from swarmledger.merge.validation import check_chunk
-from swarmledger.site.checkpoints import locate_tensors
+from swarmledger.site.checkpoints import locate_tensors, read_catalog
+from swarmledger.site.tensor_names import match_study_tensors
 from swarmledger.storage.models import ModelFiles
 
 ProgressCallback = Callable[[int], object]
 """Receives the number of bytes or items completed since the previous call."""
 
-_READ_BYTES = 1024 * 1024
 _PARTIAL_NAME = "import"
 
 
@@ -29,16 +31,25 @@ def ignore_progress(_count: int) -> None:
 class ModelDigest(NamedTuple):
     model_hash: bytes
     manifest_hash: bytes
+    tensor_catalog: TensorCatalog = EMPTY_CATALOG
 
 
 class ModelFile:
-    """A checkpoint whose headers are valid. `path` is a safetensors file, an index of shards or their directory."""
+    """A checkpoint whose headers are valid. `path` is a safetensors file, an index of shards or their directory.
 
-    def __init__(self, path: Path) -> None:
+    With `genesis`, it is read as a model of that study: under the study's names, and without its local tensors.
+    """
+
+    def __init__(self, path: Path, genesis: Genesis | None = None) -> None:
         self.path = path
         self._locations = {location.spec.name: location for location in locate_tensors(path)}
         self.file_paths = {path, *(location.path for location in self._locations.values())}
+        self.catalog = read_catalog(path)
+        self.unverified_names: list[str] = []
+        """The file's local tensors whose values the study does not fix."""
         with attribute_errors(path):
+            if genesis is not None:
+                self._locations, self.unverified_names = match_study_tensors(self._locations, genesis)
             self.layout = ModelLayout(location.spec for location in self._locations.values())
 
     def compute_digest(
@@ -58,7 +69,7 @@ class ModelFile:
                     if on_chunk is not None:
                         on_chunk(index, chunk)
                 on_progress(len(block))
-        return ModelDigest(file_hash.digest(), hash_manifest(b"".join(digests)))
+        return ModelDigest(file_hash.digest(), hash_manifest(b"".join(digests)), self.catalog)
 
     def install(self, files: ModelFiles, model_hash: bytes, on_progress: ProgressCallback = ignore_progress) -> None:
         """Store the canonical form, if its hash is `model_hash`."""
@@ -87,12 +98,4 @@ class ModelFile:
 
     def _iterate_canonical_blocks(self) -> Iterator[bytes]:
         for spec in self.layout.tensors:
-            _, path, offset, byte_count = self._locations[spec.name]
-            with path.open("rb") as file:
-                file.seek(offset)
-                while byte_count:
-                    block = file.read(min(byte_count, _READ_BYTES))
-                    if not block:
-                        raise SchemaError(f"{path.name} was truncated while it was read")
-                    byte_count -= len(block)
-                    yield block
+            yield from self._locations[spec.name].iterate_blocks()

@@ -19,6 +19,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_count, convert_metrics, create_evaluation
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.optimization import ProximalTerm, StudySchedule, unwrap_optimizer
 from swarmledger.torch.pacing import GapPredictor
 from swarmledger.torch.ranks import RankGroup
@@ -122,6 +123,7 @@ class SwarmCallback:
             # Frameworks create the process group after the script has constructed its callbacks.
             self._ranks = RankGroup()
             self._replica = Replica(self._model, self._local_tensors)
+            self._keeper = LocalTensorKeeper(self._model, self._replica.selection, self._site_directory, self._dry_run)
             self._ranks.run_on_rank_zero(self._create_session)
             self._begin_round()
 
@@ -223,6 +225,7 @@ class SwarmCallback:
 
     def _submit_update(self, session: StudySession, metrics: Metrics) -> Outcome:
         assert session.task is not None
+        self._keeper.save()
         return session.task.submit(
             self._replica.export_update(),
             self._sample_count,
@@ -235,6 +238,7 @@ class SwarmCallback:
         plan: RoundPlan | None = self._run_session(StudySession.wait_for_round)
         start_time = time.monotonic()
         tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
+        self._keeper.start(self._ranks, tensors)
         self._replica.load_committed_model(tensors)
         self.base_model_metrics = self._compute_metrics()
         # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.

@@ -31,22 +31,22 @@ class Replica:
 
     def __init__(self, module: torch.nn.Module, local_tensors: Patterns) -> None:
         self._module = module
-        self._selection = TensorSelection(module, local_tensors)
+        self.selection = TensorSelection(module, local_tensors)
         # Refuses unsupported state now: the first round may open hours later.
-        self._selection.select_file_tensors()
+        self.selection.select_file_tensors()
         self._match = FileMatch({}, {}, {})
         self._local_snapshot: Tensors = {}
         self._frozen_layers: dict[torch.nn.Module, RemovableHandle] = {}
 
     def load_committed_model(self, tensors: Tensors) -> None:
-        match = self._selection.match_file(tensors, allow_cast=False)
+        match = self.selection.match_file(tensors, allow_cast=False)
         if not self._match.values:
             self._warn_about_overwritten_buffers(match)
-        self._selection.load_file(match)
+        self.selection.load_file(match)
         self._match = match
         # A parameter that is frozen now cannot change, and may be a backbone of many gigabytes.
-        frozen_names = self._selection.parameter_names - self._get_trainable_parameters().keys()
-        skipped_names = match.values.keys() | frozen_names | self._selection.loss_buffer_names
+        frozen_names = self.selection.parameter_names - self._get_trainable_parameters().keys()
+        skipped_names = match.values.keys() | frozen_names | self.selection.loss_buffer_names
         state = get_state(self._module)
         self._freeze_normalization_layers(frozen_names)
         self._local_snapshot = copy_to_cpu(
@@ -81,7 +81,7 @@ class Replica:
 
     def find_non_finite_tensor(self) -> str | None:
         state = get_state(self._module)
-        names = [*self._match.shared_names.values(), *(self._local_snapshot.keys() & self._selection.trainable_names)]
+        names = [*self._match.shared_names.values(), *(self._local_snapshot.keys() & self.selection.trainable_names)]
         return next((name for name in names if not state[name].isfinite().all()), None)
 
     def get_proximal_anchors(self) -> dict[torch.Tensor, torch.Tensor]:
@@ -111,8 +111,8 @@ class Replica:
         `requires_grad` does not stop their statistics from changing. The shared tensors would then fit each site's
         statistics, and not the backbone with which the study's model is used (journal/trainer-callbacks.md).
         """
-        local_names, layers = self._selection.matched_names, set()
-        local_parameter_names = local_names & self._selection.parameter_names
+        local_names, layers = self.selection.matched_names, set()
+        local_parameter_names = local_names & self.selection.parameter_names
         for path, layer in self._module.named_modules():
             prefix = normalize_name(f"{path}.")
             # A layer without parameters is frozen if all local parameters are.
@@ -128,16 +128,18 @@ class Replica:
             self._frozen_layers[layer] = layer.register_forward_pre_hook(_enter_evaluation_mode)
 
     def _warn_about_overwritten_buffers(self, match: FileMatch) -> None:
-        """Such a buffer may hold site-specific values, such as class weights outside a loss module."""
+        """Such a constant may hold site-specific values, such as class weights outside a loss module."""
         state = get_state(self._module)
         names = [
             name
-            for name in sorted(match.values.keys() - self._selection.parameter_names)
+            for name in sorted(
+                match.values.keys() - (self.selection.parameter_names - self.selection.constant_parameter_names)
+            )
             if not name.endswith(_RUNNING_STATISTICS) and not torch.equal(state[name].cpu(), match.values[name])
         ]
         if names:
             logger.warning(
-                "the study's model overwrites different values in %d buffers (%s); "
+                "the study's model overwrites different values in %d constant tensors (%s); "
                 "list any that belong to this site in local_tensors",
                 len(names),
                 ", ".join(names[:10]),

@@ -2,15 +2,15 @@
 
 | Entry | Written to a new model file | If the model file has it |
 |---|---|---|
-| Parameter that matches `local_tensors` | no | an error |
-| Buffer that matches `local_tensors`, or of a loss | no | never loaded; updates repeat the file's value |
+| Trainable parameter that matches `local_tensors` | no | an error |
+| Frozen parameter that matches | if `from_pretrained` drew it at random | loaded; updates repeat the file's value |
+| Buffer that matches, or constant of a loss | no | never loaded; updates repeat the file's value |
 | Constant with an infinity | no | shared |
 | Buffer of a quantization observer | once calibrated | shared |
 | Any other | yes | shared, and an error if the file lacks it |
 """
 
-import fnmatch
-import re
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
@@ -18,6 +18,8 @@ from typing import Any, NamedTuple
 import torch
 
 from swarmledger.merge.schema import SchemaError, describe_tensor
+from swarmledger.torch.roles import Patterns, list_bare_parameters, list_loss_constants, match_patterns
+from swarmledger.torch.saved_names import find_random_parameter_names, find_saved_names
 from swarmledger.torch.state import (
     Tensors,
     get_class_names,
@@ -29,9 +31,8 @@ from swarmledger.torch.state import (
     remove_wrapper_components,
 )
 
-Patterns = str | Iterable[str]
+__all__ = ["FileMatch", "Patterns", "TensorSelection"]
 
-_LOSS_NAME = re.compile(r"(?:^|_)(?i:loss|losses|criterion)(?:$|_)|Loss(?![a-z])|Criterion")
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
 _FILE_RECORD_ATTRIBUTE = "_swarmledger_file_record"
@@ -45,7 +46,9 @@ class FileMatch(NamedTuple):
     values: Tensors
     """The shared tensors, under all their names in the module."""
     constants: Tensors
-    """The file's other tensors, for which the site keeps its own values."""
+    """The file's other tensors, which the site never changes in the study."""
+    backbone_values: Tensors = {}  # noqa: RUF012
+    """The constants that are loaded, under their names in the module."""
 
 
 class TensorSelection:
@@ -54,12 +57,17 @@ class TensorSelection:
     def __init__(self, module: torch.nn.Module, local_tensors: Patterns) -> None:
         self._module = module
         self._state = get_state(module)
-        self._groups = group_aliases(self._state)
+        self.groups = group_aliases(self._state)
         parameters = {normalize_name(name): value for name, value in module.named_parameters(remove_duplicate=False)}
         self.parameter_names = parameters.keys() & self._state.keys()
         self.trainable_names = {name for name in self.parameter_names if parameters[name].requires_grad}
-        self.matched_names = _match_patterns(self._groups, local_tensors)
+        pattern_match = match_patterns(self.groups, local_tensors)
+        self.matched_names = pattern_match.local_names
+        self.constant_parameter_names = (list_bare_parameters(module) & self.parameter_names) - self.trainable_names
+        """The frozen parameters outside any layer, which serve as buffers."""
         self.loss_buffer_names: set[str] = set()
+        """The buffers and frozen parameters of losses."""
+        self.has_file_record = _FILE_RECORD_ATTRIBUTE in vars(module)
         self._observer_names: set[str] = set()
         self._recorded_names: dict[str, str]
         self._recorded_constants: Tensors
@@ -69,9 +77,8 @@ class TensorSelection:
         # A buffer that was omitted for its infinity stays omitted after training has made it finite.
         self._omitted_names = set(omitted_names)
         for path, submodule in module.named_modules(remove_duplicate=False):
-            if _is_loss(path, submodule):
-                self.loss_buffer_names |= self._get_buffer_names(path, submodule)
-            elif get_class_names(submodule) & _OBSERVER_CLASSES:
+            self.loss_buffer_names |= list_loss_constants(path, submodule) & self._state.keys()
+            if get_class_names(submodule) & _OBSERVER_CLASSES:
                 names = self._get_buffer_names(path, submodule)
                 self._observer_names |= names
                 # Before its first batch, an observer's range is infinite or empty.
@@ -80,11 +87,27 @@ class TensorSelection:
         for name in self._state.keys() - self.trainable_names - self.matched_names:
             if _has_infinity(self._state[name]):
                 self._omitted_names.add(name)
-        for aliases in self._groups:
+        for aliases in self.groups:
             # A perceptual loss may hold a reference to a part of the network.
             if not self.loss_buffer_names.issuperset(aliases):
                 self.loss_buffer_names.difference_update(aliases)
         self._omitted_names |= self.loss_buffer_names
+        self.site_specific_names = pattern_match.site_specific_names | self.loss_buffer_names
+        """The local tensors that may differ between sites although they are not trained."""
+        self.site_specific_names |= pattern_match.literal_names & self.constant_parameter_names
+        for aliases in self.groups:
+            # PEFT keeps the original of each of its `modules_to_save`, and does not use it.
+            if all("original_module" in name.split(".") for name in aliases):
+                self.site_specific_names.update(self.matched_names.intersection(aliases))
+        self._backbone_names = (self.matched_names & self.parameter_names) - self.trainable_names
+        self._backbone_names -= self.site_specific_names
+        self.random_backbone_names = self._backbone_names & find_random_parameter_names(module)
+        """The frozen local parameters that no other process can reproduce."""
+
+    @functools.cached_property
+    def saved_names(self) -> dict[str, str]:
+        """The module's name for each other name in the files of `save_pretrained`."""
+        return find_saved_names(self._module, self._state)
 
     def select_file_tensors(self) -> Tensors:
         """Return the content of a model file. It has the names of the file that was last loaded into the module."""
@@ -92,8 +115,10 @@ class TensorSelection:
         for file_name, name in self._recorded_names.items():
             file_names[name].append(file_name)
         tensors = dict(self._recorded_constants)
-        for aliases in self._groups:
-            if aliases[0] in self.matched_names:
+        # A file that the module was loaded from has already settled which random parameters are shared.
+        skipped_names = self.matched_names - (set() if self.has_file_record else self.random_backbone_names)
+        for aliases in self.groups:
+            if aliases[0] in skipped_names:
                 continue
             names = [file_name for name in aliases for file_name in file_names[name]]
             if not names and self._omitted_names.isdisjoint(aliases):
@@ -105,9 +130,13 @@ class TensorSelection:
 
     def match_file(self, sources: Mapping[str, torch.Tensor], allow_cast: bool) -> FileMatch:
         """Pair the tensors of a model file with the module's, or raise SchemaError for a mismatch."""
-        match = FileMatch({}, {}, {})
-        for file_name, name in self._resolve_names(sources).items():
-            if name in self.matched_names and name in self.parameter_names:
+        match = FileMatch({}, {}, {}, {})
+        for file_name, name in self.resolve_names(sources).items():
+            if name in self._backbone_names:
+                _check_source(file_name, sources[file_name], self._get_dense_tensor(name), allow_cast=True)
+                match.constants[file_name] = match.backbone_values[name] = sources[file_name].clone()
+                continue
+            if name in self.matched_names and name in self.trainable_names:
                 raise SchemaError(
                     f"{describe_tensor(name)} matches local_tensors, but the model file has it; every site must pass "
                     "the local_tensors with which save_model wrote the study's initial model"
@@ -120,7 +149,7 @@ class TensorSelection:
                     _check_source(file_name, sources[file_name], self._get_dense_tensor(name), allow_cast)
                 match.shared_names[file_name] = name
                 match.values[name] = sources[file_name]
-        for aliases in self._groups:
+        for aliases in self.groups:
             if present := [name for name in aliases if name in match.values]:
                 if not all(torch.equal(match.values[present[0]], match.values[name]) for name in present[1:]):
                     raise SchemaError(f"tensors {present} are tied in the module but differ in the model file")
@@ -136,11 +165,15 @@ class TensorSelection:
 
     def load_file(self, match: FileMatch) -> None:
         """Load the shared tensors, and record the file's names, so that `save_model` reproduces its hash."""
-        load_tensors(self._module, match.values)
+        parameters = self._module.named_parameters(remove_duplicate=False)
+        # A parameter that the script has unfrozen since is trained at the site.
+        frozen_names = {normalize_name(name) for name, value in parameters if not value.requires_grad}
+        backbone_values = {name: value for name, value in match.backbone_values.items() if name in frozen_names}
+        load_tensors(self._module, match.values | backbone_values)
         vars(self._module)[_FILE_RECORD_ATTRIBUTE] = (match.shared_names, match.constants, self._omitted_names)
 
-    def _resolve_names(self, file_names: Iterable[str]) -> dict[str, str]:
-        """The file or the module may have wrapper prefixes that the other lacks."""
+    def resolve_names(self, file_names: Iterable[str], subject: str = "the model file") -> dict[str, str]:
+        """Return the module's name for each of `file_names`, which may have wrapper prefixes or be saved names."""
         candidates = defaultdict(list)
         for name in self._state.keys() - set(file_names):
             candidates[remove_wrapper_components(name)].append(name)
@@ -148,8 +181,10 @@ class TensorSelection:
         for file_name in file_names:
             plain_name = remove_wrapper_components(file_name)
             matches = [file_name] if file_name in self._state else candidates.pop(plain_name, [])
+            if not matches and file_name in self.saved_names:
+                matches = [self.saved_names[file_name]]
             if len(matches) != 1:
-                raise SchemaError(f"{describe_tensor(file_name)} of the model file does not exist in the module")
+                raise SchemaError(f"{describe_tensor(file_name)} of {subject} does not exist in the module")
             names[file_name] = matches[0]
         return names
 
@@ -169,33 +204,6 @@ class TensorSelection:
             f"state_dict entry {name!r} is {kind}; only dense tensors with data can be merged, "
             "so convert it or list it in local_tensors"
         )
-
-
-def _match_patterns(groups: list[list[str]], patterns: Patterns) -> set[str]:
-    """Apply glob patterns in order. One that starts with `!` makes its matches shared again."""
-    matched_names: set[str] = set()
-    spellings = [{*aliases, *map(remove_wrapper_components, aliases)} for aliases in groups]
-    for pattern in [patterns] if isinstance(patterns, str) else patterns:
-        expression = re.compile(fnmatch.translate(pattern.removeprefix("!")))
-        names = {
-            name
-            for aliases, candidates in zip(groups, spellings, strict=True)
-            if any(map(expression.match, candidates))
-            for name in aliases
-        }
-        if not names:
-            examples = ", ".join(repr(aliases[0]) for aliases in groups[:3])
-            raise SchemaError(f"the local_tensors pattern {pattern!r} matches no tensor; names look like {examples}")
-        matched_names = matched_names - names if pattern.startswith("!") else matched_names | names
-    return matched_names
-
-
-def _is_loss(path: str, module: torch.nn.Module) -> bool:
-    """A name alone counts only for a module without parameters: `NetworkWithLoss` contains the network."""
-    if "_Loss" in get_class_names(module):
-        return bool(path)
-    has_loss_name = _LOSS_NAME.search(type(module).__name__) or _LOSS_NAME.search(path.rpartition(".")[2])
-    return bool(path and has_loss_name) and next(module.parameters(), None) is None
 
 
 def _has_infinity(value: Any) -> bool:
