@@ -123,6 +123,10 @@ PACING_GAIN_RANGE = 0.25, 1.05
 WINDOW_GAIN = 2.0
 # Keeps several sources busy on a slow link.
 MIN_WINDOW_BYTES = 1 * MIB
+# The least backfill in flight. It takes a sixth of a second at 3 Mbit/s, and holds 16 tiny models.
+MIN_BACKFILL_WINDOW_BYTES = 64 * KIB
+# The backfill's window shrinks if a reply queues for longer, because a round's chunks would wait as long behind it.
+MAX_BACKFILL_QUEUE_SECONDS = 0.25
 # Bounds the memory for chunks in flight, and that for chunks that wait to be hashed.
 MAX_WINDOW_BYTES = 64 * MIB
 # A smaller request costs more processor time than its bytes do, so a path that holds this much gets no smaller ones.

@@ -56,7 +56,7 @@ def test_successor_keeps_a_merge_that_the_members_have_finished(merge):
         assert await wait_for_phase(study, "sealed") is leader
         number = study.checker.state.round + 1
         await asyncio.sleep(1.5)
-        (result,) = {site.peer.data.session.merge_result for site in others}
+        (result,) = {site.peer.data.session.gather.merge_result for site in others}
         assert result is not None and leader.peer.replica.election.directive.entry is None
         leader.stop_process(loses_power=True)
         await wait_for_more_rounds(study, 1, timeout_seconds=MAX_ADDED_SECONDS)

@@ -1,10 +1,10 @@
 """Fetches the newest committed model while rounds keep closing. journal/catch-up.md has the reason for each rule."""
 
-import collections
 from collections.abc import Callable
 
 from swarmledger import tuning
-from swarmledger.archive.download import Download, Downloader
+from swarmledger.archive.download import Download, DownloadState
+from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
@@ -32,14 +32,15 @@ class CatchUp:
         self._downloader = downloader
         self._get_time = tasks.loop.time
         self._get_timeout_seconds = get_timeout_seconds
-        self._recent_models = collections.deque[tuple[int, ModelId]](maxlen=tuning.KEPT_DIFFERENCE_COUNT - 1)
-        self._start_round = history.state.round
+        self._recent_models: dict[int, ModelId] = {}
+        """The models of the last two rounds."""
         self._retry_at = 0.0
         self._discarded_chunk_count = 0
 
     @property
     def is_progressing(self) -> bool:
-        return self.download is not None and not self.download.is_stalled(self._get_time(), self._get_timeout_seconds())
+        download = self.download
+        return download is not None and download.idle_seconds <= self._get_timeout_seconds()
 
     @property
     def is_link_too_slow(self) -> bool:
@@ -50,57 +51,79 @@ class CatchUp:
         """Return the time until this peer holds the newest committed model."""
         if (download := self.download) is None or self.download_seconds is None:
             return None
-        is_newest = download.target is not None and download.target.model_hash == self._history.state.model_hash
-        chunk_count = self._chunk_count if download.result else download.received_chunk_count
-        return self.download_seconds * ((1 if is_newest else 2) - chunk_count / self._chunk_count)
+        model_count = 1 if download.target == self._get_newest_model() else 2
+        return self.download_seconds * (model_count - download.received_chunk_count / self._chunk_count)
 
     def handle_commit(self, entry: Entry, download: Download | None) -> None:
         """Take over `download`, the committed round's unfinished download of its model."""
-        self._recent_models.append((entry.round, ModelId(entry.model_hash, entry.manifest_hash)))
+        self._recent_models = {
+            number: item for number, item in self._recent_models.items() if number == entry.round - 1
+        }
+        self._recent_models[entry.round] = ModelId(entry.model_hash, entry.manifest_hash)
         if download is not None:
             self._replace_download(download)
 
     def update_download(self, is_far_behind: bool) -> None:
-        """No download starts while `is_far_behind`, because later entries will name a newer model."""
-        if (download := self.download) is not None and download.task is None:
-            if download.result is None or download.result.model_hash not in self._store.held:
-                self._retry_at = self._get_time() + RETRY_SECONDS
-            self.download, self._discarded_chunk_count = None, 0
-            # If rounds overtake a download, another intermediate model would be outdated too when it arrives.
-            self._recent_models.clear()
-        if (download := self.download) is not None:
-            self._measure_download(download)
-            if self._history.state.model_hash in self._store.held or (
-                is_far_behind and not download.received_chunk_count
-            ):
-                download.cancel()
-        if self._history.state.model_hash in self._store.held or is_far_behind or self._get_time() < self._retry_at:
-            return
-        round_number, target = self._choose_target()
-        if download is None or (download.target != target and self._should_switch(download)):
-            self._discarded_chunk_count += download.received_chunk_count if download else 0
-            self._replace_download(
-                self._downloader.start_download(Download(round_number, target.model_hash.hex(), target))
-            )
+        """No download starts while `is_far_behind`, because later entries will name a newer model.
 
-    def _choose_target(self) -> tuple[int, ModelId]:
-        """The quantized differences of a few rounds are smaller than one model, so those are fetched in order."""
+        Only the first download of a catch-up may have an intermediate target. A later one would be outdated again.
+        """
         state = self._history.state
-        if state.settings.compression != "lossless" and self.download and not self.is_progressing:
-            self._recent_models.clear()
-        for round_number, model in self._recent_models if state.settings.compression != "lossless" else ():
-            if round_number == self._store.newest_round + 1 and round_number in self._store.missing:
-                return round_number, model
-        return state.round, ModelId(state.model_hash, state.manifest_hash)
+        is_first_download = self.download is None
+        is_current = state.model_hash in self._store.held
+        if (download := self.download) is not None and not download.is_running:
+            if download.state is DownloadState.FAILED and download.target == self._get_newest_model():
+                self._retry_at = self._get_time() + RETRY_SECONDS
+            self.download = download = None
+            self._discarded_chunk_count = 0
+        if download is not None:
+            self._measure_download(download)
+            if is_current or (is_far_behind and not download.received_chunk_count):
+                download.cancel()
+        if is_current or is_far_behind or self._get_time() < self._retry_at:
+            return
+        if download is None or self._should_switch(download):
+            self._discarded_chunk_count += download.received_chunk_count if download else 0
+            if is_first_download and self._is_intermediate_round(state.round - 1):
+                round_number, target = state.round - 1, self._recent_models[state.round - 1]
+            else:
+                round_number, target = state.round, self._get_newest_model()
+            self._replace_download(self._downloader.start_model_download(round_number, target))
+
+    def _get_newest_model(self) -> ModelId:
+        return ModelId(self._history.state.model_hash, self._history.state.manifest_hash)
+
+    def _is_intermediate_round(self, round_number: int) -> bool:
+        """Return whether the quantized differences of `round_number` and the next round give the newest model.
+
+        The two are smaller than one model.
+        """
+        is_next = round_number == self._store.newest_round + 1 and round_number in self._store.missing
+        is_quantized = self._history.state.settings.compression != "lossless"
+        return is_next and is_quantized and round_number in self._recent_models
 
     def _should_switch(self, download: Download) -> bool:
         """Leave an outdated model if the newest one will arrive within its round, until too much was discarded."""
-        # The first download may precede the first fetched entry, and ask for a model that the others have pruned.
-        if download.round_number == self._start_round and not download.received_chunk_count:
+        if download.target == self._get_newest_model() or download.state is DownloadState.STORING:
+            return False
+        if self._is_unavailable(download):
             return True
         is_fast = self.download_seconds is not None and not self.is_link_too_slow
         may_discard = self._discarded_chunk_count < tuning.MAX_DISCARDED_FRACTION * self._chunk_count
-        return not self.is_progressing or (is_fast and may_discard and download.result is None)
+        return is_fast and may_discard and not self._is_intermediate_round(download.round_number)
+
+    def _is_unavailable(self, download: Download) -> bool:
+        """Return whether no holder is expected to deliver the outdated model of `download`.
+
+        A majority holds a retained model. A pruned one is kept only by the peers that are serving it.
+        """
+        is_retained = download.target is not None and download.target.model_hash in self._history.retained
+        if not is_retained and download.state is DownloadState.FETCHING_MANIFEST:
+            return True
+        timeout_seconds = self._get_timeout_seconds()
+        if is_retained and download.received_chunk_count:
+            return download.idle_seconds > timeout_seconds
+        return download.idle_seconds > timeout_seconds / tuning.HEARTBEATS_PER_TIMEOUT
 
     def _measure_download(self, download: Download) -> None:
         """The first chunks share the link with those of a cancelled download, so an earlier rate is the better one."""
@@ -111,4 +134,5 @@ class CatchUp:
     def _replace_download(self, download: Download) -> None:
         if self.download is not None:
             self.download.cancel()
-        self.download, download.is_committed = download, True
+        self.download = download
+        download.mark_committed()

@@ -18,38 +18,42 @@ def find_holders(
     now: float,
     timeout_seconds: float,
 ) -> list[Key]:
-    """Prefer the neighbors whose `statuses` announce the model."""
+    """Prefer the neighbors whose `statuses` announce the model.
+
+    Heartbeats announce the holders. So a download that was idle for one heartbeat interval uses all holders.
+    """
     model_hash = download.target.model_hash if download.target else None
-    merge_id = download.difference.merge_id if download.difference else None
     holders = [
         key
         for key, status in statuses
         if key != links.key
         and (
             model_hash in status.model_hashes
-            or (status.merge_result is not None and status.merge_result.merge_id == merge_id)
+            or (status.merge_result is not None and status.merge_result.merge_id == download.merge_id)
             or (download.is_committed and status.model_round >= download.round_number)
         )
     ]
     linked_holders = [key for key in holders if key in links.by_key]
-    is_stalled = download.is_stalled(now, timeout_seconds)
+    heartbeat_seconds = timeout_seconds / tuning.HEARTBEATS_PER_TIMEOUT
+    is_idle = download.idle_seconds > heartbeat_seconds
+    is_widened = download.max_idle_seconds > heartbeat_seconds
     members = history.state.members
-    if links.key not in members and links.key not in history.departures and not is_stalled:
-        # All learners are connected to the same few relays, which hear of their admission early.
+    if members.group_count > 1 and not is_widened:
         group = members.get_group(members.get_group_index(links.key))
-        if members.group_count > 1 and any(key in links.by_key for key in group):
+        if links.key in members:
+            # Members that return together all hear the leader first, and it may have dialed each of them.
+            neighbors = {*group, *members.get_column(links.key)}
+            neighbor_holders = [key for key in linked_holders if key in neighbors]
+            if neighbor_holders or not is_idle:
+                return neighbor_holders
+        elif links.key not in history.departures and any(key in links.by_key for key in group):
+            # All learners are connected to the same few relays, which hear of their admission early.
             return [key for key in linked_holders if key in group]
-    if links.key in members and members.group_count > 1 and not is_stalled:
-        # Members that return together all hear the leader first, and it may have dialed each of them.
-        neighbors = {*members.get_group(members.get_group_index(links.key)), *members.get_column(links.key)}
-        neighbor_holders = [key for key in linked_holders if key in neighbors]
-        if neighbor_holders or not download.is_stalled(now, timeout_seconds / tuning.HEARTBEATS_PER_TIMEOUT):
-            return neighbor_holders
-    if holders and not is_stalled:
-        return linked_holders or holders[: tuning.FALLBACK_HOLDER_COUNT]
-    if not download.is_committed or not (is_stalled or links.key in history.departures):
-        return holders
-    # No neighbor delivers the model, but a majority holds it: try other members in turn.
-    keys, start = members.keys, int(now / timeout_seconds) * tuning.FALLBACK_HOLDER_COUNT
-    others = (keys[(start + offset) % len(keys)] for offset in range(tuning.FALLBACK_HOLDER_COUNT))
-    return [key for key in dict.fromkeys((*linked_holders, *others)) if key != links.key]
+    if linked_holders and not is_widened:
+        return linked_holders
+    keys = linked_holders + [key for key in holders if key not in links.by_key][: tuning.FALLBACK_HOLDER_COUNT]
+    if download.is_committed and (is_idle or (links.key in history.departures and not holders)):
+        # No known holder delivers the model, but a majority holds it: try other members in turn.
+        start = int(now / timeout_seconds) * tuning.FALLBACK_HOLDER_COUNT
+        keys += [members.keys[(start + offset) % len(members)] for offset in range(tuning.FALLBACK_HOLDER_COUNT)]
+    return [key for key in dict.fromkeys(keys) if key != links.key]

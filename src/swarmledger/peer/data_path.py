@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.archive.catch_up import CatchUp
-from swarmledger.archive.differences import Differences
-from swarmledger.archive.download import Download, Downloader
+from swarmledger.archive.download import Download, DownloadServices
+from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.holders import find_holders
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
@@ -26,17 +26,19 @@ from swarmledger.protocol.messages import (
     get_max_request_chunks,
 )
 from swarmledger.round.aggregation import Aggregation, Announcements, PlainAggregation
+from swarmledger.round.differences import Differences
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.aggregation import MaskedAggregation
 from swarmledger.round.services import RoundServices
 from swarmledger.round.session import RoundSession
 from swarmledger.round.workspace import Workspace
-from swarmledger.runtime.tasks import Job, Signal, Tasks
+from swarmledger.runtime.tasks import Job, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.masked_sums import MaskedSumFiles
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.client import DataClient
+from swarmledger.transfer.decoding import ChunkDecoder
 from swarmledger.transfer.pacer import Pacer
 from swarmledger.transfer.probe import LinkProbe
 from swarmledger.transfer.scheduler import TransferScheduler
@@ -71,23 +73,21 @@ class DataPath:
         self._links = router.links
         self._layout = layout = store.files.layout
         self._get_time = tasks.loop.time
-        self._advanced = Signal()
         self._probe_job = Job(tasks, on_change)
         self.bandwidth = bandwidth = BandwidthEstimator(layout.data_size)
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
         self.client = client = DataClient(rpc, router, get_timeout_seconds)
-        scheduler, differences = TransferScheduler(layout, router, traffic, bandwidth, tasks, runtime), Differences()
-        self.downloader = Downloader(
-            signer.key, store, scheduler, client, tasks, runtime, self._find_holders, get_timeout_seconds, on_change
-        )
+        scheduler = TransferScheduler(layout, router, traffic, bandwidth, tasks, runtime)
+        download_services = DownloadServices(store, scheduler, ChunkDecoder(layout), tasks, runtime, on_change)
+        self.downloader = Downloader(download_services, client, self._find_holders, get_timeout_seconds)
         self.catch_up = CatchUp(history, store, self.downloader, tasks, get_timeout_seconds)
-        self._model_server = ModelServer(store, differences, runtime, self._advanced, get_timeout_seconds)
+        self._model_server = ModelServer(store)
         self._services = RoundServices(
             signer=signer,
             disk=disk,
             store=store,
             workspace=Workspace(disk, store, runtime),
-            differences=differences,
+            differences=Differences(store, self._model_server, runtime, get_timeout_seconds),
             downloader=self.downloader,
             scheduler=scheduler,
             client=client,
@@ -107,30 +107,28 @@ class DataPath:
     @property
     def is_space_reserved(self) -> bool:
         """Whether the disk space for the open round's model is allocated."""
-        download = self.session.download
-        return self._services.workspace.is_file_reserved or bool(download and (download.assembly or download.result))
+        return self._services.workspace.is_file_reserved or self.session.gather.has_file
 
     @property
     def is_busy(self) -> bool:
         """Whether the open round is using the disk and the processor."""
-        download = self.session.download
-        return bool(self.session.own_update.upload_remaining_fraction or (download and download.task))
+        return bool(self.session.own_update.upload_remaining_fraction) or self.session.gather.is_running
 
     @property
     def processed_chunk_count(self) -> int:
         """Changes while this peer fetches or hashes chunks for a round."""
-        assembly = self.session.download and self.session.download.assembly
-        return self._services.scheduler.fetched_chunk_count + (assembly.hashed_count if assembly else 0)
+        return self._services.scheduler.fetched_chunk_count + self.session.gather.hashed_chunk_count
 
     def advance(self, directive: Directive | None, *, is_far_behind: bool, has_quorum: bool) -> None:
         """Start the transfers that the leader's `directive` and the other peers' statuses call for."""
         self.client.leader = directive.prepare.ballot.proposer if directive else None
         self._router.set_leader(self.client.leader)
         self.catch_up.update_download(is_far_behind)
-        self.session.advance_round(directive, self._list_announcements(), is_far_behind or self.catch_up.is_progressing)
+        is_catching_up = is_far_behind or self.catch_up.is_progressing
+        self._services.scheduler.is_backfill_suspended = is_catching_up
+        self.session.advance_round(directive, self._list_announcements(), is_catching_up)
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
-        self._advanced.notify()
 
     def handle_commit(self, entry: Entry) -> None:
         """Call after the history and the model store have taken `entry`."""
@@ -172,7 +170,7 @@ class DataPath:
                 if request.is_backfill:
                     byte_count = len(request.indices) * self._layout.chunk_size
                     await self._services.pacer.acquire_send_budget(self._layout.chunk_count, byte_count)
-                return await self._model_server.serve_chunks(request)
+                return await self._services.differences.serve_chunks(request)
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
             case ProbeRequest():

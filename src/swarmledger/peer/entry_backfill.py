@@ -4,9 +4,11 @@ import asyncio
 import functools
 import logging
 from collections.abc import Callable
+from typing import NamedTuple
 
 from swarmledger import tuning
 from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import validate_records
 from swarmledger.ledger.signing import Key
@@ -24,9 +26,16 @@ from swarmledger.storage.history import (
     replay_entries,
     store_snapshot,
 )
+from swarmledger.transfer.hedging import call_any_source
 from swarmledger.transport.rpc import Rpc, RpcError
 
 logger = logging.getLogger(__name__)
+
+
+class _Batch(NamedTuple):
+    source: Key
+    entries: list[CommittedEntry]
+    requested_at: float
 
 
 class EntryBackfill:
@@ -72,9 +81,14 @@ class EntryBackfill:
         await self._replay_entries(prefix, lambda: stored_round)
         while prefix.state.round < history.first_round:
             await self._stepper.wait_until(lambda: not self._is_busy(), self._replica.detector.timeout_seconds)
-            started_at, source = self._get_time(), self._choose_source()
+            source, entries, started_at = await call_any_source(
+                functools.partial(self._fetch_batch, prefix.state.round + 1),
+                self._list_sources,
+                self._replica.replication.estimate_fetch_seconds(),
+                self._runtime.random,
+            )
             try:
-                await self._append_batch(prefix, source)
+                await self._append_batch(prefix, entries)
             except LedgerError as error:
                 self._replica.replication.record_fork(await self._driver.find_fork(source, prefix))
                 raise RpcError(f"refused the entries after round {prefix.state.round}: {error}") from error
@@ -91,9 +105,10 @@ class EntryBackfill:
         self._prefix = None
         self._on_complete()
 
-    async def _append_batch(self, prefix: History, source: Key) -> None:
+    async def _fetch_batch(self, next_round: int, source: Key) -> _Batch:
         """The last batch is the checkpoint's own entry, which must follow the fetched ones."""
-        next_round, first_round = prefix.state.round + 1, self._history.first_round
+        started_at = self._get_time()
+        first_round = self._history.first_round
         if next_round == first_round:
             entries = await self._driver.read_entries(first_round, first_round)
         else:
@@ -101,7 +116,9 @@ class EntryBackfill:
             entries = list(reply.segment.entries[: first_round - next_round])
         if not entries:
             raise RpcError(f"the source lacks entry {next_round}")
+        return _Batch(source, entries, started_at)
 
+    async def _append_batch(self, prefix: History, entries: list[CommittedEntry]) -> None:
         def append_entries() -> None:
             states = validate_records(prefix.state, entries)
             self._database.write({}, entries)
@@ -117,12 +134,10 @@ class EntryBackfill:
             last_round = min(get_last_round(), prefix.state.round + tuning.CHECKPOINT_ROUND_COUNT)
             await self._runtime.run_blocking(functools.partial(replay_entries, self._database, prefix, last_round))
 
-    def _choose_source(self) -> Key:
+    def _list_sources(self) -> list[Key]:
         """Prefer a neighbor with all entries. Another may have the next ones, and a former member sees no statuses."""
         replica, online = self._replica, self._replica.detector.online
         linked_keys = [key for key in replica.environment.get_linked_keys() if key in self._history.state.members]
         statuses = {key: online[key].status for key in linked_keys if key in online}
         keys = [key for key, status in statuses.items() if status.has_entries(self._history.first_round)]
-        if not (keys := keys or [key for key in (*linked_keys, *online) if key != replica.key]):
-            raise RpcError(f"no peer is reachable for the entries before round {self._history.first_round}")
-        return self._runtime.random.choice(keys)
+        return keys or [key for key in (*linked_keys, *online) if key != replica.key]

@@ -140,7 +140,7 @@ class Peer:
             stored.database,
             self.store,
             self.model_replicas,
-            self.data.downloader.download_model,
+            self.data.downloader.backfill_model,
             runtime,
             tasks,
         )
@@ -260,7 +260,7 @@ class Peer:
             is_receiving_update=session.own_update.receiving_count > 0,
             announcement=session.own_update.announcement,
             update=session.own_update.header,
-            merge_result=session.merge_result,
+            merge_result=session.gather.merge_result,
             model_round=self.store.newest_round if self.store.get_newest_model() else -1,
             model_hashes=self.store.list_current_hashes(),
             can_store_model=self.maintenance.can_store_model,

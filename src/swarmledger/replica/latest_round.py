@@ -3,7 +3,8 @@
 Heartbeats cannot show that, because a partition may have held them back at the sender or at a relay. A reply is
 always newer than its request. So a poll requests the members' reports, and ends when a majority of the open round has
 neither accepted nor committed anything later. A peer without a direct quorum delegates the poll to a reporter, which
-serves all waiting requests with one poll. Nothing is sent until a client asks for the latest round.
+serves all waiting requests with one poll, and hedges that with further reporters. Nothing is sent until a client asks
+for the latest round.
 """
 
 import dataclasses
@@ -14,6 +15,7 @@ from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.hedging import compute_hedge_time
 from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Call
@@ -25,6 +27,8 @@ class Poll:
     latest_round: int | None = None
     reports: dict[Key, VoterReport] = dataclasses.field(default_factory=dict)
     calls: dict[Key, Call] = dataclasses.field(default_factory=dict)
+    delegation_times: dict[Key, float] = dataclasses.field(default_factory=dict)
+    """When each reporter was first asked."""
 
 
 class LatestRound:
@@ -65,7 +69,7 @@ class LatestRound:
             self.confirmed_round, self._poll = poll.latest_round, None
         # A poll outlasts its first request, so that a repeated request succeeds on a link with long delays.
         elif now - poll.started_at < tuning.STALL_TIMEOUTS * self._detector.timeout_seconds:
-            self._send_requests(state, poll)
+            self._send_requests(state, poll, now)
         else:
             self._poll = None
 
@@ -90,13 +94,22 @@ class LatestRound:
             counter.has_quorum and not self._table.ahead and not any(has_later_value(item.voter) for item in statuses)
         )
 
-    def _send_requests(self, state: StudyState, poll: Poll) -> None:
+    def _choose_reporters(self, poll: Poll, now: float) -> list[Key]:
+        """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away."""
+        reporters = self._table.reporters
+        start_times = [started_at for key, started_at in poll.delegation_times.items() if key in reporters]
+        expected_seconds = self._detector.heartbeat_seconds / 2 + 2 * self._detector.round_trip_seconds
+        new_keys = [key for key in reporters if key not in poll.delegation_times and key != self._detector.key]
+        if new_keys and now > compute_hedge_time(start_times, expected_seconds):
+            poll.delegation_times[min(new_keys, key=lambda key: reporters[key].led_ballot is None)] = now
+        return [key for key in poll.delegation_times if key in reporters]
+
+    def _send_requests(self, state: StudyState, poll: Poll, now: float) -> None:
         request: RoundReportRequest | LatestRoundRequest = RoundReportRequest()
         keys = [key for key in self._detector.online if key in state.members and key not in poll.reports]
         if not self._table.counter.has_quorum:
-            # All peers prefer the leader, so that they share its polls.
-            request, reporters = LatestRoundRequest(), self._table.reporters
-            keys = sorted(reporters, key=lambda key: reporters[key].led_ballot is None)[:1]
+            request = LatestRoundRequest()
+            keys = self._choose_reporters(poll, now)
         for key in keys:
             if key != self._detector.key and (key not in poll.calls or poll.calls[key].request != request):
                 poll.calls[key] = Call(key, request)

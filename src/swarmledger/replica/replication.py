@@ -18,6 +18,7 @@ from swarmledger.ledger.segment import Committed, Fork, create_segment, find_for
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.hedging import compute_hedge_time
 from swarmledger.protocol.messages import EntriesReply, EntriesRequest, get_head_prefix
 from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, ValidateRecords
 from swarmledger.replica.voter import Voter
@@ -123,7 +124,8 @@ class Replication:
         if records and records[-1].value.position >= fetch.position:
             self._batches.append((source, records))
             if self._is_participant(source):
-                self._fetch_seconds = now - fetch.started_at
+                # The time may include a pause or a partition, so one fetch at most doubles the estimate.
+                self._fetch_seconds = min(now - fetch.started_at, 2 * self.estimate_fetch_seconds())
         else:
             self._reject_source(source, now)
 
@@ -182,12 +184,14 @@ class Replication:
         is_divergent = head.position == state.position and head.head_prefix not in (None, get_head_prefix(state))
         return head.position > state.position or ((is_divergent or head.is_forked) and self._is_participant(key))
 
+    def estimate_fetch_seconds(self) -> float:
+        return max(self._detector.heartbeat_seconds / 2 + self._detector.round_trip_seconds, self._fetch_seconds)
+
     def _start_fetch(self, keys: list[Key], now: float) -> None:
-        """Ask another of `keys` when the running fetches are overdue. Each doubles the wait, and none is cancelled."""
-        detector, start_times = self._detector, [self._fetches[key].started_at for key in keys if key in self._fetches]
-        wait_seconds = max(detector.heartbeat_seconds / 2 + detector.round_trip_seconds, self._fetch_seconds)
+        """Hedge the running fetches from `keys` with another of them. No fetch is cancelled."""
+        start_times = [self._fetches[key].started_at for key in keys if key in self._fetches]
         keys = [key for key in keys if key not in self._fetches]
-        if keys and (not start_times or now - max(start_times) > wait_seconds * 2 ** len(start_times)):
+        if keys and now > compute_hedge_time(start_times, self.estimate_fetch_seconds()):
             linked_keys = [key for key in keys if key in self._environment.get_linked_keys()]
             source = self._environment.choose_random_key(linked_keys or keys)
             state = self._history.state

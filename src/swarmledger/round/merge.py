@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from swarmledger import tuning
-from swarmledger.archive.differences import Difference
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.state import StudyState
@@ -14,6 +13,7 @@ from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.assignment import Assignment
+from swarmledger.round.differences import Difference
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import run_until_first

@@ -3,12 +3,12 @@
 import itertools
 from collections.abc import Container, Iterable, Mapping
 
-from swarmledger.archive.differences import Difference
-from swarmledger.archive.download import Download
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import MergeProgress, compute_plan_id, count_missing_percent
 from swarmledger.round.assignment import Assignment
+from swarmledger.round.differences import Difference
+from swarmledger.round.gather import Gather
 from swarmledger.round.inputs import Inputs
 from swarmledger.transfer.scheduler import Priority
 
@@ -19,7 +19,7 @@ def describe_merge_progress(
     assignment: Assignment,
     inputs: Inputs,
     difference: Difference,
-    download: Download | None,
+    gather: Gather,
 ) -> MergeProgress:
     def list_chunks(sources: Mapping[int, Key], held_chunks: Container[int]) -> Iterable[tuple[int, bool]]:
         return (
@@ -29,10 +29,8 @@ def describe_merge_progress(
     stages: dict[Priority, list[Iterable[tuple[int, bool]]]] = {priority: [] for priority in Priority}
     for fetch_spec in inputs.fetch_specs.values():
         stages[fetch_spec.priority].append(list_chunks(fetch_spec.sources, fetch_spec.chunks))
-    if download is not None and download.difference is difference:
-        gathered_chunks = download.assembly.digests if download.assembly else {}
-        sources = assignment.gather_sources
-        stages[Priority.COMBINED_CHUNKS].append(list_chunks(sources, sources if download.result else gathered_chunks))
+    if (gathered_indices := gather.get_gathered_indices(difference)) is not None:
+        stages[Priority.COMBINED_CHUNKS].append(list_chunks(assignment.gather_sources, gathered_indices))
     updates, partial_sums, merged_chunks = (
         count_missing_percent(itertools.chain.from_iterable(stages[priority]))
         for priority in (Priority.UPDATES, Priority.PARTIAL_SUMS, Priority.COMBINED_CHUNKS)

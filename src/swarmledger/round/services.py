@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from swarmledger.archive.differences import Differences
-from swarmledger.archive.download import Downloader
+from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.signing import Signer
+from swarmledger.round.differences import Differences
 from swarmledger.round.workspace import Workspace
 from swarmledger.runtime.tasks import Tasks
 from swarmledger.runtime.threads import Runtime

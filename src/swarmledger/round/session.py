@@ -1,7 +1,7 @@
 """This peer's part in one round: submit, scatter, seal, reduce, gather.
 
 The session owns the round's tasks and buffers, and `close` ends them. It takes the leader's directive and the other
-sites' announcements as arguments of `advance_round`, and tells its results through `own_update` and `merge_result`,
+sites' announcements as arguments of `advance_round`, and tells its results through `own_update` and `gather`,
 which the peer puts into its status. Its `Aggregation` has all that differs between a plain and a masked round.
 """
 
@@ -9,7 +9,6 @@ from collections.abc import Mapping
 
 import msgspec
 
-from swarmledger.archive.differences import Difference
 from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
 from swarmledger.ledger.signing import Key
@@ -17,13 +16,13 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.messages import (
     Directive,
     MergeProgress,
-    MergeResult,
-    ModelId,
     RoundChunkRequest,
     SeedRequest,
 )
 from swarmledger.round.aggregation import Aggregation, Announcements
 from swarmledger.round.assignment import Assignment
+from swarmledger.round.differences import Difference
+from swarmledger.round.gather import Gather
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.merge import Merge
 from swarmledger.round.own_update import OwnUpdate
@@ -31,7 +30,7 @@ from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.services import RoundServices
 from swarmledger.round.workspace import BufferSizes
-from swarmledger.runtime.tasks import RETRY_SECONDS, Job
+from swarmledger.runtime.tasks import Job
 from swarmledger.transfer.chunks import ChunkSet, create_reply
 from swarmledger.transfer.scheduler import Priority
 from swarmledger.transport.rpc import BulkReply, RpcError
@@ -44,8 +43,8 @@ class RoundSession:
         self.round_number = state.round + 1
         self.own_update = OwnUpdate(state, aggregation, services)
         """Step 1, submit."""
-        self.download: Download | None = None
-        """The gather, or the download of a proposed model that this peer did not merge."""
+        self.gather = Gather(state, services)
+        """Step 5, gather."""
         self._state = state
         self._aggregation = aggregation
         self._inputs = inputs
@@ -60,7 +59,6 @@ class RoundSession:
         self._reduce_job = Job(services.tasks, services.on_change)
         self._prepare_job = Job(services.tasks, services.on_change)
         self._is_prepared = False
-        self._download_retry_at = 0.0
 
     @property
     def update_bytes(self) -> int:
@@ -70,12 +68,6 @@ class RoundSession:
     @property
     def stored_plan_id(self) -> bytes | None:
         return self._aggregation.stored_plan_id
-
-    @property
-    def merge_result(self) -> MergeResult | None:
-        if (download := self.download) is None or download.difference is None or download.result is None:
-            return None
-        return MergeResult(download.difference.merge_id, download.result)
 
     def advance_round(self, directive: Directive | None, announcements: Announcements, is_catching_up: bool) -> None:
         """Start whatever steps 2 to 5 can do now."""
@@ -92,10 +84,7 @@ class RoundSession:
         self._inputs.close()
         self.own_update.close()
         self._services.workspace.close_round(was_file_used=self._reducer is not None, has_next_merge=has_next_merge)
-        if entry and self._bind_download(ModelId(entry.model_hash, entry.manifest_hash), entry.updates):
-            return self.download
-        self._replace_download(None)
-        return None
+        return self.gather.close(entry)
 
     async def serve_chunks(self, recipient: Key, request: RoundChunkRequest, timeout_seconds: float) -> BulkReply:
         """Serve this site's update or a partial sum, as soon as the requested chunks exist."""
@@ -116,9 +105,7 @@ class RoundSession:
             return None
         members = self._state.members
         difference = self._reducer.merge.difference
-        progress = describe_merge_progress(
-            members, self._key, self._assignment, self._inputs, difference, self.download
-        )
+        progress = describe_merge_progress(members, self._key, self._assignment, self._inputs, difference, self.gather)
         missing_percents = dict(progress.inputs)
         for index in map(members.indices.__getitem__, self._aggregation.list_incomplete_sites()):
             missing_percents[index] = max(1, missing_percents.get(index, 0))
@@ -154,8 +141,7 @@ class RoundSession:
             self.own_update.set_owners(self._assignment.owners)
             if self._reducer is not None:
                 self._reducer.set_assignment(self._assignment)
-            if self.download is not None and self.download.difference is not None:
-                self._services.downloader.assign_sources(self.download, self._assignment.gather_sources)
+            self.gather.set_sources(self._assignment.gather_sources)
         return self._assignment
 
     def _scatter_updates(self, announcements: Announcements, assignment: Assignment) -> None:
@@ -205,45 +191,14 @@ class RoundSession:
             self._reduce_job.start(self._reducer.reduce_chunks(base))
 
     def _gather_model(self, directive: Directive | None, is_catching_up: bool) -> None:
-        """Step 5, gather: build the merged model. If the leader proposes one that this peer did not merge, fetch it."""
-        store, download, now = self._store, self.download, self._services.tasks.loop.time()
-        if download and download.task is None and not (download.result and download.result.model_hash in store.held):
-            self.download, self._download_retry_at = None, now + RETRY_SECONDS
-        if now < self._download_retry_at:
-            return
-        if directive is None or (target := directive.model) is None:
-            self._start_gather()
-        elif target.model_hash in store.held:
-            store.pin_model(target.model_hash, self.round_number)
-            if not store.holds_model(target):
-                store.verify_model(target.model_hash)
-        elif not self._bind_download(target, directive.sealed_updates):
-            if not is_catching_up and target.model_hash != self._state.model_hash:
-                self._replace_download(Download(self.round_number, target.model_hash.hex(), target))
-
-    def _start_gather(self) -> None:
-        if self._reducer is None or self._assignment is None or not self._store.get_model(self._state.model_hash):
-            return
-        # While the round waits for this site's submission, the gather must not take the processor from it.
-        if self.own_update.is_streaming or not self._aggregation.can_gather:
-            return
-        difference = self._reducer.merge.difference
-        if self.download is None or self.download.difference is not difference:
-            name, sources = self._services.workspace.get_file_name(), self._assignment.gather_sources
-            self._replace_download(Download(self.round_number, name, None, difference, sources=sources))
-
-    def _bind_download(self, target: ModelId, updates: tuple[UpdateHeader, ...]) -> bool:
-        """Return whether the running download gives `target`, the merge of `updates`, and let it use its holders."""
-        if (download := self.download) is None or download.task is None or download.result not in (None, target):
-            return False
-        if download.target is None and self._reducer is not None and self._reducer.merge.has_updates(updates):
-            download.target = target if download.difference is self._reducer.merge.difference else None
-        return download.target == target
-
-    def _replace_download(self, download: Download | None) -> None:
-        if self.download is not None:
-            self.download.cancel()
-        self.download = download and self._services.downloader.start_download(download)
+        self.gather.check_download()
+        if directive is not None and directive.model is not None:
+            self.gather.obtain_model(directive.model, directive.sealed_updates, is_catching_up=is_catching_up)
+        elif self._reducer is not None and self._aggregation.can_gather:
+            merge = self._reducer.merge
+            # While the merge waits for this site's submission, the gather must not take the processor from it.
+            if not (self.own_update.is_streaming and any(update.signer == self._key for update in merge.updates)):
+                self.gather.start_merge(merge)
 
     def _prepare_buffers(self, assignment: Assignment) -> None:
         """Prepare the buffers once the base model is held, so that a catch-up gets the disk space first."""

@@ -4,8 +4,9 @@ Each priority has its own window of bytes in flight, because a source holds a re
 produced its chunks. A priority issues no request while a higher one fills its window.
 
 A request that takes much longer than the window allows is overdue. It no longer counts against the window, its
-source gets fewer requests, and another holder may be asked for the same chunks. So a slow or stalled source delays
-only its own chunks.
+source gets fewer requests, and its chunks are hedged (`protocol/hedging.py`). A transfer that receives nothing has no
+queue to wait for, so its requests are *stalled*, and overdue, after about two round trips. So a slow or failed source
+delays only its own chunks.
 """
 
 import asyncio
@@ -18,12 +19,15 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.protocol.hedging import compute_hedge_time
 from swarmledger.protocol.messages import get_max_request_chunks
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.transfer.windows import BackfillWindow, compute_window_bytes
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
+from swarmledger.transport.rpc import RpcError
 
 FetchChunks = Callable[[Key, list[int]], Awaitable[int]]
 """Fetches and stores chunks from a source, and returns their encoded size. After a transient error they are retried."""
@@ -60,6 +64,7 @@ class _Request:
     started_at: float
     is_duplicate: bool
     is_overdue: bool = False
+    is_stalled: bool = False
 
 
 @dataclasses.dataclass(eq=False)
@@ -72,6 +77,9 @@ class Transfer:
     fetch_chunks: FetchChunks
     find_holders: Callable[[], Sequence[Key]] = tuple
     progressed_at: float = 0.0
+    delivered_at: float | None = None
+    mean_gap_seconds: float = 0.0
+    """The moving average of the time between two replies."""
     holders: Sequence[Key] = ()
     missing: dict[int, Key | None] = dataclasses.field(default_factory=dict)
     queues: dict[Key | None, collections.deque[int]] = dataclasses.field(default_factory=dict)
@@ -87,10 +95,32 @@ class Transfer:
             self.queues.pop(source, None)
         return indices
 
+    def record_reply(self, indices: list[int], byte_count: int, now: float) -> None:
+        for index in indices:
+            self.missing.pop(index, None)
+        # An estimate that is too low overfills the link, so it rises at once and falls slowly.
+        chunk_bytes = byte_count / len(indices)
+        self.chunk_bytes = max(chunk_bytes, (7 * self.chunk_bytes + chunk_bytes) / 8, tuning.KIB)
+        if self.delivered_at is not None:
+            self.mean_gap_seconds += (now - self.delivered_at - self.mean_gap_seconds) / 8
+        self.delivered_at = self.progressed_at = now
+
+    def release_callbacks(self) -> None:
+        """Call after `cancel_transfer` if the callbacks refer to the transfer's owner, to break the reference cycle."""
+        self.fetch_chunks = _refuse_chunks
+        self.find_holders = tuple
+
+
+async def _refuse_chunks(source: Key, indices: list[int]) -> int:
+    raise RpcError(f"the transfer of the chunks {indices} has ended")
+
 
 @dataclasses.dataclass
 class _Lane:
-    """The transfers of one priority. `bytes_in_flight` leaves out the overdue requests."""
+    """The transfers of one priority.
+
+    `bytes_in_flight` leaves out the overdue requests, and `duplicate_count` the stalled ones.
+    """
 
     transfers: dict[Transfer, None] = dataclasses.field(default_factory=dict)
     sources: dict[Key, _Source] = dataclasses.field(default_factory=dict)
@@ -113,6 +143,9 @@ class TransferScheduler:
     ) -> None:
         self.fetched_chunk_count = 0
         """Leaves out the backfill, so that it shows the progress of rounds."""
+        self.is_backfill_suspended = False
+        """Set while a catch-up needs the link, also between its requests."""
+        self._backfill_window = BackfillWindow()
         self._layout = layout
         self._router = router
         self._traffic = traffic
@@ -123,6 +156,11 @@ class TransferScheduler:
         self._requests: dict[_Request, asyncio.Task[None]] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._is_issue_scheduled = False
+
+    @property
+    def reply_seconds(self) -> float:
+        """How long a healthy peer takes at most to start its reply over an idle link."""
+        return self._router.links.round_trip_seconds + tuning.SCHEDULER_TICK_SECONDS
 
     def assign_chunks(self, transfer: Transfer, sources: Mapping[int, Key | None]) -> None:
         """Replace the missing chunks of `transfer`. They are requested from each source in the order of `sources`."""
@@ -147,11 +185,7 @@ class TransferScheduler:
             self.cancel_transfer(transfer)
 
     def _get_window_bytes(self) -> float:
-        if (rate := self._bandwidth.download_rate) is None:
-            byte_count = min(self._layout.data_size, tuning.MAX_WINDOW_BYTES) / 8
-        else:
-            byte_count = tuning.WINDOW_GAIN * rate * (self._router.links.round_trip_seconds + tuning.QUEUE_SECONDS)
-        return min(max(byte_count, tuning.MIN_WINDOW_BYTES, 3 * self._layout.chunk_size), tuning.MAX_WINDOW_BYTES)
+        return compute_window_bytes(self._layout, self._bandwidth.download_rate, self._router.links.round_trip_seconds)
 
     def _get_batch_size(self, transfer: Transfer, key: Key) -> int:
         """A request covers several chunks if the link is fast enough that the processor is the limit."""
@@ -174,7 +208,9 @@ class TransferScheduler:
         window_bytes, now, is_yielding = self._get_window_bytes(), self._tasks.loop.time(), False
         for lane in self._lanes:
             if lane is self._lanes[Priority.BACKFILL]:
-                is_yielding = any(other.bytes_in_flight for other in self._lanes if other is not lane)
+                is_link_used = any(other.bytes_in_flight for other in self._lanes if other is not lane)
+                is_yielding = is_link_used or self.is_backfill_suspended
+                window_bytes = min(window_bytes, self._backfill_window.byte_count)
             if is_yielding:
                 for transfer in lane.transfers:
                     transfer.progressed_at = now
@@ -209,17 +245,28 @@ class TransferScheduler:
             return indices
         for other_key in list(transfer.queues):
             other = None if other_key is None else lane.sources[other_key]
-            is_degraded = (
-                not other or other.retry_seconds or (other.overdue_count > 0 == lane.sources[key].overdue_count)
-            )
+            is_slower = other is not None and other.overdue_count > 0 and lane.sources[key].overdue_count == 0
+            is_degraded = other is None or other.retry_seconds > 0 or is_slower
             if is_degraded and (indices := transfer.take_indices(other_key, batch_size)):
                 return indices
         if lane.duplicate_count < tuning.MAX_DUPLICATE_REQUEST_COUNT:
-            for index, (request, *duplicates) in transfer.requests.items():
-                is_late = request.is_overdue and request.started_at < now - 2 * lane.mean_latency_seconds
-                if is_late and not duplicates and request.source != key and index in transfer.missing:
-                    return [index for index in request.indices if index in transfer.missing]
+            for index, requests in transfer.requests.items():
+                if index in transfer.missing and self._should_hedge(requests, key, now):
+                    return [index for index in requests[-1].indices if index in transfer.missing]
         return []
+
+    def _should_hedge(self, requests: list[_Request], key: Key, now: float) -> bool:
+        """Return whether to ask `key` for a chunk for which `requests` are unanswered."""
+        if not requests[-1].is_overdue or any(request.source == key for request in requests):
+            return False
+        if all(request.is_stalled for request in requests):
+            expected_seconds = self.reply_seconds
+        elif len(requests) == 1:
+            expected_seconds = self._lanes[requests[0].transfer.priority].mean_latency_seconds
+        else:
+            # The link is busy, so a third request would only queue behind the others.
+            return False
+        return now > compute_hedge_time([request.started_at for request in requests], expected_seconds)
 
     def _start_request(self, request: _Request) -> None:
         transfer, lane = request.transfer, self._lanes[request.transfer.priority]
@@ -243,15 +290,16 @@ class TransferScheduler:
                 source.retry_at = get_time() + source.retry_seconds
             source.request_limit = tuning.MIN_SOURCE_REQUEST_COUNT
             raise
-        for index in request.indices:
-            transfer.missing.pop(index, None)
-        # An estimate that is too low overfills the link, so it rises at once and falls slowly.
-        chunk_bytes = byte_count / len(request.indices)
-        transfer.chunk_bytes = max(chunk_bytes, (7 * transfer.chunk_bytes + chunk_bytes) / 8, tuning.KIB)
-        transfer.progressed_at, source.retry_seconds = get_time(), 0.0
+        transfer.record_reply(request.indices, byte_count, get_time())
+        source.retry_seconds = 0.0
         source.request_limit += not request.is_overdue and source.request_count >= source.request_limit
-        lane.mean_latency_seconds += (get_time() - request.started_at - lane.mean_latency_seconds) / 16
-        self.fetched_chunk_count += len(request.indices) * (transfer.priority is not Priority.BACKFILL)
+        latency_seconds = get_time() - request.started_at
+        lane.mean_latency_seconds += (latency_seconds - lane.mean_latency_seconds) / 16
+        if transfer.priority is Priority.BACKFILL:
+            queue_seconds = latency_seconds - self._router.links.round_trip_seconds
+            self._backfill_window.record_reply(request.byte_count, queue_seconds, self._get_window_bytes())
+        else:
+            self.fetched_chunk_count += len(request.indices)
         for duplicate in transfer.requests[request.indices[0]]:
             if duplicate is not request and transfer.missing.keys().isdisjoint(duplicate.indices):
                 self._requests[duplicate].cancel()
@@ -262,7 +310,7 @@ class TransferScheduler:
         source.request_count -= 1
         source.overdue_count -= request.is_overdue
         lane.bytes_in_flight -= 0 if request.is_overdue else request.byte_count
-        lane.duplicate_count -= request.is_duplicate
+        lane.duplicate_count -= request.is_duplicate and not request.is_stalled
         for index in reversed(request.indices):
             transfer.requests[index].remove(request)
             if not transfer.requests[index]:
@@ -274,21 +322,33 @@ class TransferScheduler:
         self._bandwidth.record_download(self._traffic.remote_bytes_received, self._tasks.loop.time())
         self._schedule_issue()
 
-    def _check_requests(self) -> None:
-        links, now = self._router.links, self._tasks.loop.time()
+    def _mark_late_requests(self, now: float) -> None:
         rate = self._bandwidth.download_rate
         drain_seconds = self._get_window_bytes() / rate if rate else 3 * tuning.SCHEDULER_TICK_SECONDS
-        overdue_before = now - 2 * (links.round_trip_seconds + drain_seconds) - tuning.SCHEDULER_TICK_SECONDS
+        overdue_seconds = 2 * (self._router.links.round_trip_seconds + drain_seconds) + tuning.SCHEDULER_TICK_SECONDS
         for request in self._requests:
-            lane, link = self._lanes[request.transfer.priority], links.by_key.get(request.source)
-            if link is not None and link.is_live and link.connection.is_receiving_frame:
-                # On a very slow link, one chunk takes longer than the failure timeout.
-                request.transfer.progressed_at = now
-            if not request.is_overdue and request.started_at < overdue_before:
-                request.is_overdue, source = True, lane.sources[request.source]
+            # On a very slow link, one chunk takes longer than the failure timeout.
+            if (link := self._router.find_route(request.source)) is not None and link.connection.is_receiving_frame:
+                request.transfer.progressed_at = max(request.transfer.progressed_at, link.connection.last_received_at)
+        for request in self._requests:
+            transfer = request.transfer
+            lane = self._lanes[transfer.priority]
+            idle_seconds = now - max(request.started_at, transfer.progressed_at)
+            # Without a holder, the request may be waiting for an earlier stage of the round.
+            is_stalled = bool(transfer.holders) and idle_seconds > 2 * (self.reply_seconds + transfer.mean_gap_seconds)
+            if is_stalled and not request.is_stalled:
+                request.is_stalled = True
+                lane.duplicate_count -= request.is_duplicate
+            if not request.is_overdue and (is_stalled or now - request.started_at > overdue_seconds):
+                request.is_overdue = True
                 lane.bytes_in_flight -= request.byte_count
+                source = lane.sources[request.source]
                 source.overdue_count += 1
                 source.request_limit = max(source.request_limit - 1, tuning.MIN_SOURCE_REQUEST_COUNT)
+
+    def _check_requests(self) -> None:
+        links, now = self._router.links, self._tasks.loop.time()
+        self._mark_late_requests(now)
         for lane in self._lanes:
             lane.transfers = {transfer: None for transfer in lane.transfers if transfer.missing}
             for transfer in lane.transfers:

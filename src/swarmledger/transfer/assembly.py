@@ -11,9 +11,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.tasks import Signal, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
-
-DecodedChunks = dict[int, tuple[Buffer, bytes]]
-"""The verified bytes and the digest of each chunk index."""
+from swarmledger.transfer.decoding import DecodedChunks
 
 
 class ModelAssembly:
@@ -22,7 +20,7 @@ class ModelAssembly:
     """
 
     def __init__(self, content: ChunkFile, digests: dict[int, bytes], tasks: Tasks, runtime: Runtime) -> None:
-        """`digests` has the chunks that the file already holds."""
+        """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
         self.hashed_count = 0
         self._content = content

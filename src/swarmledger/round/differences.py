@@ -1,0 +1,80 @@
+"""The encoded chunks of the latest merges, from which other peers build the merged models."""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable
+
+from swarmledger import tuning
+from swarmledger.archive.model_server import ModelServer
+from swarmledger.archive.model_store import ModelStore
+from swarmledger.protocol.messages import ModelChunkRequest
+from swarmledger.runtime.tasks import Signal
+from swarmledger.runtime.threads import Runtime
+from swarmledger.storage.scratch import ScratchReleasedError
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, create_reply
+from swarmledger.transport.rpc import BulkReply
+
+
+@dataclasses.dataclass(eq=False)
+class Difference:
+    """What this peer holds of the merge `merge_id`, encoded against the model `base_hash`."""
+
+    merge_id: bytes
+    base_hash: bytes
+    chunks: ChunkSet
+    chunk_bytes: float
+    """The expected encoded size of a chunk."""
+    model_hash: bytes | None = None
+    """Set once the merged model is stored."""
+
+    def keep_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        """Keep a quantized chunk, which cannot be computed from the two models. Failing to costs only traffic."""
+        if chunk.encoding not in ("", "lossless"):
+            with contextlib.suppress(OSError, ScratchReleasedError):
+                self.chunks.store_chunk(index, chunk, is_rarely_read=True)
+
+    def set_model_hash(self, model_hash: bytes) -> None:
+        self.model_hash = model_hash
+        self.chunks.mark_final()
+
+
+class Differences:
+    """The merges of the last few rounds. A round has one, that of its latest update list."""
+
+    def __init__(
+        self, store: ModelStore, model_server: ModelServer, runtime: Runtime, get_timeout_seconds: Callable[[], float]
+    ) -> None:
+        self._store = store
+        self._model_server = model_server
+        self._runtime = runtime
+        self._get_timeout_seconds = get_timeout_seconds
+        self._added = Signal()
+        self._by_round: dict[int, Difference] = {}
+
+    def add_difference(self, round_number: int, difference: Difference) -> None:
+        self._by_round[round_number] = difference
+        if len(self._by_round) > tuning.KEPT_DIFFERENCE_COUNT:
+            del self._by_round[min(self._by_round)]
+        self._added.notify()
+
+    async def serve_chunks(self, request: ModelChunkRequest) -> BulkReply:
+        """Serve a merge's own encoding if the requester holds its base, and otherwise the stored model.
+
+        A request for a chunk that is not merged yet waits for it.
+        """
+        timeout_seconds = self._get_timeout_seconds()
+        if not request.model_hash:
+            # The requester may have got the leader's directive first.
+            await self._added.wait_until(lambda: self._find_difference(request), timeout_seconds / 2)
+        if (difference := self._find_difference(request)) is not None and difference.base_hash == request.base_hash:
+            wait_seconds = 0 if request.model_hash in self._store.held else timeout_seconds
+            if await difference.chunks.wait_for_chunks(request.indices, wait_seconds):
+                return create_reply(difference.chunks, request.indices, self._runtime.run_compute)
+        model_hash = request.model_hash or (difference and difference.model_hash) or b""
+        return await self._model_server.serve_chunks(model_hash, request.base_hash, request.indices)
+
+    def _find_difference(self, request: ModelChunkRequest) -> Difference | None:
+        for difference in reversed(self._by_round.values()):
+            if difference.merge_id == request.merge_id or difference.model_hash == request.model_hash:
+                return difference
+        return None

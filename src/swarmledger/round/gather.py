@@ -1,0 +1,167 @@
+"""Step 5 of a round: this peer gets the round's model, by its own merge or from the peers that have it.
+
+| State | The peer | It leaves the state |
+|---|---|---|
+| `Idle` | Has no download | When it can merge a sealed list, or the leader proposes a model that it lacks |
+| `Merging` | Pulls a difference from its owners, and applies it to the base model | For another list or model |
+| `Fetching` | Downloads a proposed model that it did not merge | For another list or model |
+
+A download that fails, or whose stored model is later found corrupt, returns the gather to `Idle`. A merge has its
+result as soon as the bytes are hashed, so that the leader's proposal overlaps the sync of the file.
+"""
+
+from collections.abc import Container, Mapping
+from typing import NamedTuple
+
+from swarmledger.archive.download import Download
+from swarmledger.ledger.entry import Entry, UpdateHeader
+from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState
+from swarmledger.protocol.messages import MergeResult, ModelChunkRequest, ModelId
+from swarmledger.round.differences import Difference
+from swarmledger.round.merge import Merge
+from swarmledger.round.services import RoundServices
+from swarmledger.runtime.tasks import RETRY_SECONDS
+from swarmledger.transfer.decoding import ChunkBatch
+from swarmledger.transport.rpc import RpcError
+
+
+class Idle(NamedTuple):
+    retry_at: float = 0.0
+
+
+class Merging(NamedTuple):
+    download: Download
+    merge: Merge
+
+
+class Fetching(NamedTuple):
+    download: Download
+
+
+class _MergePlan:
+    """Knows the model only by its merge ID, until the download has a target. This peer may be a source itself."""
+
+    def __init__(self, difference: Difference, services: RoundServices) -> None:
+        self.merge_id: bytes | None = difference.merge_id
+        self.chunk_bytes = difference.chunk_bytes
+        self._difference = difference
+        self._services = services
+
+    async def run_steps(self, download: Download) -> None:
+        model = await download.assemble_model()
+        await download.store_model(model)
+        self._difference.set_model_hash(model.model_hash)
+
+    async def fetch_batch(self, download: Download, source: Key, indices: list[int]) -> int:
+        difference = self._difference
+        base = self._services.store.get_model(difference.base_hash)
+        if source == self._services.signer.key:
+            if not await difference.chunks.wait_for_chunks(indices, None):
+                raise RpcError(f"this peer has not merged the chunks {indices}")
+            chunks = [difference.chunks.load_chunk(index) for index in indices]
+        else:
+            model_hash = download.target.model_hash if download.target else b""
+            request = ModelChunkRequest(difference.merge_id, model_hash, indices, base.model_hash if base else b"")
+            chunks = await self._services.client.fetch_chunks(source, request)
+        byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunk))
+        difference.chunks.changed.notify()
+        return byte_count
+
+
+class Gather:
+    """Owns the download of the model of the round after `state`, until `close` passes it to the catch-up."""
+
+    def __init__(self, state: StudyState, services: RoundServices) -> None:
+        self._round_number = state.round + 1
+        self._base_hash = state.model_hash
+        self._services = services
+        self._store = services.store
+        self._downloader = services.downloader
+        self._get_time = services.tasks.loop.time
+        self._state: Idle | Merging | Fetching = Idle()
+        self._sources: Mapping[int, Key] = {}
+
+    @property
+    def merge_result(self) -> MergeResult | None:
+        if isinstance(state := self._state, Merging) and state.download.result is not None:
+            return MergeResult(state.merge.difference.merge_id, state.download.result)
+        return None
+
+    @property
+    def is_running(self) -> bool:
+        return not isinstance(self._state, Idle) and self._state.download.is_running
+
+    @property
+    def has_file(self) -> bool:
+        """Whether the disk space for the model is allocated."""
+        return not isinstance(self._state, Idle) and self._state.download.has_file
+
+    @property
+    def hashed_chunk_count(self) -> int:
+        return 0 if isinstance(self._state, Idle) else self._state.download.hashed_chunk_count
+
+    def get_gathered_indices(self, difference: Difference) -> Container[int] | None:
+        """Return the chunks of `difference` that are written, or None if this peer is not gathering it."""
+        state = self._state
+        return state.download.digests if isinstance(state, Merging) and state.merge.difference is difference else None
+
+    def set_sources(self, sources: Mapping[int, Key]) -> None:
+        """Set the member from which a merge pulls each chunk."""
+        self._sources = sources
+        if isinstance(self._state, Merging):
+            self._state.download.assign_sources(sources)
+
+    def check_download(self) -> None:
+        """Return to `Idle` if the download has ended and the store lacks its model."""
+        if not isinstance(self._state, Idle) and not (download := self._state.download).is_running:
+            model = download.result or download.target
+            if model is None or model.model_hash not in self._store.held:
+                self._enter_state(Idle(self._get_time() + RETRY_SECONDS))
+
+    def start_merge(self, merge: Merge) -> None:
+        """Gather the difference of `merge`, unless that has begun. A peer without the base model catches up first."""
+        is_started = isinstance(self._state, Merging) and self._state.merge is merge
+        if not is_started and self._may_start() and self._store.get_model(self._base_hash):
+            plan = _MergePlan(merge.difference, self._services)
+            file_name = self._services.workspace.get_file_name()
+            download = self._downloader.start_download(self._round_number, file_name, plan)
+            download.assign_sources(self._sources)
+            self._enter_state(Merging(download, merge))
+
+    def obtain_model(self, target: ModelId, updates: tuple[UpdateHeader, ...], *, is_catching_up: bool) -> None:
+        """Make the store hold `target`, which the leader proposes as the merge of `updates`."""
+        if target.model_hash in self._store.held:
+            self._store.pin_model(target.model_hash, self._round_number)
+            if not self._store.holds_model(target):
+                self._store.verify_model(target.model_hash)
+        elif self._bind_download(target, updates) is None and self._may_start():
+            # The catch-up fetches the base model.
+            if not is_catching_up and target.model_hash != self._base_hash:
+                self._enter_state(Fetching(self._downloader.start_model_download(self._round_number, target)))
+
+    def close(self, entry: Entry | None) -> Download | None:
+        """Return the unfinished download of the committed `entry`'s model, which keeps running."""
+        download = entry and self._bind_download(ModelId(entry.model_hash, entry.manifest_hash), entry.updates)
+        if download:
+            self._state = Idle()
+            return download
+        self._enter_state(Idle())
+        return None
+
+    def _may_start(self) -> bool:
+        return not isinstance(self._state, Idle) or self._get_time() >= self._state.retry_at
+
+    def _bind_download(self, target: ModelId, updates: tuple[UpdateHeader, ...]) -> Download | None:
+        """Return the running download if it gives `target`, the merge of `updates`, and make that its target."""
+        state = self._state
+        if isinstance(state, Idle) or not state.download.is_running or state.download.result not in (None, target):
+            return None
+        if isinstance(state, Merging) and state.download.target is None and state.merge.has_updates(updates):
+            state.download.set_target(target)
+        return state.download if state.download.target == target else None
+
+    def _enter_state(self, state: Idle | Merging | Fetching) -> None:
+        if not isinstance(self._state, Idle):
+            self._state.download.cancel()
+        self._state = state

@@ -1,0 +1,28 @@
+"""How many bytes the scheduler may have in flight. No I/O."""
+
+from swarmledger import tuning
+from swarmledger.merge.layout import ModelLayout
+
+
+def compute_window_bytes(layout: ModelLayout, download_rate: float | None, round_trip_seconds: float) -> float:
+    """Return the window that fills a link of `download_rate` bytes per second."""
+    if download_rate is None:
+        byte_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) / 8
+    else:
+        byte_count = tuning.WINDOW_GAIN * download_rate * (round_trip_seconds + tuning.QUEUE_SECONDS)
+    return min(max(byte_count, tuning.MIN_WINDOW_BYTES, 3 * layout.chunk_size), tuning.MAX_WINDOW_BYTES)
+
+
+class BackfillWindow:
+    """Follows the latency of the replies, because a request that was sent cannot yield to a round's transfers.
+
+    On a slow link, the minimum of `compute_window_bytes` would queue several rounds' worth of old models.
+    """
+
+    def __init__(self) -> None:
+        self.byte_count: float = tuning.MIN_BACKFILL_WINDOW_BYTES
+
+    def record_reply(self, byte_count: int, queue_seconds: float, max_byte_count: float) -> None:
+        """The window doubles per round trip while `queue_seconds` is within the limit, and otherwise halves."""
+        change = byte_count if queue_seconds < tuning.MAX_BACKFILL_QUEUE_SECONDS else -byte_count / 2
+        self.byte_count = min(max(self.byte_count + change, tuning.MIN_BACKFILL_WINDOW_BYTES), max_byte_count)

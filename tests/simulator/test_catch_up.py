@@ -1,0 +1,188 @@
+"""No step of a catch-up depends on one peer or one timeout. All times are virtual."""
+
+import asyncio
+
+import pytest
+
+from simulator.disk import SimulatedDisk
+from swarmledger.protocol.messages import (
+    CheckpointRequest,
+    EntriesRequest,
+    LatestRoundRequest,
+    ModelChunkRequest,
+    ModelManifestRequest,
+)
+from swarmledger.transport.rpc import Rpc
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_latest_round import request_latest_round
+
+FAILURE_TIMEOUT_SECONDS = 5
+"""That of a study with the default round interval of the scenarios."""
+
+
+def intercept_requests(study, site, intercept):
+    """Await `intercept(destination, request)` before each call of `site`. Each scenario has its own OS process."""
+    call = Rpc.call
+
+    async def call_after_interception(rpc, destination, request, reply_type):
+        if study.get_current_site() is site:
+            await intercept(destination, request)
+        return await call(rpc, destination, request, reply_type)
+
+    Rpc.call = call_after_interception
+
+
+def withhold_replies(study, site, request_type, peer_count=2):
+    """The first `peer_count` peers that get a `request_type` from `site` never answer one. Return their keys."""
+    keys = set()
+
+    async def withhold_reply(destination, request):
+        if isinstance(request, request_type):
+            if len(keys) < peer_count:
+                keys.add(destination)
+            if destination in keys:
+                await asyncio.Event().wait()
+
+    intercept_requests(study, site, withhold_reply)
+    return keys
+
+
+async def stop_for_rounds(study, round_count, is_wiped=False):
+    """Return a stopped site that has missed `round_count` merges, just after the last one."""
+    await wait_for_more_rounds(study, 2)
+    await asyncio.sleep(1)
+    site = next(site for site in reversed(study.sites) if not site.peer.replica.election.led_ballot)
+    site.stop_process(loses_power=is_wiped)
+    if is_wiped:
+        study.checker.record_lost_votes(site)
+        site.disk = SimulatedDisk(site.generator)
+    await wait_for_more_rounds(study, round_count, timeout_seconds=200)
+    return site
+
+
+def has_newest_model(study, site):
+    return site.peer and study.checker.state.model_hash in site.peer.store.held
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("request_type", "missed_round_count", "settings"),
+    [
+        (EntriesRequest, 3, {}),
+        (CheckpointRequest, 5, {"checkpoint_round_count": 2}),
+        (ModelManifestRequest, 3, {}),
+        (ModelManifestRequest, 3, {"max_group_size": 3}),
+        (ModelChunkRequest, 3, {}),
+        (ModelChunkRequest, 3, {"max_group_size": 3}),
+        (ModelChunkRequest, 2, {"compression": "int8"}),
+    ],
+    ids=["entries", "checkpoint", "manifest", "manifest_in_groups", "chunks", "chunks_in_groups", "differences"],
+)
+def test_two_unresponsive_peers_cost_less_than_a_failure_timeout(request_type, missed_round_count, settings, seed):
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, missed_round_count, is_wiped=request_type is CheckpointRequest)
+        unresponsive_keys = withhold_replies(study, site, request_type)
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model", FAILURE_TIMEOUT_SECONDS - 1)
+        assert len(unresponsive_keys) == 2
+
+    assert_scenario_passes(run_scenario, 6, seed=seed, round_interval_seconds=20.0, **settings)
+
+
+def test_unresponsive_reporter_does_not_delay_the_latest_round():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
+        site = next(site for site in study.sites if not site.peer.replica.table.counter.has_quorum)
+        site.peer.replica.latest_round.confirmed_round = None
+        unresponsive_keys = withhold_replies(study, site, LatestRoundRequest, peer_count=1)
+        async with asyncio.timeout(FAILURE_TIMEOUT_SECONDS - 1):
+            assert await request_latest_round(study, site) == study.checker.state.round
+        assert unresponsive_keys
+
+    assert_scenario_passes(run_scenario, 25, max_group_size=5, round_interval_seconds=20.0)
+
+
+def test_unresponsive_peers_do_not_stop_the_backfill_of_entries():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 3, is_wiped=True)
+        unresponsive_keys = withhold_replies(study, site, EntriesRequest)
+        study.start_site(site)
+        await wait_until(study, lambda: site.peer and not site.peer.history.is_complete, "the checkpoint")
+        await wait_until(study, lambda: site.peer.history.is_complete, "the old entries", timeout_seconds=19)
+        assert unresponsive_keys
+
+    assert_scenario_passes(run_scenario, 5, checkpoint_round_count=2, round_interval_seconds=20.0)
+
+
+@pytest.mark.parametrize("request_type", [ModelManifestRequest, ModelChunkRequest])
+def test_download_of_a_pruned_model_is_abandoned_without_a_failure_timeout(request_type):
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 2)
+        pruned_hash = study.checker.state.model_hash
+
+        async def withhold_pruned_model(destination, request):
+            if isinstance(request, request_type) and request.model_hash == pruned_hash:
+                await asyncio.Event().wait()
+
+        intercept_requests(study, site, withhold_pruned_model)
+        await asyncio.sleep(18.5)
+        study.start_site(site)
+        await wait_until(study, lambda: site.peer and site.peer.data.catch_up.download, "the download", 1)
+        await wait_for_more_rounds(study, 1)
+        assert pruned_hash not in study.checker.history.retained
+        await wait_until(study, lambda: has_newest_model(study, site), "the model", timeout_seconds=1)
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=20.0, retention={"keep_last": 1})
+
+
+def test_backfill_sends_no_request_while_the_catch_up_waits_for_a_manifest():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 8)
+        backfill_times = []
+        manifest_times = []
+
+        async def delay_requests(destination, request):
+            if isinstance(request, ModelChunkRequest) and request.is_backfill:
+                backfill_times.append(study.loop.now)
+                await asyncio.sleep(0.2)
+            elif isinstance(request, ModelManifestRequest) and request.model_hash == study.checker.state.model_hash:
+                if backfill_times:
+                    manifest_times.append(study.loop.now)
+                    await asyncio.sleep(1)
+
+        intercept_requests(study, site, delay_requests)
+        study.start_site(site)
+        await wait_until(study, lambda: backfill_times, "the backfill")
+        # A process that sleeps through two commits needs a second catch-up.
+        site.process.is_paused = True
+        await wait_for_more_rounds(study, 3)
+        study.loop.resume_process(site.process)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model")
+        assert [time for time in backfill_times if manifest_times[0] < time < manifest_times[0] + 1] == []
+        assert site.peer.store.missing
+        await wait_until(study, lambda: not site.peer.store.missing, "the older models")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=100_000)
+
+
+def test_overtaken_catch_up_skips_the_intermediate_differences():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 2)
+        first_round = study.checker.state.round - 1
+        requested_hashes = []
+
+        async def delay_first_chunk(destination, request):
+            if isinstance(request, ModelManifestRequest):
+                requested_hashes.append(request.model_hash)
+            elif isinstance(request, ModelChunkRequest) and 0 in request.indices:
+                await study.wait_until(lambda: site.peer.history.state.round > first_round + 1)
+
+        intercept_requests(study, site, delay_first_chunk)
+        await asyncio.sleep(3.5)
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model")
+        model_hashes = study.checker.history.model_hashes
+        assert list(dict.fromkeys(requested_hashes))[:2] == [model_hashes[first_round], model_hashes[first_round + 2]]
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=100_000, compression="int8")
