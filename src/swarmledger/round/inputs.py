@@ -1,11 +1,18 @@
 """The chunks that an owner pulls: of updates, of other groups' partial sums, and merged ones for its group.
 
-They are kept by object for the whole round. So a shorter update list, a new owner or a new leader repeats no transfer
-whose result is still valid.
+They are kept by object, so a shorter update list, a new owner or a new leader repeats no transfer whose result is still
+valid. All else is released, so that no site can fill this peer's memory or disk, however often it restarts:
+
+| Object | Kept |
+|---|---|
+| Update | Each site's newest one, and the one in the current merge |
+| Partial or masked sum | Those of the last `KEPT_PLAN_COUNT` merges |
+| Merged chunks | Those of the current merge |
 """
 
+import collections
 import functools
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from swarmledger.ledger.signing import Key
@@ -16,6 +23,8 @@ from swarmledger.runtime.tasks import Signal
 from swarmledger.transfer.chunks import ChunkSet
 from swarmledger.transfer.scheduler import Priority, Transfer
 from swarmledger.transport.rpc import RpcError
+
+KEPT_PLAN_COUNT = 4
 
 
 class FetchSpec(NamedTuple):
@@ -41,7 +50,12 @@ class Inputs:
         self._runtime = services.runtime
         self._objects: dict[bytes, ChunkSet] = {}
         self._fetched_ids: set[bytes] = set()
+        """The IDs of other sites' updates, including released ones."""
         self._transfers: dict[bytes, Transfer] = {}
+        self._newest_update_ids: dict[Key, bytes] = {}
+        self._listed_update_ids: Collection[bytes] = ()
+        self._recent_sum_ids = collections.deque[Collection[bytes]](maxlen=KEPT_PLAN_COUNT)
+        self._merged_chunks: ChunkSet | None = None
 
     def get_chunks(self, object_id: bytes) -> ChunkSet:
         if object_id not in self._objects:
@@ -58,6 +72,20 @@ class Inputs:
         if object_id in self._fetched_ids:
             raise RpcError(f"the object {object_id.hex()} belongs to another member")
         return self.get_chunks(object_id)
+
+    def set_merge_objects(self, update_ids: Collection[bytes], sum_ids: Collection[bytes], merged: ChunkSet) -> None:
+        """Keep the objects of a new merge, and release those that only earlier merges needed."""
+        if self._merged_chunks is not None:
+            self._merged_chunks.release_chunks()
+        self._merged_chunks = merged
+        previous_update_ids = self._listed_update_ids
+        self._listed_update_ids = update_ids
+        self._release_updates(previous_update_ids)
+        oldest_sum_ids = self._recent_sum_ids[0] if self._recent_sum_ids else ()
+        self._recent_sum_ids.append(sum_ids)
+        for sum_id in oldest_sum_ids:
+            if not any(sum_id in kept_ids for kept_ids in self._recent_sum_ids):
+                self._release_object(sum_id)
 
     def close(self) -> None:
         self.set_fetch_specs({})
@@ -76,12 +104,31 @@ class Inputs:
                 fetch_chunks = functools.partial(self._fetch_chunks, object_id)
                 self._transfers[object_id] = Transfer(fetch_spec.priority, fetch_spec.chunk_bytes, fetch_chunks)
             if fetch_spec != previous.get(object_id) or fetch_spec.chunks.has_lost_chunks:
+                if fetch_spec.priority is Priority.UPDATES and fetch_spec.sources:
+                    self._set_newest_update(next(iter(fetch_spec.sources.values())), object_id)
                 fetch_spec.chunks.has_lost_chunks = False
                 missing = {
                     index: fetch_spec.sources[index] for index in fetch_spec.chunks.find_missing(fetch_spec.sources)
                 }
                 self._scheduler.assign_chunks(self._transfers[object_id], missing)
         self.changed.notify()
+
+    def _set_newest_update(self, site: Key, object_id: bytes) -> None:
+        previous_id = self._newest_update_ids.get(site, object_id)
+        self._newest_update_ids[site] = object_id
+        if previous_id != object_id:
+            self._release_updates([previous_id])
+
+    def _release_updates(self, object_ids: Iterable[bytes]) -> None:
+        """Release the other sites' updates among `object_ids` that are neither the newest nor listed."""
+        kept_ids = {*self._newest_update_ids.values(), *self._listed_update_ids}
+        for object_id in object_ids:
+            if object_id in self._fetched_ids and object_id not in kept_ids:
+                self._release_object(object_id)
+
+    def _release_object(self, object_id: bytes) -> None:
+        if (chunks := self._objects.pop(object_id, None)) is not None:
+            chunks.release_chunks()
 
     async def _fetch_chunks(self, object_id: bytes, source: Key, indices: list[int]) -> int:
         fetch_spec = self.fetch_specs[object_id]

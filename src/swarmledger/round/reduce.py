@@ -42,6 +42,8 @@ class PlainReducer:
         self._inputs = inputs
         self._codec = codec
         self._encoding = encoding
+        self._update_ids = [update.update_id for update in merge.group_updates]
+        inputs.set_merge_objects(self._update_ids, [*merge.sum_ids.values()], merge.difference.chunks)
 
     @property
     def fetch_specs(self) -> Mapping[bytes, FetchSpec]:
@@ -57,7 +59,7 @@ class PlainReducer:
         return self.merge.list_unmerged_chunks() if is_sealed else self.merge.summed_chunks
 
     async def reduce_chunks(self, base: StoredModel) -> None:
-        updates = [self._inputs.get_chunks(update.update_id) for update in self.merge.group_updates]
+        updates = [self._inputs.get_chunks(update_id) for update_id in self._update_ids]
         await self.merge.reduce_inputs(base, updates, self)
 
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:

@@ -1,11 +1,12 @@
 """The shares and masked sums that a member holds for the open round of a study with secure aggregation.
 
 A decided list cannot be changed, and a restarted site no longer has its update. So these are synced before the
-decision. Each plan has its own file until the round commits, because a successor may still decide an earlier plan.
+decision. Each of the round's last plans has its own file, because a successor may still decide an earlier plan.
 A file is a sequence of records: the header, and then the chunks. A record that fails its digest is ignored.
 """
 
 import itertools
+import re
 import struct
 from collections.abc import Iterable, Iterator
 
@@ -16,6 +17,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk
 
 _DIRECTORY = "masked"
+_HEX_BYTE = "[0-9a-f]{2}"
 _RECORD_PREFIX = struct.Struct(f"<{len(hash_chunk(b''))}sQ")
 
 
@@ -37,7 +39,7 @@ class MaskedSumFiles:
     def write_file(self, plan_id: bytes, header: MaskedSumHeader, chunks: Iterable[tuple[Buffer, bytes]]) -> None:
         """`chunks` has the data and the digest of each chunk."""
         encoded, offset = msgspec.msgpack.encode(header), 0
-        file = self._disk.open_file(f"{_DIRECTORY}/{self._round_number}-{plan_id.hex()}", create=True)
+        file = self._disk.open_file(self._get_file_name(plan_id), create=True)
         for data, digest in itertools.chain([(encoded, hash_chunk(encoded))], chunks):
             file.write(offset, record := _RECORD_PREFIX.pack(digest, len(data)) + data)
             offset += len(record)
@@ -54,11 +56,24 @@ class MaskedSumFiles:
                     files.append((msgspec.msgpack.decode(encoded, type=MaskedSumHeader), records))
         return files
 
+    def list_plan_ids(self) -> list[bytes]:
+        prefix = f"{self._round_number}-"
+        names = self._disk.list_files(_DIRECTORY)
+        return [
+            bytes.fromhex(name.removeprefix(prefix)) for name in names if re.fullmatch(f"{prefix}({_HEX_BYTE})+", name)
+        ]
+
+    def remove_plan(self, plan_id: bytes) -> None:
+        self._disk.remove_file(self._get_file_name(plan_id))
+
     def remove_files(self) -> None:
         """Remove those of this round, and any that a crash has left of earlier rounds."""
         for name in self._disk.list_files(_DIRECTORY):
             if (prefix := name.partition("-")[0]).isdecimal() and int(prefix) <= self._round_number:
                 self._disk.remove_file(f"{_DIRECTORY}/{name}")
+
+    def _get_file_name(self, plan_id: bytes) -> str:
+        return f"{_DIRECTORY}/{self._round_number}-{plan_id.hex()}"
 
     def _read_records(self, name: str) -> Iterator[bytes | None]:
         file, offset = self._disk.open_file(f"{_DIRECTORY}/{name}"), 0

@@ -1,6 +1,6 @@
 """Temporary chunks of one round. They can be recomputed, so they are never synced.
 
-Chunks are appended to one memory mapping up to a budget, and go to an unnamed file beyond it.
+Chunks go to one memory mapping up to a budget, and to an unnamed file beyond it. Both reuse the space of freed chunks.
 
 In a virtual machine the first write to a page can be a hundred times slower than later ones, so the pages are touched
 while the site trains (`prepare_space`) and then pass from round to round (`reuse_buffers`).
@@ -10,6 +10,7 @@ import contextlib
 import mmap
 import threading
 import time
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk, File, load_page_cache
+from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.tuning import WORK_BATCH_BYTES
 
@@ -26,7 +28,7 @@ _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 
 
 class ScratchReleasedError(SwarmLedgerError):
-    """Work on a round's chunks was overtaken by the end of that round."""
+    """Work on a round's chunks was overtaken by their release, or by the end of that round."""
 
 
 class ChunkHandle(NamedTuple):
@@ -47,44 +49,59 @@ class Scratch:
         self.is_released = False
         self._memory: memoryview | None = None
         self._file: File | None = None
-        self._memory_size = self._file_size = 0
+        self._memory_extents = ExtentAllocator(memory_budget_bytes)
+        self._file_extents = ExtentAllocator()
 
     def prepare_space(self, byte_count: int) -> None:
         """Fault in the memory and the page cache for `byte_count` bytes. This stops when the first chunk is stored."""
         memory_byte_count = min(byte_count, self._memory_budget_bytes)
         for offset in range(0, memory_byte_count, WORK_BATCH_BYTES):
             with self._lock:
-                if self.is_released or self._memory_size:
+                if self.is_released or self._memory_extents.peak_offset:
                     return
                 pages = self._get_memory()[offset : min(offset + WORK_BATCH_BYTES, memory_byte_count)]
                 # NumPy releases the GIL while the pages fault.
                 np.frombuffer(pages, np.uint8)[:: mmap.PAGESIZE] = 0
             time.sleep(0)
         with self._lock:
-            if self.is_released or self._memory_size or byte_count == memory_byte_count:
+            if self.is_released or self._memory_extents.peak_offset or byte_count == memory_byte_count:
                 return
             file = self._get_file()
             if file.get_size() >= byte_count - memory_byte_count:
                 return
             file.resize(byte_count - memory_byte_count)
-        load_page_cache(file, lambda: not self.is_released and not self._file_size)
+        load_page_cache(file, lambda: not self.is_released and not self._file_extents.peak_offset)
 
     def has_memory_for(self, byte_count: int) -> bool:
-        return self._memory_size + byte_count <= self._memory_budget_bytes
+        return self._memory_extents.end_offset + byte_count <= self._memory_budget_bytes
 
     def store_chunk(self, data: Buffer, digest: bytes = b"", is_rarely_read: bool = False) -> ChunkHandle:
         """`digest` is that of `data`, if the caller has it. A rarely read chunk leaves the memory to the others."""
         with self._lock:
             self.check_usable()
-            if self.has_memory_for(len(data)) and not is_rarely_read:
-                offset = self._memory_size
-                self._memory_size += len(data) + -len(data) % _ALIGNMENT_BYTES
+            offset = None if is_rarely_read else self._memory_extents.allocate_extent(_align_size(len(data)))
+            if offset is not None:
                 self._get_memory()[offset : offset + len(data)] = data
                 return ChunkHandle(offset, len(data))
-            file, offset = self._get_file(), self._file_size
-            self._file_size += len(data)
-        file.write(offset, data)
-        return ChunkHandle(offset, len(data), digest or hash_chunk(data))
+            file = self._get_file()
+            offset = self._file_extents.allocate_extent(len(data))
+            assert offset is not None
+        handle = ChunkHandle(offset, len(data), digest or hash_chunk(data))
+        try:
+            file.write(offset, data)
+        except OSError:
+            self.free_chunks([handle])
+            raise
+        return handle
+
+    def free_chunks(self, handles: Iterable[ChunkHandle]) -> None:
+        """Let later chunks overwrite these, also while a reader still holds a view of them."""
+        with self._lock:
+            for handle in handles:
+                if handle.digest:
+                    self._file_extents.free_extent(handle.offset, handle.byte_count)
+                else:
+                    self._memory_extents.free_extent(handle.offset, _align_size(handle.byte_count))
 
     def load_chunk(self, handle: ChunkHandle) -> Buffer:
         with self._lock:
@@ -106,8 +123,8 @@ class Scratch:
         successor = Scratch(self._disk, self._memory_budget_bytes)
         with self._lock:
             self.is_released = True
-            if self._memory is not None and self._memory_size:
-                _release_pages(self._memory, self._memory_size)
+            if self._memory is not None and self._memory_extents.peak_offset:
+                _release_pages(self._memory, self._memory_extents.peak_offset)
             successor._memory, successor._file = self._memory, self._file
             self._memory = self._file = None
         return successor
@@ -127,6 +144,10 @@ class Scratch:
             self._file = self._disk.open_file(name, create=True)
             self._disk.remove_file(name)
         return self._file
+
+
+def _align_size(byte_count: int) -> int:
+    return byte_count + -byte_count % _ALIGNMENT_BYTES
 
 
 def _map_memory(byte_count: int) -> memoryview:

@@ -1,6 +1,7 @@
 """Encoded chunks, as they travel between peers and as a peer keeps them for a round."""
 
 import itertools
+import threading
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -8,7 +9,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.models import CorruptModelError
-from swarmledger.storage.scratch import ChunkHandle, Scratch
+from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError
 from swarmledger.transport.rpc import BulkReply
 
 RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, Buffer]]], Awaitable[tuple[ChunkReply, Buffer]]]
@@ -52,6 +53,9 @@ class ChunkSet:
         self._scratch = scratch
         self._entries: dict[int, tuple[ChunkHandle, bytes, str]] = {}
         self._is_final = False
+        self._is_released = False
+        self._lock = threading.Lock()
+        """Orders the additions to `_entries` and its release, so that each handle is freed exactly once."""
 
     def __contains__(self, index: object) -> bool:
         return index in self._entries
@@ -71,21 +75,41 @@ class ChunkSet:
     def check_usable(self) -> None:
         """Raise ScratchReleasedError if the chunks that were loaded may have been overwritten since."""
         self._scratch.check_usable()
+        if self._is_released:
+            raise ScratchReleasedError("the chunks of an abandoned update or merge were discarded")
 
     def store_chunk(self, index: int, chunk: EncodedChunk, *, is_rarely_read: bool = False) -> None:
-        if index not in self._entries:
-            handle = self._scratch.store_chunk(chunk.data, b"" if chunk.encoding else chunk.digest, is_rarely_read)
-            self._entries[index] = handle, chunk.digest, chunk.encoding
+        if index in self._entries:
+            return
+        handle = self._scratch.store_chunk(chunk.data, b"" if chunk.encoding else chunk.digest, is_rarely_read)
+        with self._lock:
+            is_added = not self._is_released and index not in self._entries
+            if is_added:
+                self._entries[index] = handle, chunk.digest, chunk.encoding
+        if not is_added:
+            self._scratch.free_chunks([handle])
+            self.check_usable()
 
     def load_chunk(self, index: int) -> EncodedChunk:
+        """The data may be a view of reusable memory, so call `check_usable` after the last read of it."""
         try:
             if (entry := self._entries.get(index)) is None:
                 raise CorruptModelError(None, f"chunk {index} was lost")
             return EncodedChunk(self._scratch.load_chunk(entry[0]), *entry[1:])
         except CorruptModelError:
+            self.check_usable()
             self._entries.pop(index, None)
             self.has_lost_chunks = True
             raise
+
+    def release_chunks(self) -> None:
+        """Return the chunks' space to the scratch. The set stays empty, and work that still uses it fails."""
+        with self._lock:
+            self._is_released = True
+            entries = self._entries
+            self._entries = {}
+        self._scratch.free_chunks([handle for handle, _, _ in entries.values()])
+        self.mark_final()
 
     def mark_final(self) -> None:
         """End all waits, because no further chunk will be stored."""
@@ -100,8 +124,12 @@ class ChunkSet:
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:
     """Return the reply with the stored chunks at `indices`, which are loaded when the link can send them."""
 
+    def copy_chunks() -> tuple[ChunkReply, Buffer]:
+        reply = pack_chunks([*map(chunks.load_chunk, indices)])
+        chunks.check_usable()
+        return reply
+
     async def load_chunks() -> tuple[ChunkReply, Buffer]:
-        disk_byte_count = chunks.count_spilled_bytes(indices)
-        return await run_compute(disk_byte_count, lambda: pack_chunks([*map(chunks.load_chunk, indices)]))
+        return await run_compute(chunks.count_spilled_bytes(indices), copy_chunks)
 
     return BulkReply(load_chunks)

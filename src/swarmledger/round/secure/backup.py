@@ -5,7 +5,7 @@ import logging
 from collections.abc import Collection, Iterable
 
 from swarmledger.merge.manifest import hash_chunk
-from swarmledger.round.inputs import Inputs
+from swarmledger.round.inputs import KEPT_PLAN_COUNT, Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Job
@@ -27,6 +27,8 @@ class MaskedSumBackup:
         self._tasks = services.tasks
         self._run_blocking = services.runtime.run_blocking
         self._plan_id = b""
+        self._file_plan_ids: list[bytes] = []
+        """The plans that may have a file, the oldest first."""
         self._save_job = Job(services.tasks, services.on_change)
         self._restore_job = Job(services.tasks, services.on_change)
         self._restore_job.start(self._restore_files())
@@ -50,14 +52,21 @@ class MaskedSumBackup:
     async def _save_file(self, plan_id: bytes, header: MaskedSumHeader) -> None:
         chunks = self._inputs.get_chunks(header.sum_id)
         await chunks.wait_for_chunks(header.indices, None)
+        self._file_plan_ids = [item for item in self._file_plan_ids if item != plan_id] + [plan_id]
         records = (chunks.load_chunk(index)[:2] for index in header.indices)
         try:
+            while len(self._file_plan_ids) > KEPT_PLAN_COUNT:
+                oldest_plan_id = self._file_plan_ids.pop(0)
+                self.saved_plan_ids.discard(oldest_plan_id)
+                await self._run_blocking(functools.partial(self._files.remove_plan, oldest_plan_id))
             await self._run_blocking(lambda: self._files.write_file(plan_id, header, records))
         except OSError as error:
             logger.warning("the round's shares and masked sums are held only in memory: %s", error)
         self.saved_plan_ids.add(plan_id)
 
     async def _restore_files(self) -> None:
+        plan_ids = await self._run_blocking(self._files.list_plan_ids)
+        self._file_plan_ids[:0] = [plan_id for plan_id in plan_ids if plan_id not in self._file_plan_ids]
         for header, records in await self._run_blocking(self._files.read_files):
             self._seeds.import_shares(header.encrypted_shares)
             chunks = self._inputs.get_chunks(header.sum_id)

@@ -68,6 +68,8 @@ class MaskedReducer:
         self._masks: list[Mask] = []
         self._has_wrong_masks = False
         self._decided_holders: dict[int, list[Key]] | None = None
+        sum_ids = [self.masked_sum_id, *merge.sum_ids.values()]
+        masked_round.inputs.set_merge_objects(self.listed_sites, sum_ids, merge.difference.chunks)
 
     @property
     def has_masked_sums(self) -> bool:
