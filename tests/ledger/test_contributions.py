@@ -1,11 +1,14 @@
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.ledger.contributions import describe_earlier_sums
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.entry import ExclusionReason, MaskedList
 from swarmledger.ledger.governance import RemoveMember
+from swarmledger.masking.earlier_sums import may_have_earlier_sums
 from tests.ledger.builders import Study
 
 # The distance over all floats, and over the matrices alone.
@@ -131,6 +134,17 @@ def test_difference_of_two_models_is_checked_after_the_groups_are_rearranged():
     updates = repeat_updates(study, earlier, earlier_members, dict.fromkeys(range(1, 12), 1))
     (shortfall,) = study.state.contribution_rule.select_updates(updates).shortfalls
     assert (shortfall.reason, shortfall.contributor_count) == (ExclusionReason.REPEATED_UPDATE, 1)
+
+
+def test_site_searches_for_earlier_sums_after_a_merge_of_repeated_updates():
+    study = Study(3, secure_aggregation=True)
+    earlier = create_updates(study, [TRAINED] * 3)
+    repeated = repeat_updates(study, earlier, study.state.members, dict.fromkeys(range(3), 1))
+    header = study.create_update(0, round=2, distance=1.0)
+    for updates, is_expected in ((earlier, False), (repeated, True)):
+        masked_list = MaskedList(tuple(updates), (), b"", b"", ())
+        state = dataclasses.replace(study.state, round=1, model_hash=bytes(32), previous_masked_list=masked_list)
+        assert may_have_earlier_sums(state, header) == is_expected
 
 
 @pytest.mark.parametrize(

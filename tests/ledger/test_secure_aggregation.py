@@ -1,3 +1,5 @@
+import dataclasses
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -5,7 +7,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, ExclusionReason, MaskedList
 from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
-from swarmledger.ledger.masked_sums import EarlierSum, select_summable_updates
+from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.state import validate_decision, validate_entry
 from swarmledger.ledger.views import describe_entry
 from swarmledger.masking.ring import check_decided_scale
@@ -59,10 +61,11 @@ def test_unrecoverable_sum_is_recorded_for_exactly_the_listed_sites():
     ("settings", "site_indices", "distances", "message"),
     [
         ({}, [0, 1], None, "fewer than min_updates"),
-        ({}, [], None, "fewer than 3 updates"),
-        ({}, [0, 1, 2], [1.0, 0.0, 1.0], "fewer than 3 updates"),
+        ({}, [], None, "a sum with 0 contributors"),
+        ({}, [0, 1, 2], [1.0, 0.0, 1.0], "a sum with 2 contributors"),
+        ({"min_updates": 4}, [0, 1, 2, 3], [1.0, 0.0, 1.0, 1.0], "3 contributors; min_updates requires 4"),
         ({}, [0, 1, 2, 3], [1.0, 1.0, 1.0, 1e9], "includes an outlier"),
-        ({"max_group_size": 8}, [0, 4, 8, 1], None, "fewer than 3 updates"),
+        ({"max_group_size": 8}, [0, 4, 8, 1], None, "a sum with 1 contributors"),
         ({"secure_aggregation": False}, [0, 1, 2], None, "needs secure_aggregation"),
     ],
 )
@@ -73,31 +76,46 @@ def test_invalid_list_is_refused(settings, site_indices, distances, message):
 
 
 @pytest.mark.parametrize(
-    ("earlier_count", "kinds", "expected_indices"),
+    ("earlier_count", "kinds", "is_valid"),
     [
-        (3, "RRR", [0, 1, 2]),
-        (4, "CCC", [0, 1, 2]),
-        (4, "RCCC", [0, 1, 2, 3]),
-        (3, "RCC", []),
-        (4, "RRR", []),
-        (7, "RRRRRR", [0, 1, 2, 3]),
-        (6, "RRRRRRN", [0, 1, 2, 3, 6]),
-        (6, "RRRRRN", [0, 1, 2, 3, 5]),
-        (6, "RRRRC", [0, 1, 2, 4]),
+        (3, "RRR", True),
+        (4, "CCC", True),
+        (4, "RCCC", True),
+        (7, "RRRR", True),
+        (3, "RCC", False),
+        (4, "RRR", False),
+        (6, "RRRRRRN", False),
     ],
 )
-def test_sum_differs_from_an_earlier_one_in_no_site_or_in_three(earlier_count, kinds, expected_indices):
+def test_format_2_sum_differs_from_an_earlier_one_in_no_site_or_in_three(earlier_count, kinds, is_valid):
     """In `kinds`, a site has repeated (R) or changed (C) its update of the earlier sum, or is new (N)."""
     study = Study(7, secure_aggregation=True)
     sums = {"R": (EarlierSum(1, 0, earlier_count, True),), "C": (EarlierSum(1, 0, earlier_count, False),), "N": ()}
     updates = tuple(
-        study.create_update(index, distance=1.0, sample_count=index + 1, earlier_sums=sums[kind])
-        for index, kind in enumerate(kinds)
+        study.create_update(index, distance=1.0, earlier_sums=sums[kind]) for index, kind in enumerate(kinds)
     )
-    assert select_summable_updates(study.state.members, updates) == [updates[index] for index in expected_indices]
-    if len(expected_indices) < len(updates):
-        with pytest.raises(LedgerError, match="fewer than 3 updates"):
-            validate_decision(study.state, create_decision(study.state, updates))
+    state = dataclasses.replace(study.state, format_version=2)
+    if is_valid:
+        assert validate_decision(state, create_decision(state, updates)).masked_list.updates == updates
+    else:
+        with pytest.raises(LedgerError, match="a difference of sums"):
+            validate_decision(state, create_decision(state, updates))
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_unchanged_update_counts_in_format_2_only(is_secure):
+    study = Study(4, secure_aggregation=is_secure, min_updates=4)
+    updates = create_updates(study, range(4), [1.0, 1.0, 1.0, 0.0])
+    decisions = (create_decision(study.state, updates),) if is_secure else ()
+    entry = replace(study.create_entry(updates), decisions=decisions)
+    with pytest.raises(LedgerError, match="a sum with 3 contributors"):
+        validate_entry(study.state, entry)
+    state = dataclasses.replace(study.state, format_version=2)
+    entry = replace(entry, checkpoint_hash=state.checkpoint_hash)
+    assert validate_entry(state, replace(entry, format_version=2)).round == 1
+    if is_secure:
+        # The list was decided before the upgrade, and the entry follows it.
+        assert validate_entry(state, entry).format_version == 3
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,7 @@ import safetensors.numpy
 from harness.blinded_hash import blind_update_hash
 from swarmledger.site.directory import Site
 from tests.peer.test_compression import SETTINGS, commit_round, create_matrices
-from tests.support.cluster import compute_update, run_command, wait_until
+from tests.support.cluster import compute_update, wait_until
 from tests.support.invariants import check_invariants
 
 
@@ -48,21 +48,3 @@ def test_entry_has_neither_the_hash_nor_the_exact_distance_of_an_update(create_c
     cluster[0].kill()
     cluster[0].start()
     assert submit_first_update(cluster[0], 1) == hashes[0]
-
-
-def test_repeated_updates_are_merged_only_if_the_two_sums_expose_no_site(create_cluster):
-    cluster = create_cluster(4, weights=create_matrices(), secure_aggregation=True, **SETTINGS)
-    for round_number in (1, 3, 5):
-        if round_number == 5:
-            cluster[3].kill()
-        for peer in cluster.running_peers:
-            submit_first_update(peer, round_number)
-        cluster.wait_for_round(round_number)
-        if round_number < 5:
-            for peer in cluster[:3]:
-                run_command("study", "revert", peer.path, "--round", round_number - 1)
-            cluster.wait_for_round(round_number + 1)
-    commit_round(cluster, 6)
-    entries = cluster.assert_agreement()
-    assert [len(entry["updates"]) for entry in entries[1:]] == [4, 0, 4, 0, 0, 3]
-    assert [item["reason"] for item in entries[5]["excluded"]] == [*["repeated_update"] * 3, "offline"]

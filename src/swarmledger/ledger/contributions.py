@@ -16,6 +16,7 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, EarlierSum
 from swarmledger.ledger.members import MemberSet
@@ -96,6 +97,15 @@ class ContributionRule:
             if shortfall := self._find_shortfall(selected, None, self.min_updates):
                 return Selection([], [*shortfalls, shortfall])
         return Selection(selected, shortfalls)
+
+    def check_updates(self, subject: str, updates: Sequence[UpdateHeader]) -> None:
+        """Raise LedgerError unless all of `updates` may be merged."""
+        for shortfall in self.select_updates(updates).shortfalls:
+            is_difference = shortfall.reason == ExclusionReason.REPEATED_UPDATE
+            raise LedgerError(
+                f"{subject} reveals {'a difference of sums' if is_difference else 'a sum'} with "
+                f"{shortfall.contributor_count} contributors; min_updates requires {shortfall.required_count}"
+            )
 
     def _find_shortfall(
         self, updates: Sequence[UpdateHeader], group_index: int | None, required_count: int

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from swarmledger.ledger import format_2
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     DECODE_ERRORS,
@@ -45,7 +46,7 @@ from swarmledger.ledger.governance import (
     index_approvals,
     is_approved,
 )
-from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT, select_summable_updates
+from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
 from swarmledger.ledger.outliers import compute_median_distance, find_dominant_sites, find_outliers
 from swarmledger.ledger.settings import DEFAULT_MIN_UPDATES, StudySettings
@@ -315,6 +316,8 @@ def validate_entry(state: StudyState, entry: Entry, verified_keys: Container[Key
     _check_update_list(state, entry, verified_keys)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
+    if entry.format_version >= 3 and entry.updates and not state.masked_list:
+        state.contribution_rule.check_updates(f"entry {entry.round}", entry.updates)
     _check_model(state, entry)
     _check_approvals(state, entry)
     _check_evaluations(state, entry)
@@ -379,11 +382,12 @@ def _check_masked_list(state: StudyState, masked: MaskedList, verified_keys: Con
     if not state.settings.secure_aggregation or len(masked.owner_weights) != len(state.members):
         raise LedgerError(f"{subject} needs secure_aggregation, and one owner weight for each member")
     _check_update_list(state, masked, verified_keys)
-    if not masked.updates or select_summable_updates(state.members, masked.updates) != list(masked.updates):
-        raise LedgerError(f"{subject} has a group with fewer than {MIN_SUM_UPDATE_COUNT} updates")
     outliers = _find_listed_outliers(state, masked)
     if any(update.signer in outliers for update in masked.updates):
         raise LedgerError(f"{subject} includes an outlier")
+    # A decision has no format version. Until the first entry of format 3, a list may precede the upgrade.
+    if state.format_version >= 3 or not format_2.is_summable(state.members, masked.updates):
+        state.contribution_rule.check_updates(subject, masked.updates)
 
 
 def _check_masked_entry(state: StudyState, entry: Entry) -> None:

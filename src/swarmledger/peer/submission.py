@@ -1,5 +1,6 @@
 """Takes a trainer's update for the open round, and reports what became of it."""
 
+import dataclasses
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -7,9 +8,14 @@ import msgspec
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import UpdateHeader, check_update_fields
+from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, UpdateHeader, check_update_fields
 from swarmledger.ledger.masked_sums import EarlierSum
-from swarmledger.masking.earlier_sums import describe_earlier_sum, list_rounds_with_base, may_have_earlier_sums
+from swarmledger.masking.earlier_sums import (
+    choose_weight_factor,
+    list_earlier_sums,
+    list_rounds_with_base,
+    may_have_earlier_sums,
+)
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_quorum
@@ -33,9 +39,14 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     own_update = peer.data.session.own_update
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
-    with own_update.open_submission(request.sample_count) as submission:
-        header = await _read_update(peer, submission, request, body)
-        header = msgspec.structs.replace(header, earlier_sums=await _find_earlier_sums(peer, header))
+    weighted_request = _apply_weight_factor(peer, request)
+    with own_update.open_submission(weighted_request.sample_count) as submission:
+        header = await _read_update(peer, submission, weighted_request, body)
+        header = msgspec.structs.replace(
+            header,
+            earlier_sums=await _find_earlier_sums(peer, header),
+            reported_sample_count=None if header.sample_count == request.sample_count else request.sample_count,
+        )
         merged = await _find_merged_update(peer, request.round)
         if merged and merged.sample_count == header.sample_count and _has_update_hash(peer, merged, header.update_hash):
             return header.update_hash
@@ -93,6 +104,16 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         raise RequestError("paused", "the study is paused")
 
 
+def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:
+    """Return `request` with the update's weight as its `sample_count`. An invalid count stays as it is."""
+    latest = peer.replica.replication.latest
+    is_secure = peer.history.state.settings.secure_aggregation
+    if latest is None or not is_secure or not 0 < request.sample_count <= MAX_SAMPLE_COUNT:
+        return request
+    factor = choose_weight_factor(peer.history, latest.entry, peer.key)
+    return dataclasses.replace(request, sample_count=min(factor * request.sample_count, MAX_SAMPLE_COUNT))
+
+
 async def _read_update(
     peer: Peer, submission: Submission, request: UpdateRequest, body: AsyncIterator[bytes]
 ) -> UpdateHeader:
@@ -128,7 +149,10 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
     """A repeat of a merged update must not be refused, because a refusal promises that it is never merged."""
     merged = await _find_merged_update(peer, request.round)
     expected_fields = request.sample_count, request.base_model_hash
-    if merged is None or (merged.sample_count, merged.base_model_hash) != expected_fields:
+    if (
+        merged is None
+        or (merged.reported_sample_count or merged.sample_count, merged.base_model_hash) != expected_fields
+    ):
         return None
     body_hash = await hash_body(body, peer.runtime)
     return body_hash if _has_update_hash(peer, merged, body_hash) else None
@@ -143,8 +167,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader) -> tuple[EarlierS
     for round_number in list_rounds_with_base(history, header.base_model_hash):
         entry = (await read_entry(peer, round_number)).entry
         manifest_hash = peer.data.compute_listed_hash(round_number, header.manifest_hash)
-        if earlier_sum := describe_earlier_sum(history, entry, peer.key, header, manifest_hash):
-            earlier_sums.append(earlier_sum)
+        earlier_sums += list_earlier_sums(history, entry, peer.key, header, manifest_hash)
     return tuple(earlier_sums)
 
 

@@ -5,6 +5,7 @@ import math
 from collections.abc import Container, Iterable
 
 from swarmledger import tuning
+from swarmledger.ledger.contributions import Selection
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.list_policy import ListPolicy
@@ -26,13 +27,14 @@ class UpdateCollector:
         self.outlier_inputs: dict[Key, UpdateHeader] = {}
         """A superset of `mergeable`. It keeps a dropped update, whose absence could otherwise admit an outlier."""
         self.outliers: set[Key] = set()
+        self.selection = Selection([], [])
+        """What the contribution rule accepts of `mergeable`, and why it leaves out the rest."""
         self._draft = draft
         self._policy = policy
         self._table = table
         self._detector = detector
         self._state = draft.state
-        self._listable_count = 0
-        """How many of `mergeable` the policy accepts in one list."""
+        self._rule = draft.state.contribution_rule
         self._last_stalled_at = -math.inf
         """When the round last lacked `min_updates` after its deadline."""
         self._extended_until: float | None = None
@@ -56,7 +58,15 @@ class UpdateCollector:
     def adopt_decision(self, decided_list: MaskedList) -> None:
         self.mergeable = {update.signer: update for update in decided_list.updates}
         self._set_outlier_inputs(self.mergeable | {update.signer: update for update in decided_list.excluded_updates})
+        inputs = (update for key, update in self.outlier_inputs.items() if key not in self.outliers)
+        self.selection = self._rule.select_updates(inputs)
         self._draft.adopt_decision(decided_list)
+
+    def get_shortfall_reason(self, key: Key) -> ExclusionReason | None:
+        """Return why the contribution rule leaves out the update of `key`, unless outliers leave too few updates."""
+        if self._state.settings.secure_aggregation or len(self.mergeable) >= self._state.min_updates:
+            return self.selection.get_reason(key)
+        return None
 
     def select_mergeable_updates(self) -> None:
         """An update is summed inside its group, so a group in which nobody can own chunks cannot be merged."""
@@ -65,7 +75,7 @@ class UpdateCollector:
         updates = {key: update for key, update in self._table.announced.items() if get_group_index(key) in owned_groups}
         self._set_outlier_inputs(self.outlier_inputs | updates)
         self.mergeable = {key: update for key, update in updates.items() if key not in self.outliers}
-        self._listable_count = len(self._policy.select_updates(self.mergeable.values()))
+        self.selection = self._rule.select_updates(self.mergeable.values())
         if self._draft.phase is Phase.COLLECTING:
             self._update_scale(tuple(self.mergeable.values()))
 
@@ -77,7 +87,7 @@ class UpdateCollector:
         is_past_deadline = draft.now >= draft.deadline
         is_submitting = bool(table.submitting) and draft.now < draft.deadline + grace_seconds
         is_complete = self._state.settings.close_early and not table.expected
-        if not self._can_merge(self._listable_count):
+        if not self._can_merge(len(self.selection.updates)):
             self._offer_base_model(is_closed=is_past_deadline and not is_submitting, is_complete=is_complete)
             self._last_stalled_at = draft.now if is_past_deadline else -math.inf
             return False
@@ -106,7 +116,7 @@ class UpdateCollector:
                     kept.append(update)
                 else:
                     draft.record_drop(index, ExclusionReason.UPLOAD_INCOMPLETE)
-        if self._can_merge(len(kept)):
+        if self._can_merge(len(self._rule.select_updates(kept).updates)):
             self._seal_updates(kept)
         else:
             draft.set_drop_reasons(())
@@ -120,7 +130,7 @@ class UpdateCollector:
         kept = self._list_updates_without(keys)
         # If most sites look slow, the cause is at the other end of their links.
         is_majority_kept = 2 * len(kept) >= len(draft.plan.updates)
-        if is_majority_kept and len(self._policy.select_updates(kept)) >= self._state.min_updates:
+        if is_majority_kept and self._rule.select_updates(kept).updates:
             for update in draft.plan.updates:
                 if update.signer in keys:
                     draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_TOO_SLOW)
@@ -139,7 +149,9 @@ class UpdateCollector:
         has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
         if self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
             # Updates that are enough in number, but form no list, wait for the sites that can still announce.
-            is_waiting = bool(self._table.expected) and self._can_merge(len(self.mergeable))
+            # Repeated updates do not wait, because their sites reweight them in the next round.
+            is_repeated = any(item.reason == ExclusionReason.REPEATED_UPDATE for item in self.selection.shortfalls)
+            is_waiting = bool(self._table.expected) and self._can_merge(len(self.mergeable)) and not is_repeated
             self._draft.propose_base_model(is_required=has_enough_updates and not is_waiting)
 
     def _extend_deadline(self) -> bool:
@@ -165,17 +177,17 @@ class UpdateCollector:
         return True
 
     def _list_updates_without(self, keys: Container[Key]) -> list[UpdateHeader]:
-        """Return the list without `keys`. If that lacks `min_updates`, the updates that missed the seal join it."""
+        """Return the list without `keys`. If that cannot be merged, the updates that missed the seal join it."""
         kept = [update for update in self._draft.plan.updates if update.signer not in keys]
-        if len(kept) >= self._state.min_updates:
+        if self._rule.select_updates(kept).updates:
             return kept
         updates = {update.signer: update for update in kept} | self.mergeable
         return [update for key, update in updates.items() if key not in keys]
 
     def _seal_updates(self, updates: Iterable[UpdateHeader]) -> None:
-        """Seal those of `updates` that the policy accepts, or collect again if they are fewer than `min_updates`."""
-        listed = self._policy.select_updates(updates)
-        if len(listed) < self._state.min_updates:
+        """Seal those of `updates` that the contribution rule accepts, or collect again if it accepts none."""
+        listed = self._rule.select_updates(updates).updates
+        if not listed:
             self._draft.reopen_collection()
             return
         self._draft.seal_updates(listed)

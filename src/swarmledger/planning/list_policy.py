@@ -1,10 +1,10 @@
 """What differs between the plan of a plain round and that of a round with secure aggregation."""
 
 import enum
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import Protocol
 
-from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
+from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import PlanDraft
 
@@ -31,12 +31,6 @@ class ListPolicy(Protocol):
     def select_scale(self, scale: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
         """Return `scale`, or a new one if it does not fit `updates`. `is_final` says that they are sealed."""
 
-    def select_updates(self, updates: Iterable[UpdateHeader]) -> list[UpdateHeader]:
-        """Return those of `updates` that may form a list."""
-
-    def get_exclusion_reason(self, update: UpdateHeader, listed: Collection[UpdateHeader]) -> ExclusionReason | None:
-        """Return why `select_updates` keeps `update` out of the list `listed`, or None if it does not."""
-
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         """Return whether the ledger must now fix the sealed list, before the merge can continue."""
 
@@ -45,7 +39,7 @@ class ListPolicy(Protocol):
 
 
 class PlainListPolicy:
-    """Any updates may form a list, and each has its own scale."""
+    """Each update has its own scale, and the list needs no decision."""
 
     def __init__(self, update_bytes: int) -> None:
         self.update_bytes = update_bytes
@@ -55,12 +49,6 @@ class PlainListPolicy:
 
     def select_scale(self, scale: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
         return scale
-
-    def select_updates(self, updates: Iterable[UpdateHeader]) -> list[UpdateHeader]:
-        return list(updates)
-
-    def get_exclusion_reason(self, update: UpdateHeader, listed: Collection[UpdateHeader]) -> ExclusionReason | None:
-        return None
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         return False

@@ -8,8 +8,7 @@ import math
 from collections.abc import Collection, Iterable
 
 from swarmledger import tuning
-from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
-from swarmledger.ledger.masked_sums import select_summable_updates
+from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.ring import RoundRing
@@ -22,7 +21,7 @@ from swarmledger.protocol.sum_holders import assign_sum_holders, compute_list_pl
 
 
 class MaskedListPolicy:
-    """Every group of the list has a sum that may be unmasked. A decided list is merged whole, or not at all."""
+    """A decided list is merged whole, or not at all."""
 
     def __init__(self, state: StudyState, ring: RoundRing, detector: FailureDetector) -> None:
         self.update_bytes = ring.payload_bytes
@@ -48,16 +47,6 @@ class MaskedListPolicy:
             return scale
         self._scale_inputs = list(updates), is_final
         return self._ring.select_scale(scale, updates, is_final=is_final)
-
-    def select_updates(self, updates: Iterable[UpdateHeader]) -> list[UpdateHeader]:
-        return select_summable_updates(self._members, updates)
-
-    def get_exclusion_reason(self, update: UpdateHeader, listed: Collection[UpdateHeader]) -> ExclusionReason | None:
-        if any(earlier.is_repeated for earlier in update.earlier_sums):
-            return ExclusionReason.REPEATED_UPDATE
-        if self._members.get_group_index(update.signer) not in self._group_updates(listed):
-            return ExclusionReason.TOO_FEW_UPDATES
-        return None
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         """Return whether all owners hold their sums and shares, and enough members hold shares to outlive one more.

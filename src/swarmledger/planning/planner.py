@@ -120,10 +120,8 @@ class Planner:
             return ExclusionReason.DISK_FULL
         if not observation.status.is_recovered or observation.status.model_round < self._state.round:
             return ExclusionReason.CATCHING_UP
-        if key in collector.outlier_inputs and (self.plan.updates or self.plan.commits_base_model):
-            listed = (decided_list or self.plan).updates
-            if reason := self._policy.get_exclusion_reason(collector.outlier_inputs[key], listed):
-                return reason
+        if (self.plan.updates or self.plan.commits_base_model) and (reason := collector.get_shortfall_reason(key)):
+            return reason
         is_missed = self.plan.updates or key not in self._table.announced
         return ExclusionReason.DEADLINE_MISSED if is_missed else ExclusionReason.NO_MERGE
 
