@@ -1,3 +1,4 @@
+import dataclasses
 import random
 
 import pytest
@@ -16,8 +17,15 @@ def commit_round(study, *aucs, **fields):
     updates = [
         study.create_update(index, base_model_metrics={"auc": auc}) for index, auc in enumerate(aucs) if auc is not None
     ]
-    study.commit_entry(replace(study.create_entry(updates or [study.create_update(0)]), **fields))
+    entry = study.create_entry(updates or [study.create_update(0)])
+    study.commit_entry(replace(entry, format_version=study.state.format_version, **fields))
     return list(study.history.retained.model_hashes)
+
+
+def create_format_2_study(**settings):
+    study = Study(**settings)
+    study.history.state = dataclasses.replace(study.state, format_version=2)
+    return study
 
 
 def create_policy(generator):
@@ -83,7 +91,7 @@ def test_pause_displaces_no_model():
 
 
 def test_best_model_is_chosen_on_the_sites_that_scored_both():
-    study = Study(retention={"keep_best": KEEP_BEST})
+    study = create_format_2_study(retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.85, 0.85, None)
     assert commit_round(study, 0.88, 0.88, 0.55) == [1, 2]
     assert commit_round(study, 0.87, 0.87, None) == [1, 3]
@@ -91,7 +99,7 @@ def test_best_model_is_chosen_on_the_sites_that_scored_both():
 
 
 def test_misspelled_metric_prunes_nothing_until_it_is_corrected():
-    study = Study(retention={"keep_best": {"metric": "acu", "mode": "max"}})
+    study = Study(1, retention={"keep_best": {"metric": "acu", "mode": "max"}})
     for score in (0.5, 0.9, 0.6, 0.7):
         rounds = commit_round(study, score)
     assert rounds == [0, 1, 2, 3, 4]
@@ -100,7 +108,7 @@ def test_misspelled_metric_prunes_nothing_until_it_is_corrected():
 
 
 def test_models_without_a_common_site_are_both_kept():
-    study = Study(retention={"keep_best": KEEP_BEST})
+    study = create_format_2_study(retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.9, None)
     assert commit_round(study, None, 0.5) == [0, 1, 2]
     assert commit_round(study, 0.91, 0.51) == [2, 3]
@@ -112,7 +120,7 @@ def test_evaluations_count_but_an_early_one_of_the_newest_model_prunes_nothing()
     pause = study.create_entry(proposals=[study.create_proposal(SetLifecycle("pause"))], approvers=[0, 1])
     study.commit_entry(replace(pause, evaluations=(study.create_evaluation(0, 1, auc=0.81),)))
     study.commit_change(SetLifecycle("resume"))
-    assert commit_round(study, None, 0.1) == [0, 4]
+    assert commit_round(study, None, 0.1) == [0, 1, 2, 3, 4]
 
 
 def test_pinned_model_stays_until_its_revert_makes_it_the_newest():

@@ -1,3 +1,4 @@
+import itertools
 import random
 import sys
 
@@ -7,7 +8,8 @@ from msgspec.structs import replace
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.ledger.scores import average_metrics
-from swarmledger.ledger.views import describe_evaluations
+from swarmledger.ledger.views import describe_best_round, describe_evaluations
+from swarmledger.protocol.proposals import PendingProposals
 from tests.ledger.builders import Study
 from tests.ledger.test_retention import commit_round
 
@@ -28,9 +30,60 @@ def test_newest_evaluation_overrides_base_model_metrics_in_any_order():
     update = study.create_update(0, base_model_metrics={"auc": 0.1, "loss": 2.0})
     study.commit_entry(replace(study.create_entry([update]), evaluations=(newer,)))
     commit_round(study, evaluations=(older,))
-    expected = [{"member": "site-0", "sample_count": 100, "metrics": {"auc": 0.7, "loss": 2.0}}]
+    metrics, counts = {"auc": 0.7, "dice": 1.0, "loss": 2.0}, {"auc": 100, "dice": 100, "loss": None}
+    expected = [{"member": "site-0", "sample_count": None, "metrics": metrics, "sample_counts": counts}]
     assert describe_evaluations(study.history, study.history.scoreboard, 0) == expected
     assert study.history.is_recorded(older) and not study.history.is_recorded(replace(newer, sequence=3))
+
+
+def test_each_metric_keeps_its_newest_value_and_count_in_any_order_and_repetition():
+    study = Study()
+    tables = [(400, {"auc": 0.5, "dice": 0.25}), (10, {"f1": 0.75}), (30, {"auc": 0.625}), (30, {"recall": 1.0})]
+    evaluations = [
+        study.signers[0].sign_record(
+            replace(study.create_evaluation(0, 0, min(index, 2), **metrics), sample_count=count)
+        )
+        for index, (count, metrics) in enumerate(tables)
+    ]
+    expected = {"auc": (30, 0.625), "dice": (400, 0.25), "f1": (10, 0.75), "recall": (30, 1.0)}
+    for order in itertools.permutations([*evaluations, evaluations[0]]):
+        pending = PendingProposals(study.history)
+        for evaluation in order:
+            pending.add_records(pending.select_new_records([evaluation]))
+        assert pending.digest == PendingProposals(study.history, evaluations).digest
+        for records in (order, pending.evaluations.values()):
+            scoreboard = study.history.scoreboard.copy_with_evaluations(records)
+            assert {name: scoreboard.get_values(0, name)[study.keys[0]] for name in expected} == expected
+
+
+def test_repeated_evaluation_replaces_its_pending_record():
+    study = Study()
+    evaluations = [study.create_evaluation(0, 0, sequence, auc=0.5) for sequence in range(3)]
+    assert list(PendingProposals(study.history, evaluations).evaluations.values()) == evaluations[-1:]
+
+
+def test_only_a_stated_count_is_shown_and_the_training_count_is_the_default_weight():
+    study = Study(2)
+    updates = [
+        study.create_update(index, sample_count=300, evaluation_sample_count=count, base_model_metrics={"auc": auc})
+        for index, (count, auc) in enumerate([(100, 1.0), (None, 0.5)])
+    ]
+    study.commit_entry(study.create_entry(updates))
+    scoreboard = study.history.scoreboard
+    assert [item["sample_count"] for item in describe_evaluations(study.history, scoreboard, 0)] == [100, None]
+    assert scoreboard.compute_scores(study.state.members) == {0: {"auc": 0.625}}
+
+
+def test_best_score_names_its_estimates_and_takes_none_from_a_reverted_model():
+    study = Study()
+    for aucs in ((0.5, 0.5), (0.5, 0.5), (1.0, 1.0)):
+        commit_round(study, *aucs)
+    study.commit_entry(study.create_revert(1))
+    commit_round(study)
+    commit_round(study, 0.75)
+    best = describe_best_round(study.history, study.history.scoreboard, "auc", "max")
+    assert (best["round"], best["value"], best["estimated_members"]) == (5, 0.625, ["site-1"])
+    assert best["members_without_score"] == ["site-1", "site-2"]
 
 
 def test_evaluation_of_other_metrics_leaves_the_weight_of_base_model_metrics():

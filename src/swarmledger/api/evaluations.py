@@ -10,13 +10,14 @@ from swarmledger.api.rounds import ROUND_PATH
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_METRIC_COUNT, check_update_fields
+from swarmledger.ledger.reports import index_reports
 from swarmledger.ledger.scores import Scoreboard
-from swarmledger.ledger.views import describe_evaluations
+from swarmledger.ledger.views import describe_evaluations, describe_site_scores
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import get_round, require_history
 
 MAX_PENDING_EVALUATIONS = 256
-"""How many of one site's evaluations may be without an entry, as all are that follow the final round."""
+"""How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
 
 
 class _EvaluationQuery(msgspec.Struct):
@@ -46,17 +47,13 @@ async def put_evaluation(request: web.Request) -> web.Response:
     key, name = peer.key, peer.config.name
     if key not in peer.history.state.members:
         raise RequestError("not_member", f"{name!r} is not a member, so it cannot report an evaluation")
-    pending_rounds = {item.round for item in peer.gossip.pending.evaluations.values() if item.signer == key}
-    if len(pending_rounds - {round_number}) >= MAX_PENDING_EVALUATIONS:
-        raise RequestError(
-            "too_many_requests",
-            f"{name!r} has evaluated {len(pending_rounds)} models since the last committed round, which is the limit",
-        )
-    metrics = _add_earlier_metrics(peer, round_number, body.metrics)
+    _check_limits(peer, round_number, body.metrics)
     # A client that disconnects must not interrupt a write between the disk and the peer's memory.
-    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, body.sample_count, metrics)):
+    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, body.sample_count, body.metrics)):
         raise RequestError("no_quorum", "the evaluation is stored at this site, but not yet on a majority; repeat it")
-    return create_json_response({"member": name, "sample_count": body.sample_count, "metrics": metrics})
+    reports = create_scoreboard(peer).list_site_reports(key, round_number)
+    scores = index_reports(report for report in reports if report.is_evaluation)
+    return create_json_response(describe_site_scores(name, scores))
 
 
 async def _require_scores(peer: Peer, round_number: int) -> None:
@@ -65,19 +62,23 @@ async def _require_scores(peer: Peer, round_number: int) -> None:
     await require_history(peer, peer.history.scoreboard.origin_rounds[round_number])
 
 
-def _add_earlier_metrics(peer: Peer, round_number: int, metrics: dict[str, float]) -> dict[str, float]:
-    """A site's newest evaluation supersedes its earlier one, so it repeats the scores that it does not replace."""
-    scoreboard = create_scoreboard(peer)
-    if scoreboard.get_sequence(peer.key, round_number) < 0:
-        return metrics
-    merged_metrics = scoreboard.get_reports(round_number)[peer.key].metrics | metrics
-    if len(merged_metrics) > MAX_METRIC_COUNT:
+def _check_limits(peer: Peer, round_number: int, metrics: dict[str, float]) -> None:
+    pending = [item for item in peer.gossip.pending.evaluations.values() if item.signer == peer.key]
+    pending_rounds = {item.round for item in pending}
+    if len(pending_rounds - {round_number}) >= MAX_PENDING_EVALUATIONS:
+        raise RequestError(
+            "too_many_requests",
+            f"{peer.config.name!r} has evaluated {len(pending_rounds)} models since the last committed round, which "
+            "is the limit",
+        )
+    reports = create_scoreboard(peer).list_site_reports(peer.key, round_number)
+    names = set(metrics).union(*(report.metrics for report in reports if report.is_evaluation))
+    if len(names) > MAX_METRIC_COUNT and not names <= {name for report in reports for name in report.metrics}:
         raise RequestError(
             "invalid_evaluation",
-            f"with this site's earlier scores, the model of round {round_number} would have {len(merged_metrics)} "
+            f"with this site's earlier scores, the model of round {round_number} would have {len(names)} "
             f"metrics; the limit is {MAX_METRIC_COUNT}",
         )
-    return merged_metrics
 
 
 async def get_evaluations(request: web.Request) -> web.Response:

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response, parse_query
 from swarmledger.errors import RequestError
+from swarmledger.ledger.entry import MAX_SAMPLE_COUNT
 from swarmledger.peer import queries
 from swarmledger.peer.submission import get_update_outcome, submit_update
 from swarmledger.round.submit import UpdateRequest
@@ -36,6 +37,7 @@ class _UpdateQuery(msgspec.Struct):
     step_count: int | None = None
     metrics: str = "{}"
     base_model_metrics: str = "{}"
+    evaluation_sample_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)] | None = None
 
 
 async def get_latest_round(request: web.Request) -> web.Response:
@@ -81,6 +83,7 @@ async def put_update(request: web.Request) -> web.Response:
         step_count=query.step_count,
         metrics=_parse_metrics("metrics", query.metrics),
         base_model_metrics=_parse_metrics("base_model_metrics", query.base_model_metrics),
+        evaluation_sample_count=query.evaluation_sample_count,
         content_length=request.content_length,
     )
     update_hash = await submit_update(request.app[PEER], update, _read_body(request))

@@ -152,7 +152,8 @@ def _describe_entries(reader: SiteReader, first_round: int) -> Iterator[dict[str
     if first_round == 0:
         yield reader.describe_round(0)
     for committed in reader.iterate_entries(max(1, first_round)):
-        yield describe_entry(reader.history, committed)
+        reverting_round = reader.history.scoreboard.find_reverting_round(committed.entry.round)
+        yield describe_entry(reader.history, committed) | ({"reverted_by": reverting_round} if reverting_round else {})
 
 
 def _print_csv(reader: SiteReader, first_round: int) -> None:
@@ -186,7 +187,8 @@ def _format_entry_row(entry: dict[str, Any]) -> list[object]:
     names_by_reason: dict[str, list[str]] = {}
     for exclusion in entry["excluded"]:
         names_by_reason.setdefault(exclusion["reason"], []).append(exclusion["member"])
-    notes = [format_change(change) for change in entry["changes"]]
+    notes = [f"reverted by round {entry['reverted_by']}"] if "reverted_by" in entry else []
+    notes += [format_change(change) for change in entry["changes"]]
     if entry["new_incarnations"]:
         notes.append(f"new data directory: {format_list(entry['new_incarnations'])}")
     notes += [f"{reason}: {format_list(names)}" for reason, names in names_by_reason.items()]
@@ -200,6 +202,7 @@ def _find_best_round(reader: SiteReader, first_round: int, metric: str, mode: st
         names = sorted(scoreboard.index.metric_names)
         hint = f"the recorded ones are {format_list(names)}" if names else "no trainer has passed base_model_metrics"
         scope = f" from {first_round} on" if first_round else ""
+        scope += " that is not reverted" if scoreboard.index.reverts else ""
         raise SwarmLedgerError(f"no round{scope} has the base model metric {metric!r}; {hint}")
     return best
 
@@ -208,6 +211,6 @@ def _print_best_round(best: dict[str, Any], as_json: bool) -> None:
     if as_json:
         print_json(best)
         return
-    print_fields({**best, "members_without_score": format_list(best["members_without_score"])})
+    print_fields(best | {field: format_list(best[field]) for field in ("members_without_score", "estimated_members")})
     if best["best_retained_round"] != best["round"]:
         print_line(f"The retention policy has pruned the model of round {best['round']}.")

@@ -56,7 +56,7 @@ def audit_command(site_directory: Path, model_path: Path, output_path: Path, as_
         model_round = find_model_round(reader, digest.model_hash)
         with show_progress("Verifying entries", model_round) as advance:
             bundle = create_bundle(reader, model_round, advance)
-        write_bundle(output_path, bundle, reader.iterate_encoded_entries(model_round))
+        write_bundle(output_path, bundle, reader.iterate_encoded_entries(bundle.summary["last_round"]))
     _print_summary(bundle.summary, as_json, f"Check it anywhere with `swarmledger verify --bundle {output_path}`.")
 
 
@@ -135,19 +135,23 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
     print_fields({name: summary[name] for name in ("study_id", "study", "round", "model_hash")})
     if frozen_tensors := summary.get("frozen_tensors"):
         print_line(f"The model depends on {len(frozen_tensors)} frozen local tensors; the bundle has their hashes.")
+    if reverting_round := summary.get("reverted_by"):
+        print_line(f"Round {reverting_round} reverted this model: the study did not continue from it.")
     if predecessor := summary["predecessor"]:
         print_line(f"The initial model is from round {predecessor['round']} of the study {predecessor['study_id']}.")
     columns = ("member", "fingerprint", "update_count", "first_round", "last_round", "last_sample_count")
     rows = [[contributor[column] for column in columns] for contributor in summary["contributors"]]
     print_table([[column.upper().replace("_", " ") for column in columns], *rows])
     if evaluations := summary.get("evaluations"):
-        rows = [
-            [
-                item["member"],
-                item["sample_count"],
-                " ".join(f"{name}={value:g}" for name, value in item["metrics"].items()),
-            ]
-            for item in evaluations
-        ]
+        rows = [row for evaluation in evaluations for row in _format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])
     print_line(conclusion)
+
+
+def _format_score_rows(evaluation: dict[str, Any]) -> list[list[Any]]:
+    """Return one row for each sample count of a site's metrics."""
+    texts_by_count: dict[int | None, list[str]] = {}
+    for name, value in evaluation["metrics"].items():
+        count = evaluation.get("sample_counts", {}).get(name, evaluation["sample_count"])
+        texts_by_count.setdefault(count, []).append(f"{name}={value:g}")
+    return [[evaluation["member"], count, " ".join(texts)] for count, texts in texts_by_count.items()]

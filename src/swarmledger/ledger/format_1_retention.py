@@ -8,7 +8,7 @@ from collections.abc import Container
 import msgspec
 
 from swarmledger.ledger.entry import Entry
-from swarmledger.ledger.scores import Report, average_metrics
+from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import Retention
 from swarmledger.ledger.signing import Key
 
@@ -16,7 +16,7 @@ from swarmledger.ledger.signing import Key
 class Format1Retention(msgspec.Struct):
     """It is encodable, because a peer that has just been upgraded saves a snapshot before its first own entry."""
 
-    latest_reports: dict[Key, Report] = {}
+    latest_reports: dict[Key, tuple[int, dict[str, float]]] = {}
     scores: dict[int, dict[str, float]] = {}
     policy: Retention = Retention()
     retained_rounds: set[int] = msgspec.field(default_factory=lambda: {0})
@@ -46,11 +46,11 @@ class Format1Retention(msgspec.Struct):
 
     def _score_previous_model(self, entry: Entry, members: Container[Key]) -> None:
         reports = {
-            update.signer: Report(update.sample_count, update.base_model_metrics)
+            update.signer: (update.sample_count, update.base_model_metrics)
             for update in entry.updates
             if update.base_model_metrics
         }
         self.latest_reports = {key: item for key, item in self.latest_reports.items() if key in members} | reports
-        if names := {name for report in reports.values() for name in report.metrics}:
+        if names := {name for _, metrics in reports.values() for name in metrics}:
             averages = average_metrics(self.latest_reports.values())
             self.scores[entry.round - 1] = {name: averages[name] for name in names}

@@ -188,9 +188,9 @@ class History:
         return self.departures[key].name if key in self.departures else None
 
     def is_recorded(self, evaluation: Evaluation) -> bool:
-        """Return whether an entry has `evaluation`, or one that supersedes it."""
+        """Return whether an entry has `evaluation`, or newer ones with all of its metrics."""
         is_committed = evaluation.round <= self.state.round
-        return is_committed and self.scoreboard.get_sequence(evaluation.signer, evaluation.round) >= evaluation.sequence
+        return is_committed and self.scoreboard.has_evaluation(evaluation)
 
     def _record_updates(self, entry: Entry, members: MemberSet) -> None:
         if revert := find_revert(entry.proposals):

@@ -5,15 +5,16 @@ because every member may have deleted it. The policy counts distinct models: a r
 """
 
 import itertools
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.format_1_retention import Format1Retention
+from swarmledger.ledger.keep_best import BestModels, BestModelsSnapshot
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard
-from swarmledger.ledger.settings import KeepBest, Retention
-from swarmledger.ledger.signing import Key
+from swarmledger.ledger.settings import Retention
 
 
 class RetentionSnapshot(msgspec.Struct):
@@ -21,6 +22,7 @@ class RetentionSnapshot(msgspec.Struct):
     policy: Retention | None
     candidates: list[bytes]
     format_1: Format1Retention
+    best: BestModelsSnapshot
 
 
 class RetainedModels:
@@ -36,25 +38,30 @@ class RetainedModels:
         self._policy: Retention | None = None
         self._candidates: dict[bytes, None] = {}
         """The models that the policy has yet to drop or to keep permanently, so that an entry does not rescan all."""
+        self.best = BestModels(scoreboard)
 
     def __contains__(self, model_hash: object) -> bool:
         return model_hash in self._rounds
 
     def create_snapshot(self) -> RetentionSnapshot:
-        """The result shares the state of format 1, so it must be encoded before the next entry."""
-        return RetentionSnapshot(list(self._rounds.values()), self._policy, list(self._candidates), self._format_1)
+        """The result shares state with this object, so it must be encoded before the next entry."""
+        rounds = list(self._rounds.values())
+        return RetentionSnapshot(
+            rounds, self._policy, list(self._candidates), self._format_1, self.best.create_snapshot()
+        )
 
     def restore_snapshot(self, snapshot: RetentionSnapshot, model_hashes: Sequence[bytes]) -> None:
         self._rounds = {model_hashes[rounds[0]]: rounds for rounds in snapshot.rounds}
         self.model_hashes = {number: model_hashes[number] for number in sorted(itertools.chain(*snapshot.rounds))}
         self._policy, self._format_1 = snapshot.policy, snapshot.format_1
         self._candidates = dict.fromkeys(snapshot.candidates)
+        self.best.restore_snapshot(snapshot.best, self._rounds)
 
     def has_score(self, metric: str) -> bool:
         rounds = reversed(self.model_hashes) if metric in self._scoreboard.index.metric_names else ()
         return any(self._scoreboard.get_values(number, metric) for number in rounds)
 
-    def add_entry(self, entry: Entry, members: Container[Key], policy: Retention) -> list[tuple[int, bytes]]:
+    def add_entry(self, entry: Entry, members: MemberSet, policy: Retention) -> list[tuple[int, bytes]]:
         """Retain the model of `entry`, and return the (round, model hash) pairs that `policy` drops.
 
         The scoreboard already includes `entry`. `members` are those of its round.
@@ -62,48 +69,36 @@ class RetainedModels:
         self.model_hashes[entry.round] = entry.model_hash
         rounds = self._rounds[entry.model_hash] = self._rounds.pop(entry.model_hash, [])
         rounds.append(entry.round)
+        self.best.add_entry(entry, policy.keep_best)
         dropped: Iterable[int]
         if entry.format_version == 1:
             dropped = self._format_1.add_entry(entry, members, policy)
         else:
             self._format_1 = Format1Retention()
-            dropped = [number for value in self._select_dropped_models(entry, policy) for number in self._rounds[value]]
+            dropped_hashes = self._select_dropped_models(entry, members, policy)
+            dropped = [number for model_hash in dropped_hashes for number in self._rounds[model_hash]]
         return [(round_number, self._drop_round(round_number)) for round_number in sorted(dropped)]
 
-    def _select_dropped_models(self, entry: Entry, policy: Retention) -> list[bytes]:
+    def _select_dropped_models(self, entry: Entry, members: MemberSet, policy: Retention) -> list[bytes]:
         if policy != self._policy:
             self._policy, self._candidates = policy, dict.fromkeys(() if policy.keeps_everything else self._rounds)
         if policy.keeps_everything:
             return []
         self._candidates[entry.model_hash] = None
-        # The metric may be misspelled, and any model may be the best by the intended one.
-        if policy.keep_best and policy.keep_best.metric not in self._scoreboard.index.metric_names:
-            return []
-        protected = {self._checkpoint_hash, *itertools.islice(reversed(self._rounds), policy.keep_last or 1)}
+        newest_hashes = list(itertools.islice(reversed(self._rounds), policy.keep_last or 1))
+        protected = {self._checkpoint_hash, *newest_hashes}
         protected.update(self.model_hashes[number] for number in entry.pinned_rounds if number in self.model_hashes)
+        if policy.keep_best is not None:
+            models = {model_hash: self._rounds[model_hash] for model_hash in self._candidates}
+            protected |= self.best.rank_models(models, newest_hashes, members)
         dropped = []
         for model_hash in [value for value in self._candidates if value not in protected]:
-            if policy.keep_best is None or not self._is_among_best(model_hash, policy.keep_best, entry.model_hash):
+            if not self.best.is_among_best(model_hash):
+                self.best.discard_model(model_hash)
                 del self._candidates[model_hash]
                 if not (policy.keep_every and any(item % policy.keep_every == 0 for item in self._rounds[model_hash])):
                     dropped.append(model_hash)
         return dropped
-
-    def _is_among_best(self, model_hash: bytes, keep_best: KeepBest, newest_hash: bytes) -> bool:
-        """Return whether the model has a score, and fewer than `keep_best.count` retained models beat it.
-
-        The newest model beats none, because most sites report on it only with their next updates.
-        """
-        round_number, metric = self._rounds[model_hash][-1], keep_best.metric
-        if not self._scoreboard.get_values(round_number, metric):
-            return False
-        candidates = (self._rounds[value][-1] for value in self._candidates if value not in (model_hash, newest_hash))
-        winners = (
-            candidate
-            for candidate in candidates
-            if self._scoreboard.is_better(candidate, round_number, metric, keep_best.mode)
-        )
-        return len(list(itertools.islice(winners, keep_best.count))) < keep_best.count
 
     def _drop_round(self, round_number: int) -> bytes:
         model_hash = self.model_hashes.pop(round_number)

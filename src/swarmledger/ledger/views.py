@@ -19,7 +19,7 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
-from swarmledger.ledger.scores import Scoreboard
+from swarmledger.ledger.scores import Scoreboard, SiteScores
 from swarmledger.ledger.signing import format_fingerprint
 
 _UNIX_EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
@@ -116,11 +116,23 @@ def describe_change(change: Change) -> dict[str, Any]:
 def describe_evaluations(history: History, scoreboard: Scoreboard, round_number: int) -> list[dict[str, Any]]:
     """Describe each site's score of a committed round's model, in the order of the names."""
     descriptions = [
-        {"member": name, "sample_count": report.sample_count, "metrics": report.metrics}
-        for key, report in scoreboard.get_reports(round_number).items()
+        describe_site_scores(name, scores)
+        for key, scores in scoreboard.get_site_scores(round_number).items()
         if (name := history.find_name(key)) is not None
     ]
     return sorted(descriptions, key=lambda description: str(description["member"]))
+
+
+def describe_site_scores(name: str, scores: SiteScores) -> dict[str, Any]:
+    """`sample_count` is the count that all metrics share. If they differ, `sample_counts` has that of each."""
+    counts = {metric: report.sample_count for metric, report in scores.items()}
+    is_uniform = len(set(counts.values())) == 1
+    return {
+        "member": name,
+        "sample_count": next(iter(counts.values())) if is_uniform else None,
+        "metrics": {metric: report.metrics[metric] for metric, report in scores.items()},
+        **({} if is_uniform else {"sample_counts": counts}),
+    }
 
 
 def describe_best_round(
@@ -130,19 +142,21 @@ def describe_best_round(
     mode: str,
     first_round: int = 0,
 ) -> dict[str, Any] | None:
-    """Describe the best model since `first_round`, if any has `metric`."""
+    """Describe the best model since `first_round`, if one that is not reverted has `metric`."""
     round_numbers = range(first_round, len(scoreboard.origin_rounds))
     if (best_round := scoreboard.find_best_round(metric, mode, round_numbers)) is None:
         return None
     scoring_keys, members = scoreboard.get_values(best_round, metric), history.get_members(best_round + 1)
     retained_rounds = (number for number in round_numbers if history.model_hashes[number] in history.retained)
     is_retained = history.model_hashes[best_round] in history.retained
+    estimated_keys = scoreboard.find_estimated_keys(history.state.members, best_round, metric)
     return {
         "round": best_round,
         "metric": metric,
         "mode": mode,
         "value": scoreboard.compute_scores(history.state.members, best_round, best_round)[best_round][metric],
         "members_without_score": [member.name for member in members if member.key not in scoring_keys],
+        "estimated_members": [member.name for member in history.state.members if member.key in estimated_keys],
         "model_hash": history.model_hashes[best_round].hex(),
         "best_retained_round": best_round if is_retained else scoreboard.find_best_round(metric, mode, retained_rounds),
     }
@@ -168,6 +182,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]
         "step_count": update.step_count,
         "metrics": update.metrics,
         "base_model_metrics": update.base_model_metrics,
+        **({"evaluation_sample_count": update.evaluation_sample_count} if update.evaluation_sample_count else {}),
         # JSON has no infinity.
         "distance": update.distance if math.isfinite(update.distance) else None,
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),

@@ -97,8 +97,12 @@ class Gossip:
         """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
         history = self._history
         async with self._signing_lock:
-            own = [item.sequence for item in self.pending.evaluations.values() if item.signer == self._signer.key]
-            sequence = self._choose_sequence([*own, history.scoreboard.get_sequence(self._signer.key, round_number)])
+            if not self._has_synchronized:
+                # The sequence must exceed those that a lost disk had signed, even if the clock was set back.
+                await self.synchronize_records()
+            pending = [item for item in self.pending.evaluations.values() if item.signer == self._signer.key]
+            recorded = history.scoreboard.list_site_reports(self._signer.key, round_number)
+            sequence = self._choose_sequence([item.sequence for item in pending] + [item.sequence for item in recorded])
             model_hash = history.model_hashes[round_number]
             weight = sample_count or history.sample_counts.get(self._signer.key, 1)
             unsigned = Evaluation(

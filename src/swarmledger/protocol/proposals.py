@@ -13,6 +13,7 @@ from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
 from swarmledger.ledger.governance import JoinChange, Proposal, SignedApprovals, compute_proposal_id, is_approved
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import Member
+from swarmledger.ledger.reports import create_report, is_superseded
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest
 
@@ -41,19 +42,20 @@ class PendingProposals:
         """The superseded proposals and evaluations, and the declarations of former members. The caller clears it."""
         self._history = history
         self._records: dict[bytes, PendingRecord] = {}
-        self._evaluations: dict[tuple[int, Key], Evaluation] = {}
+        self._evaluations: dict[tuple[int, Key], list[Evaluation]] = {}
+        """By round and signer. Each has a metric that no newer one names."""
         self.add_records(self.select_new_records(records))
         self.discarded += [item for item in records if self._get_record_id(item) not in self._records]
 
     @property
     def evaluations(self) -> dict[bytes, Evaluation]:
         """By ID, the oldest round first."""
-        return {get_evaluation_id(item): item for _, item in sorted(self._evaluations.items())}
+        return {get_evaluation_id(item): item for slot in sorted(self._evaluations) for item in self._evaluations[slot]}
 
     def select_new_records(self, records: Iterable[PendingRecord]) -> list[PendingRecord]:
         """Return the newest versions of `records` that are unknown, without the proposals that nobody approves."""
         declarations: dict[Key, SignedApprovals] = {}
-        evaluations: dict[tuple[int, Key], Evaluation] = {}
+        evaluations: dict[bytes, Evaluation] = {}
         proposals: dict[bytes, Proposal] = {}
         state = self._history.state
         for record in filter(self.is_newer, records):
@@ -62,8 +64,8 @@ class PendingProposals:
             elif isinstance(record, SignedApprovals):
                 if _supersedes(record, declarations.get(record.signer)):
                     declarations[record.signer] = record
-            elif _supersedes(record, evaluations.get((record.round, record.signer))):
-                evaluations[record.round, record.signer] = record
+            else:
+                evaluations[get_evaluation_id(record)] = record
         all_declarations = (self.declarations | declarations).values() if proposals else ()
         approved_ids = [key for key in proposals if any(key in item.proposal_ids for item in all_declarations)]
         return [*declarations.values(), *map(proposals.__getitem__, approved_ids), *evaluations.values()]
@@ -73,8 +75,7 @@ class PendingProposals:
         if isinstance(record, SignedApprovals):
             return record.signer in state.members and _supersedes(record, self.declarations.get(record.signer))
         if isinstance(record, Evaluation):
-            is_superseding = _supersedes(record, self._evaluations.get((record.round, record.signer)))
-            return is_superseding and not self._history.is_recorded(record)
+            return self._has_new_metric(record, self._evaluations.get((record.round, record.signer), ()))
         return self._is_applicable(record) and compute_proposal_id(state.study_id, record) not in self.proposals
 
     def add_records(self, records: Collection[PendingRecord]) -> None:
@@ -85,10 +86,9 @@ class PendingProposals:
             elif isinstance(record, SignedApprovals):
                 self._add_declaration(record)
             elif isinstance(record, Evaluation):
-                if previous := self._evaluations.get((record.round, record.signer)):
-                    self._discard_record(previous)
-                self._evaluations[record.round, record.signer] = record
+                self._evaluations.setdefault((record.round, record.signer), []).append(record)
                 self._index_record(record, 1)
+                self._discard_evaluations((record.round, record.signer))
             else:
                 proposal_id = compute_proposal_id(self._history.state.study_id, record)
                 self.proposals[proposal_id] = record
@@ -106,8 +106,8 @@ class PendingProposals:
             self._discard_record(self.declarations.pop(key))
             for approvers in self.approvers.values():
                 approvers.discard(key)
-        for slot in [slot for slot, item in self._evaluations.items() if self._history.is_recorded(item)]:
-            self._discard_record(self._evaluations.pop(slot))
+        for slot in list(self._evaluations):
+            self._discard_evaluations(slot)
         for proposal_id, proposal in self.proposals.items():
             if not self._is_applicable(proposal):
                 self.approvers[proposal_id].clear()
@@ -138,6 +138,19 @@ class PendingProposals:
 
     def _is_applicable(self, proposal: Proposal) -> bool:
         return proposal.generation >= self._history.state.configuration.get_generation(proposal.change)
+
+    def _has_new_metric(self, evaluation: Evaluation, others: Iterable[Evaluation]) -> bool:
+        is_redundant = is_superseded(create_report(evaluation), map(create_report, others))
+        return not (is_redundant or self._history.is_recorded(evaluation))
+
+    def _discard_evaluations(self, slot: tuple[int, Key]) -> None:
+        """Discard those that an entry has recorded, or whose metrics are all in newer ones."""
+        evaluations = self._evaluations.pop(slot)
+        for evaluation in evaluations:
+            if self._has_new_metric(evaluation, (other for other in evaluations if other is not evaluation)):
+                self._evaluations.setdefault(slot, []).append(evaluation)
+            else:
+                self._discard_record(evaluation)
 
     def _add_declaration(self, declaration: SignedApprovals) -> None:
         declaration = msgspec.structs.replace(declaration, proposal_ids=_intern_ids(declaration.proposal_ids))
@@ -191,7 +204,7 @@ def get_evaluation_id(evaluation: Evaluation) -> bytes:
     return evaluation.signature[:_RECORD_ID_SIZE]
 
 
-def _supersedes(record: SignedApprovals | Evaluation, other: SignedApprovals | Evaluation | None) -> bool:
+def _supersedes(record: SignedApprovals, other: SignedApprovals | None) -> bool:
     return other is None or (record.sequence, record.signature) > (other.sequence, other.signature)
 
 

@@ -1,7 +1,8 @@
 """Audit bundles: the signed evidence of who contributed to a model.
 
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
-model, and a readable summary.
+model, and a readable summary. It has later entries only up to the admission of a site that scored the model, or up to
+the last revert that decides whether the study continued from the model.
 Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed.
 """
 
@@ -18,10 +19,12 @@ from swarmledger.ledger.format_1 import ENTRY_VIEW_FIELDS
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
-from swarmledger.ledger.scores import Scoreboard
-from swarmledger.ledger.signing import Key, format_fingerprint, verify_record
+from swarmledger.ledger.reverts import list_reverted_ranges
+from swarmledger.ledger.signing import Key, format_fingerprint
+from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
-from swarmledger.ledger.views import describe_entry, describe_evaluations, describe_genesis
+from swarmledger.ledger.views import describe_entry, describe_genesis
+from swarmledger.site.audit_scores import ModelScores, collect_scores, find_last_admission, summarize_scores
 from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_bundle
 from swarmledger.site.entry_verification import decode_entry, verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
@@ -37,36 +40,12 @@ class Outline(NamedTuple):
     reverts: dict[int, int]
     """The target of each round that reverts, in ascending order."""
 
-    def list_undone_ranges(self) -> list[range]:
-        """Return the rounds that the last model does not descend from."""
-        ranges, last_round = [], self.entry_count
-        for round_number, target_round in reversed(self.reverts.items()):
-            if round_number <= last_round:
-                ranges.append(range(target_round + 1, round_number))
-                last_round = target_round
-        return ranges
 
-
-class ModelScores(NamedTuple):
-    """The signed records that score one model: evaluations, and the updates that were trained from it."""
-
-    evaluations: Sequence[Evaluation] = ()
-    next_updates: Sequence[UpdateHeader] = ()
-
-
-def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
-    """Omit the sites that joined after `model_round`, because the bundle's entries do not name their keys."""
-    model_hash, members = reader.history.model_hashes[model_round], reader.history.get_members(model_round + 1)
-    evaluations = [item for item in reader.pending_evaluations if not reader.history.is_recorded(item)]
-    updates: list[UpdateHeader] = []
-    for committed in reader.iterate_entries(model_round + 1):
-        evaluations += (item for item in committed.entry.evaluations if item.model_hash == model_hash)
-        if committed.entry.updates and committed.entry.updates[0].base_model_hash == model_hash:
-            updates += committed.entry.updates
-    return ModelScores(
-        [item for item in evaluations if item.model_hash == model_hash and item.signer in members],
-        [item for item in updates if item.base_model_metrics and item.signer in members],
-    )
+class _AuditedModel(NamedTuple):
+    state: StudyState
+    """The state after the model's round."""
+    names: dict[Key, str]
+    """The members after that round, and after each later one of the bundle."""
 
 
 def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
@@ -79,13 +58,15 @@ def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
 
 
 def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCallback = ignore_progress) -> Bundle:
-    scores, reverts = collect_scores(reader, model_round), {}
-    for round_number in reader.history.change_rounds:
-        if round_number <= model_round:
-            if revert := find_revert(next(reader.iterate_entries(round_number)).entry.proposals):
-                reverts[round_number] = revert.round
-    contents = reader.iterate_encoded_entries(model_round)
-    summary = _summarize_entries(reader.genesis, contents, Outline(model_round, reverts), scores, on_progress)
+    """The bundle's entries end with `summary["last_round"]`."""
+    scores, reverts = collect_scores(reader, model_round), reader.history.scoreboard.index.reverts
+    last_round = find_last_admission(reader.history, model_round, scores)
+    if any(target_round < model_round < round_number for round_number, target_round in reverts.items()):
+        last_round = max(last_round, *reverts)
+    outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})
+    contents = reader.iterate_encoded_entries(last_round)
+    summary, model = _summarize_entries(reader.genesis, contents, outline, model_round, on_progress)
+    summary["evaluations"] = summarize_scores(model.state, model.names, scores, LEDGER_FORMAT_VERSION)
     encoded_scores = ([encode_value(record) for record in records] for records in scores)
     return Bundle(LEDGER_FORMAT_VERSION, summary, format_genesis(reader.genesis), *encoded_scores)
 
@@ -107,7 +88,13 @@ def verify_bundle(
         _decode_records(bundle.evaluations, Evaluation, "an evaluation"),
         _decode_records(bundle.next_updates, UpdateHeader, "an update"),
     )
-    summary = _summarize_entries(genesis, iterate_bundle_entries(path, {}), outline, scores, on_progress)
+    model_round = bundle.summary.get("round") if bundle.format_version >= 3 else outline.entry_count
+    if type(model_round) is not int or not 0 <= model_round <= outline.entry_count:
+        raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
+    summary, model = _summarize_entries(genesis, iterate_bundle_entries(path, {}), outline, model_round, on_progress)
+    summary["evaluations"] = summarize_scores(model.state, model.names, scores, bundle.format_version)
+    if bundle.format_version <= 2:
+        del summary["last_round"], summary["reverted_by"]
     if bundle.format_version == 1:
         del summary["evaluations"]
         summary["entry"] = {field: summary["entry"][field] for field in ENTRY_VIEW_FIELDS}
@@ -124,28 +111,23 @@ def _decode_records(contents: Sequence[bytes], record_type: type[RecordT], subje
         raise SwarmLedgerError(f"{subject} is malformed: {error}") from None
 
 
-def _summarize_scores(history: History, scores: ModelScores) -> list[dict[str, Any]]:
-    state, scoreboard = history.state, Scoreboard()
-    records: list[tuple[Evaluation | UpdateHeader, bytes]] = [(item, item.model_hash) for item in scores.evaluations]
-    records += ((item, item.base_model_hash) for item in scores.next_updates)
-    for record, model_hash in records:
-        if model_hash != state.model_hash or record.signer not in state.members:
-            raise SwarmLedgerError(f"a score is not one of a member for the model of round {state.round}")
-        if not verify_record(state.study_id, record):
-            raise SwarmLedgerError(f"the score of {history.find_name(record.signer)!r} has an invalid signature")
-    scoreboard.add_reports(0, scores.next_updates, scores.evaluations)
-    return describe_evaluations(history, scoreboard, 0)
-
-
 def _summarize_entries(
-    genesis: Genesis, contents: Iterable[bytes], outline: Outline, scores: ModelScores, on_progress: ProgressCallback
-) -> dict[str, Any]:
+    genesis: Genesis, contents: Iterable[bytes], outline: Outline, model_round: int, on_progress: ProgressCallback
+) -> tuple[dict[str, Any], _AuditedModel]:
     """Verify the entries. There is one contributor per key, because a replacement may keep its predecessor's name."""
-    history, undone_ranges, reverts = History(genesis), outline.list_undone_ranges(), {}
+    history, reverts = History(genesis), {}
+    undone_ranges = list_reverted_ranges({key: value for key, value in outline.reverts.items() if key <= model_round})
+    undone_ranges.append(range(model_round + 1, outline.entry_count + 1))
+    entry_view, later_names, entry_count = describe_genesis(history), dict[Key, str](), 0
     contributors: dict[Key, dict[str, Any]] = {}
-    committed = None
     for state, committed in verify_entries(history.state, contents):
-        entry = committed.entry
+        entry, entry_count = committed.entry, entry_count + 1
+        if entry.round == model_round:
+            history.start_at_state(state, {})
+            history.append_entry(entry)
+            entry_view = describe_entry(history, committed)
+        elif entry.round > model_round and entry.changes_members:
+            later_names |= {member.key: member.name for member in apply_entry(state, entry).members}
         if revert := find_revert(entry.proposals):
             reverts[entry.round] = revert.round
         for update in () if any(entry.round in rounds for rounds in undone_ranges) else entry.updates:
@@ -161,13 +143,12 @@ def _summarize_entries(
                 contributor["update_count"] += 1
                 contributor["last_round"], contributor["last_sample_count"] = entry.round, update.sample_count
         on_progress(1)
-    if committed is not None:
-        history.start_at_state(state, {})
-        history.append_entry(committed.entry)
-    if (history.state.round, reverts) != outline:
+    if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
+    names = later_names | {member.key: member.name for member in history.state.members}
+    reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
     frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
-    return {
+    summary = {
         "study_id": history.state.study_id.hex(),
         "study": history.state.settings.name,
         "round": history.state.round,
@@ -175,6 +156,8 @@ def _summarize_entries(
         "predecessor": format_genesis(genesis)["predecessor"],
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
-        "evaluations": _summarize_scores(history, scores),
-        "entry": describe_entry(history, committed) if committed else describe_genesis(history),
+        "last_round": entry_count,
+        "reverted_by": next(iter(reverting_rounds), None),
+        "entry": entry_view,
     }
+    return summary, _AuditedModel(history.state, names)

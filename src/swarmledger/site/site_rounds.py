@@ -7,7 +7,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.views import describe_evaluations
 
-METRIC_GROUPS = ("metrics", "base_model_metrics", "evaluation")
+METRIC_GROUPS = ("metrics", "base_model_metrics", "evaluation", "evaluation_sample_count")
 
 
 class SiteRound(NamedTuple):
@@ -22,8 +22,12 @@ class SiteRound(NamedTuple):
     evaluation_sample_count: int | None
     leader: str | None
     model_hash: str
+    reverted_by: int | None
     values: dict[tuple[str, str], float]
-    """By group and name. The group `evaluation` is the site's score of this round's model."""
+    """By group and name. The group `evaluation` is the site's score of this round's model.
+
+    The group `evaluation_sample_count` has each score's count if they differ, and the field is then None.
+    """
 
 
 def iterate_site_rounds(
@@ -36,7 +40,8 @@ def iterate_site_rounds(
         reports = {item["member"]: item for item in describe_evaluations(history, scoreboard, entry["round"])}
         for name in dict.fromkeys([*entry["members"], *reports]):
             update, report = updates.get(name, {}), reports.get(name, {})
-            tables = update | {"evaluation": report.get("metrics", {})}
+            counts = {metric: count for metric, count in report.get("sample_counts", {}).items() if count}
+            tables = update | {"evaluation": report.get("metrics", {}), "evaluation_sample_count": counts}
             yield SiteRound(
                 round=entry["round"],
                 proposed_at=entry["proposed_at"],
@@ -48,5 +53,6 @@ def iterate_site_rounds(
                 evaluation_sample_count=report.get("sample_count"),
                 leader=entry["leader"],
                 model_hash=entry["model_hash"],
+                reverted_by=entry.get("reverted_by"),
                 values={(group, key): value for group in METRIC_GROUPS for key, value in tables.get(group, {}).items()},
             )

@@ -1,0 +1,67 @@
+"""The scores in an audit bundle: every signed record that scores its model."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.entry import Evaluation, UpdateHeader
+from swarmledger.ledger.history import History
+from swarmledger.ledger.scores import Scoreboard
+from swarmledger.ledger.signing import Key, verify_record
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.views import describe_site_scores
+from swarmledger.site.reader import SiteReader
+
+
+class ModelScores(NamedTuple):
+    """The signed records that score one model: evaluations, and the updates that were trained from it."""
+
+    evaluations: Sequence[Evaluation] = ()
+    next_updates: Sequence[UpdateHeader] = ()
+
+
+def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
+    model_hash = reader.history.model_hashes[model_round]
+    evaluations = [item for item in reader.pending_evaluations if not reader.history.is_recorded(item)]
+    updates: list[UpdateHeader] = []
+    for committed in reader.iterate_entries(model_round + 1):
+        evaluations += (item for item in committed.entry.evaluations if item.model_hash == model_hash)
+        updates += (item for item in committed.entry.updates if item.base_model_hash == model_hash)
+    return ModelScores(
+        [item for item in evaluations if item.model_hash == model_hash],
+        [item for item in updates if item.base_model_metrics],
+    )
+
+
+def find_last_admission(history: History, model_round: int, scores: ModelScores) -> int:
+    """Return the round, from `model_round` on, up to which the entries name the key of every site in `scores`."""
+    records: Iterable[Evaluation | UpdateHeader] = (*scores.evaluations, *scores.next_updates)
+    unnamed_keys = {record.signer for record in records}
+    for round_number in [model_round, *(number for number in history.membership_rounds if number > model_round)]:
+        unnamed_keys.difference_update(history.get_members(round_number + 1).keys)
+        if not unnamed_keys:
+            return round_number
+    raise SwarmLedgerError(f"the model of round {model_round} has a score of a site that no entry admits")
+
+
+def summarize_scores(
+    state: StudyState, names: Mapping[Key, str], scores: ModelScores, format_version: int
+) -> list[dict[str, Any]]:
+    """Verify the scores of the model of `state`. `names` has the members of that and of the bundle's later rounds."""
+    records: list[tuple[Evaluation | UpdateHeader, bytes]] = [(item, item.model_hash) for item in scores.evaluations]
+    records += ((item, item.base_model_hash) for item in scores.next_updates)
+    for record, model_hash in records:
+        if model_hash != state.model_hash or record.signer not in names or record.round < 0:
+            raise SwarmLedgerError(f"a score is not one of a member for the model of round {state.round}")
+        if not verify_record(state.study_id, record):
+            raise SwarmLedgerError(f"the score of {names[record.signer]!r} has an invalid signature")
+    scoreboard = Scoreboard()
+    scoreboard.add_reports(0, [record for record, _ in records])
+    descriptions = []
+    for key, site_scores in scoreboard.get_site_scores(0, is_format_2=format_version <= 2).items():
+        descriptions.append(describe_site_scores(names[key], site_scores))
+        if format_version <= 2:
+            # That format stated one count for all metrics: the newest evaluation's, or else the training set's.
+            descriptions[-1].pop("sample_counts", None)
+            descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].weight
+    return sorted(descriptions, key=lambda description: str(description["member"]))
