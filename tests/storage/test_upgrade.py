@@ -27,8 +27,8 @@ GAMMA_ADDRESS = "127.80.59.1", 17059
 class StoredCluster(Cluster):
     """The fixture's sites on free ports."""
 
-    def __init__(self, directory):
-        super().__init__(shutil.copytree(FIXTURE_PATH, directory))
+    def __init__(self, directory, fixture_path=FIXTURE_PATH):
+        super().__init__(shutil.copytree(fixture_path, directory))
         self.peers = [PeerProcess(directory / name) for name in ("alpha", "beta", "delta")]
         ports = [self.ports.reserve(2) for _ in self.peers]
         self.addresses = [f"127.0.0.1:{port}" for port in ports]
