@@ -60,7 +60,13 @@ async def _run_with_recovery(site: Site, is_restored: bool) -> None:
 
 async def _run_once(site: Site, is_restored: bool) -> None:
     config = PeerConfig(
-        site.config.name, site.read_private_key(), site.config.address, tuple(site.config.seeds), is_restored
+        site.config.name,
+        site.read_private_key(),
+        site.config.address,
+        tuple(site.config.seeds),
+        is_restored,
+        bool(site.config.require_secure_aggregation),
+        site.config.require_min_updates or 1,
     )
     genesis, runtime = site.read_genesis(), ThreadRuntime()
     network = TlsNetwork(config.private_key, site.config.listen, site.config.get_proxy())

@@ -30,7 +30,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 _STATUS_CODES = {
     400: ("bad_request",),
     401: ("unauthorized",),
-    403: ("forbidden", "not_member"),
+    403: ("forbidden", "not_member", "requirement_unmet"),
     404: ("not_found", "not_committed"),
     408: ("upload_interrupted",),
     409: ("stale_round", "future_round", "wrong_base_model", "conflicting_update", "finished", "forked", "lost_state"),

@@ -102,6 +102,8 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         raise RequestError("wrong_base_model", f"round {request.round} starts from model {expected}, not {actual}")
     if state.configuration.is_paused:
         raise RequestError("paused", "the study is paused")
+    if cause := peer.config.find_unmet_requirement(state):
+        raise RequestError("requirement_unmet", f"the update for round {request.round} stays at this site: {cause}")
 
 
 def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:

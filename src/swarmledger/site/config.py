@@ -2,14 +2,14 @@
 
 import zlib
 from collections.abc import Callable
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
 from swarmledger.documents import convert_document
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import PUBLIC_MODE, SECRET_MODE
-from swarmledger.ledger.members import normalize_name, split_address
+from swarmledger.ledger.members import MAX_MEMBER_COUNT, normalize_name, split_address
 from swarmledger.site.addresses import join_address
 from swarmledger.transport.network import describe_error
 from swarmledger.transport.proxy import Proxy, parse_proxy
@@ -26,6 +26,8 @@ _COMMENTS = {
     "api_listen": "The HTTP API for trainers and commands. It is not encrypted.",
     "seeds": "Addresses of current members, for when the known addresses are outdated.",
     "proxy": "The HTTP proxy through which this peer dials. With a password, this file must not be world-readable.",
+    "require_secure_aggregation": "Refuse this site's updates while the study's secure_aggregation is off.",
+    "require_min_updates": "Refuse this site's updates while the study's min_updates is lower.",
 }
 
 
@@ -36,6 +38,8 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     api_listen: str
     seeds: list[str] = []
     proxy: str | None = None
+    require_secure_aggregation: bool | None = None
+    require_min_updates: Annotated[int, msgspec.Meta(ge=1, le=MAX_MEMBER_COUNT)] | None = None
 
     def __repr__(self) -> str:
         """Omit `proxy`, which may hold a password."""
