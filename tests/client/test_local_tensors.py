@@ -120,6 +120,9 @@ def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_pat
         return restarted_model.state_dict()
 
     torch.testing.assert_close(restart_trainer(), model.state_dict(), rtol=0, atol=0)
+    frozen_model = create_network(1).requires_grad_(False)
+    SwarmCallback(frozen_model, site, sample_count=1, local_tensors=patterns).on_train_begin()
+    assert torch.equal(frozen_model[2].bias, model[2].bias)
     (path,) = site.glob("local-tensors-*")
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(SwarmLedgerError, match=r"cannot read.*delete the file"):
@@ -130,6 +133,20 @@ def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_pat
     monkeypatch.setenv("SWARMLEDGER_STATE_DIRECTORY", str(tmp_path / "absent"))
     with pytest.raises(SwarmLedgerError, match="set SWARMLEDGER_STATE_DIRECTORY"):
         restart_trainer()
+
+
+@pytest.mark.parametrize("has_weight_buffer", [False, True])
+def test_statistics_of_a_frozen_layer_without_parameters_are_compared(tmp_path, has_weight_buffer):
+    model, patterns = create_network(0), ["0.*", "1.*"]
+    model[1] = nn.BatchNorm1d(4, affine=False)
+    if has_weight_buffer:
+        del model[1].weight
+        model[1].register_buffer("weight", torch.ones(4))
+        model[0].requires_grad_(True)
+    save_model(model, tmp_path / "model", patterns)
+    model[1].running_var += 1
+    with pytest.raises(SwarmLedgerError, match=r"'1.running_var' has other values"):
+        load_model(model, tmp_path / "model", patterns)
 
 
 class WeightedLoss(nn.Module):

@@ -113,3 +113,14 @@ def test_saved_model_of_a_real_study_is_audited(found_study, tmp_path, kind, is_
         arguments = "--model", tmp_path / f"checkpoint-{round_number}"
         assert run_json_command("audit", site, *arguments, "--output", tmp_path / "bundle")["round"] == round_number
     run_command("verify", "--bundle", tmp_path / "bundle", *arguments)
+
+
+def test_fused_tensors_are_refused_and_the_remedy_works(tmp_path):
+    config = transformers.Dinov2Config(use_swiglu_ffn=True, image_size=8, patch_size=4, **TINY_SIZES)
+    save_model(model := transformers.Dinov2Model(config), tmp_path / "own")
+    genesis = describe_study(tmp_path / "own")
+    model.save_pretrained(tmp_path / "fused")
+    with pytest.raises(SwarmLedgerError, match="save_original_format=False"):
+        ModelFile(tmp_path / "fused", genesis)
+    model.save_pretrained(tmp_path / "split", save_original_format=False)
+    assert is_recognized(tmp_path / "split", genesis)

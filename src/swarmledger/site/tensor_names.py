@@ -17,7 +17,7 @@ from swarmledger.site.checkpoints import TensorLocation
 _MAX_RANKED_PAIR_COUNT = 1024
 _CONVERSION_ADVICE = (
     "if a framework has split, fused or converted tensors, load the file into the model, and pass the result of "
-    "swarmledger.torch.save_model with the study's local_tensors"
+    "swarmledger.torch.save_model with the study's local_tensors, or of save_pretrained(save_original_format=False)"
 )
 
 

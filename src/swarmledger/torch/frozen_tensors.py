@@ -45,9 +45,13 @@ def list_frozen_names(selection: TensorSelection) -> set[str]:
     """Return the local parameters that are not trained, and the running statistics of their layers."""
     local_names = selection.matched_names - selection.site_specific_names
     names = (local_names & selection.parameter_names) - selection.trainable_names
-    for name in local_names - selection.parameter_names:
-        if name.endswith(("running_mean", "running_var")) and f"{name.rpartition('.')[0]}.weight" in names:
-            names.add(name)
+    buffer_names = local_names - selection.parameter_names
+    is_wholly_frozen = bool(names) and local_names.isdisjoint(selection.trainable_names)
+    for prefix in [name.removesuffix("running_mean") for name in buffer_names if name.endswith("running_mean")]:
+        # The weight of torchvision's `FrozenBatchNorm2d` is a buffer, and a layer with `affine=False` has none.
+        has_frozen_weight = f"{prefix}weight" in names or f"{prefix}weight" in buffer_names
+        if has_frozen_weight or (is_wholly_frozen and f"{prefix}weight" not in selection.parameter_names):
+            names |= buffer_names & {f"{prefix}{name}" for name in ("weight", "bias", "running_mean", "running_var")}
     return names
 
 

@@ -69,7 +69,7 @@ class LocalTensorKeeper:
         if self._stored_names and not self._dry_run:
             state = get_state(self._module)
             tensors = {name: state[name].to("cpu", copy=True).contiguous() for name in self._stored_names}
-            write_file(self._get_path(), safetensors.torch.save(tensors), SECRET_MODE, overwrite=True)
+            write_file(self._get_writable_path(), safetensors.torch.save(tensors), SECRET_MODE, overwrite=True)
 
     def _check_random_tensors(self, catalog: TensorCatalog, file_names: Collection[str]) -> None:
         """An earlier release's study may run correctly on equal seeds, which its sites cannot verify."""
@@ -90,20 +90,27 @@ class LocalTensorKeeper:
                 names |= {name, f"{prefix}running_var", f"{prefix}num_batches_tracked"}
         return {name for name in names & selection.matched_names if is_dense_tensor(state.get(name))}
 
-    def _get_path(self) -> Path:
+    def _find_path(self) -> Path | None:
         directory = os.environ.get(STATE_DIRECTORY_VARIABLE) or self._site_directory
-        if directory is None or not os.access(Path(directory).expanduser(), os.W_OK):
-            raise SwarmLedgerError(
-                f"the trained local tensors must survive a restart, but {directory or 'the site directory'} is not "
-                f"writable for this trainer; set {STATE_DIRECTORY_VARIABLE} to a persistent, writable directory"
-            )
         name = f"local-tensors-{self._study['study_id'][:16]}-{self._study['member_key'][:16]}.safetensors"
-        return Path(directory).expanduser() / name
+        return None if directory is None else Path(directory).expanduser() / name
+
+    def _get_writable_path(self) -> Path:
+        path = self._find_path()
+        if path is None or not os.access(path.parent, os.W_OK):
+            problem = "has no site directory" if path is None else f"cannot write to {path.parent}"
+            raise SwarmLedgerError(
+                f"the trained local tensors must survive a restart, but this trainer {problem}; "
+                f"set {STATE_DIRECTORY_VARIABLE} to a persistent, writable directory"
+            )
+        return path
 
     def _read_stored_tensors(self) -> Tensors:
-        if not self._list_trained_names():
+        path, state = self._find_path(), get_state(self._module)
+        if self._list_trained_names():
+            path = self._get_writable_path()
+        elif path is None or not path.exists():
             return {}
-        path, state = self._get_path(), get_state(self._module)
         if not path.exists():
             if self._study["has_contributed"] and not self._dry_run:
                 logger.warning(

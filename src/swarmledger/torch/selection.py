@@ -19,7 +19,7 @@ import torch
 
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.roles import Patterns, list_bare_parameters, list_loss_constants, match_patterns
-from swarmledger.torch.saved_names import find_random_parameter_names, find_saved_names
+from swarmledger.torch.saved_names import find_random_parameter_names, find_saved_names, has_pretrained_model
 from swarmledger.torch.state import (
     Tensors,
     get_class_names,
@@ -34,6 +34,7 @@ from swarmledger.torch.state import (
 __all__ = ["FileMatch", "Patterns", "TensorSelection"]
 
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
+_FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
 _FILE_RECORD_ATTRIBUTE = "_swarmledger_file_record"
 
@@ -184,7 +185,8 @@ class TensorSelection:
             if not matches and file_name in self.saved_names:
                 matches = [self.saved_names[file_name]]
             if len(matches) != 1:
-                raise SchemaError(f"{describe_tensor(file_name)} of {subject} does not exist in the module")
+                advice = _FUSION_ADVICE if has_pretrained_model(self._module) else ""
+                raise SchemaError(f"{describe_tensor(file_name)} of {subject} does not exist in the module{advice}")
             names[file_name] = matches[0]
         return names
 
