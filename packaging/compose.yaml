@@ -38,10 +38,12 @@ services:
       HOME: /tmp
       SWARMLEDGER_URL: http://peer:7401
       SWARMLEDGER_TOKEN_FILE: /run/secrets/api_token
+      SWARMLEDGER_STATE_DIRECTORY: /state
     # The trainer gets the token and the training data, but not the site's key. The peer gets no training data.
     secrets: [api_token]
     volumes:
       - ${TRAINING_DATA:-/srv/training-data}:/data:ro
+      - /var/lib/swarmledger/trainer:/state
 
 secrets:
   api_token:
