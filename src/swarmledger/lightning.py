@@ -1,27 +1,37 @@
 """The callback for PyTorch Lightning: `Trainer(callbacks=[SwarmCallback(site, sample_count=n)])`.
 
 While it is active, the Trainer's validation and checkpoints use the last committed model, so a monitored score
-describes the weights that are saved with it.
+describes the weights that are saved with it. After `fit`, the Trainer has the script's settings again.
 """
 
 import importlib
 import importlib.util
-import math
 import os
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, Unpack
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.optimization import get_schedule_length, is_step_scheduler
+from swarmledger.torch.continuity import sample_parameters, select_sampled_parameters
+from swarmledger.torch.frameworks import NOMINAL_STEP_COUNT, FrameworkAdapter, is_metric_scheduler
+from swarmledger.torch.overrides import override_members, wrap_method
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
 
 __all__ = ["SwarmCallback"]
 
 _SHARDING_STRATEGIES = {"FSDPStrategy", "XLAFSDPStrategy", "DeepSpeedStrategy", "ModelParallelStrategy"}
-_AVERAGING_CALLBACKS = {"StochasticWeightAveraging", "WeightAveraging"}
-# Lightning sets this `max_epochs` for a script without limits, before any callback runs.
-_DEFAULT_MAX_EPOCHS = 1000
+_AVERAGING_PROBLEM = (
+    "would replace the study's model with an average of this site's local weights; remove it, and average the "
+    "committed models in on_merged_model"
+)
+_PROBLEM_BY_CALLBACK = {
+    "StochasticWeightAveraging": _AVERAGING_PROBLEM,
+    "WeightAveraging": _AVERAGING_PROBLEM,
+    "ModelPruning": "would give each site its own masks and tensor names; remove it, and prune the final model",
+}
+# Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs.
+_ABSENT_LIMITS = ((1000, -1), (-1, -1))
 
 
 def _create_base_class() -> type:
@@ -39,7 +49,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     """Trains the LightningModule in a study. `options` are those of `swarmledger.torch.SwarmCallback`.
 
     With `train_until_finished`, the study ends the training instead of `max_epochs` or `max_steps`, and the
-    learning-rate schedules are spread over the study. `swarm` is the PyTorch callback, from the start of training.
+    learning-rate schedules are spread over the study. `schedule_length` is their number of `step()` calls, if the
+    Trainer's settings do not give it. `swarm` is the PyTorch callback, from the start of training.
     """
 
     def __init__(
@@ -48,21 +59,19 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         *,
         sample_count: int,
         train_until_finished: bool = True,
+        schedule_length: int | None = None,
         **options: Unpack[torch_callback.CallbackOptions],
     ) -> None:
         self.swarm: torch_callback.SwarmCallback | None = None
-        self._site_directory = site_directory
-        self._sample_count = sample_count
-        self._train_until_finished = train_until_finished
-        self._options = options
-        self._is_training = False
+        self._adapter = FrameworkAdapter(site_directory, sample_count, train_until_finished, schedule_length, options)
+        self._limits: _TrainerLimits | None = None
         self._is_in_fit = False
         self._last_global_step = 0
-        self._validation_scope = ExitStack()
+        self._resumed_position = (0, 0)
 
     def __getstate__(self) -> dict[str, Any]:
         """Lightning pickles its callbacks for other processes, which cannot share the connection to the peer."""
-        return vars(self) | {"swarm": None}
+        return vars(self) | {"swarm": None, "_limits": None}
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
         if stage != "fit":
@@ -72,39 +81,47 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
                     "on_merged_model, call the module on the batches yourself"
                 )
             return
-        if trainer.fast_dev_run:
-            # It trains on the first batches only, which must not reach the study.
-            self._train_until_finished, self._options = False, self._options | {"dry_run": True}
         if get_class_names(trainer.strategy) & _SHARDING_STRATEGIES:
             raise SwarmLedgerError(f"the strategy is {type(trainer.strategy).__name__}: {SHARDING_REMEDY}")
         for callback in trainer.callbacks:
-            if get_class_names(callback) & _AVERAGING_CALLBACKS:
-                raise SwarmLedgerError(
-                    f"{type(callback).__name__} would replace the study's model with an average of this site's local "
-                    "weights; remove it, and average the committed models in on_merged_model"
-                )
-        self._script_limits = trainer.max_epochs, trainer.max_steps
+            for class_name in get_class_names(callback) & _PROBLEM_BY_CALLBACK.keys():
+                raise SwarmLedgerError(f"{type(callback).__name__} {_PROBLEM_BY_CALLBACK[class_name]}")
+        self._resumed_position = (trainer.current_epoch, trainer.global_step)
+        self._adapter.add_override(_restore_stop_conditions(trainer))
+        if self._adapter.train_until_finished and not trainer.fast_dev_run:
+            self._limits = _TrainerLimits(trainer, self._adapter.fetch_study_step_count())
+            self._adapter.add_override(self._limits.override_step_estimate())
 
     def on_load_checkpoint(self, trainer: Any, pl_module: Any, checkpoint: dict[str, Any]) -> None:
-        """A checkpoint of a study may lie beyond the script's limits."""
-        if trainer.state.fn == "fit":
-            self._extend_limits(trainer, checkpoint.get("epoch", 0), checkpoint.get("global_step", 0))
+        self._resumed_position = (checkpoint.get("epoch", 0), checkpoint.get("global_step", 0))
+
+    def on_fit_start(self, trainer: Any, pl_module: Any) -> None:
+        """A checkpoint of a study may lie beyond the script's limits, which `configure_optimizers` has seen by now."""
+        epoch_index, global_step = self._resumed_position
+        if self._limits is not None and global_step > 0:
+            self._limits.allow_next_epoch(epoch_index)
+            self._limits.allow_next_step(global_step)
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
-        swarm = self.swarm = torch_callback.SwarmCallback(
-            pl_module,
-            self._site_directory,
-            sample_count=self._sample_count,
-            optimizer=trainer.optimizers,
-            **self._options,
-        )
-        if self._train_until_finished:
-            self._attach_schedulers(trainer, swarm)
+        adapter = self._adapter
+        # `fast_dev_run` trains on the first batches only, which must not reach the study.
+        swarm = self.swarm = adapter.create_callback(pl_module, trainer.optimizers, bool(trainer.fast_dev_run))
+        for config in trainer.lr_scheduler_configs:
+            if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
+                adapter.follow_metric_scheduler(swarm, config.scheduler)
+            elif self._limits is not None:
+                adapter.attach_scheduler(swarm, config.scheduler, self._limits.infer_schedule_length(config))
+        for callback in trainer.early_stopping_callbacks:
+            adapter.call_once_per_model(swarm, callback, "_run_early_stopping_check")
         self._is_in_fit = True
         swarm.on_train_begin()
         # `on_save_checkpoint` is not called for a checkpoint with `weights_only`.
-        trainer.strategy.lightning_module_state_dict = swarm.get_committed_state_dict
-        self._is_training, self._last_global_step = True, trainer.global_step
+        get_state_dict = staticmethod(swarm.get_committed_state_dict)
+        adapter.add_override(override_members(trainer.strategy, lightning_module_state_dict=get_state_dict))
+        # The scope encloses the validation hooks of all callbacks, in any order.
+        validation_loop = trainer.fit_loop.epoch_loop.val_loop
+        adapter.add_override(wrap_method(validation_loop, "run", lambda: _validate_committed_model(swarm, pl_module)))
+        self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
 
     def on_train_batch_end(self, trainer: Any, pl_module: Any, outputs: Any, batch: Any, batch_idx: int) -> None:
@@ -112,63 +129,138 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         # During gradient accumulation, the gradients belong to the current weights.
         if trainer.global_step != self._last_global_step:
             self._last_global_step = trainer.global_step
+            _exit_if_terminated(trainer)
             self.swarm.on_batch_end()
         self._update_stop_conditions(trainer, self.swarm)
 
-    def on_validation_start(self, trainer: Any, pl_module: Any) -> None:
-        if self.swarm is not None and self._is_training:
-            self._validation_scope.enter_context(self.swarm.use_committed_model())
-
-    def on_validation_end(self, trainer: Any, pl_module: Any) -> None:
-        self._validation_scope.close()
+    def on_train_epoch_end(self, trainer: Any, pl_module: Any) -> None:
+        if self._limits is not None and not trainer.should_stop:
+            self._limits.allow_next_epoch(trainer.current_epoch)
 
     def on_train_end(self, trainer: Any, pl_module: Any) -> None:
         assert self.swarm is not None
         self.swarm.on_train_end()
-        self._release_trainer(trainer)
+        self._release_trainer()
 
     def on_exception(self, trainer: Any, pl_module: Any, exception: BaseException) -> None:
         """Leave the committed model in the module, for the checkpoints that are saved after an exception."""
+        self._release_trainer()
+
+    def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
+        """Lightning's `Tuner` ends its `fit` without another hook."""
+        self._release_trainer()
+
+    def _release_trainer(self) -> None:
         self._is_in_fit = False
-        if self.swarm is not None and self._is_training:
-            self._validation_scope.close()
-            pl_module.load_state_dict(self.swarm.get_committed_state_dict())
-            self._release_trainer(trainer)
-
-    def _release_trainer(self, trainer: Any) -> None:
-        self._is_training = self._is_in_fit = False
-        del trainer.strategy.lightning_module_state_dict
-
-    def _attach_schedulers(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
-        """A schedule without a length of its own stays with the script, unless the Trainer's limits give its length.
-
-        With manual optimization they do not, because the module decides how often it calls `step()`.
-        """
-        has_limits = self._script_limits != (_DEFAULT_MAX_EPOCHS, -1)
-        is_length_known = has_limits and trainer.lightning_module.automatic_optimization
-        trainer.fit_loop.max_epochs, trainer.fit_loop.epoch_loop.max_steps = self._script_limits
-        step_count = trainer.estimated_stepping_batches
-        steps_per_epoch = max(1, trainer.num_training_batches / trainer.accumulate_grad_batches)
-        epoch_count = trainer.max_epochs if trainer.max_steps == -1 else step_count / steps_per_epoch
-        for config in trainer.lr_scheduler_configs:
-            if is_step_scheduler(config.scheduler):
-                call_count = (step_count if config.interval == "step" else epoch_count) / config.frequency
-                length = get_schedule_length(config.scheduler) or (call_count if is_length_known else math.inf)
-                if 0 < length < math.inf:
-                    swarm.attach_scheduler(config.scheduler, math.ceil(length))
+        self._limits = None
+        self._adapter.overrides.close()
 
     def _update_stop_conditions(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
         if swarm.should_stop:
+            _exit_if_terminated(trainer)
             trainer.should_stop = True
             # The final model gets its validation and its checkpoint, in whichever epoch the study ends.
             trainer.check_val_every_n_epoch = trainer.check_val_every_n_epoch and 1
             trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps = 0, None
-        else:
-            self._extend_limits(trainer, trainer.current_epoch, trainer.global_step)
+        elif self._limits is not None:
+            self._limits.allow_next_step(trainer.global_step)
 
-    def _extend_limits(self, trainer: Any, epoch_index: int, global_step: int) -> None:
-        """Keep the limits just ahead of the training. Modules divide by them, so they are not set to -1."""
-        if self._train_until_finished and trainer.max_epochs not in (None, -1):
-            trainer.fit_loop.max_epochs = max(trainer.max_epochs, epoch_index + 2)
-        if self._train_until_finished and trainer.max_steps != -1:
-            trainer.fit_loop.epoch_loop.max_steps = max(trainer.max_steps, global_step + 1)
+
+class _TrainerLimits:
+    """The script's `max_epochs` and `max_steps` in a study that ends the training.
+
+    They are raised only once the training reaches them. Modules divide by them, so they are not set to -1.
+    """
+
+    def __init__(self, trainer: Any, study_step_count: int | None) -> None:
+        self._trainer = trainer
+        self._script_limits = (trainer.max_epochs, trainer.max_steps)
+        self._study_step_count = study_step_count
+        self._get_trainer_estimate = type(trainer).estimated_stepping_batches.fget
+        self._script_step_count: float | None = None
+        self._has_script_read_estimate = False
+
+    def override_step_estimate(self) -> Any:
+        """Make `trainer.estimated_stepping_batches`, from which scripts build schedules, the same at every site."""
+
+        def get_estimate(trainer: Any) -> float:
+            self._has_script_read_estimate = True
+            return self._get_step_count()
+
+        return override_members(self._trainer, estimated_stepping_batches=property(get_estimate))
+
+    def infer_schedule_length(self, config: Any) -> float | None:
+        """Return the number of `step()` calls of a scheduler, or None if that depends on the site's size."""
+        frequency: int = config.frequency
+        has_limits = self._script_limits not in _ABSENT_LIMITS
+        if self._study_step_count is None:
+            return NOMINAL_STEP_COUNT  # Only the warm-up is used.
+        if not self._trainer.lightning_module.automatic_optimization:
+            return self._get_step_count() if self._has_script_read_estimate else None
+        if config.interval == "epoch":
+            return self._script_limits[0] / frequency if has_limits and not self._is_limited_by_steps() else None
+        # Otherwise, the script may have computed a length from the size of its data set.
+        if self._has_script_read_estimate or not has_limits or self._get_step_count() == self._count_script_steps():
+            return self._get_step_count() / frequency
+        return None
+
+    def allow_next_epoch(self, epoch_index: int) -> None:
+        if self._trainer.max_epochs not in (None, -1):
+            self._trainer.fit_loop.max_epochs = max(self._trainer.max_epochs, epoch_index + 2)
+
+    def allow_next_step(self, global_step: int) -> None:
+        if self._trainer.max_steps != -1:
+            self._trainer.fit_loop.epoch_loop.max_steps = max(self._trainer.max_steps, global_step + 1)
+
+    def _get_step_count(self) -> float:
+        if self._study_step_count is None or self._is_limited_by_steps():
+            return self._count_script_steps()
+        return self._study_step_count
+
+    def _is_limited_by_steps(self) -> bool:
+        return bool(self._count_script_steps() == self._script_limits[1] != -1)
+
+    def _count_script_steps(self) -> float:
+        if self._script_step_count is None:
+            with _restore_stop_conditions(self._trainer):
+                self._trainer.fit_loop.max_epochs, self._trainer.fit_loop.epoch_loop.max_steps = self._script_limits
+                self._script_step_count = self._get_trainer_estimate(self._trainer)
+        assert self._script_step_count is not None
+        return self._script_step_count
+
+
+@contextmanager
+def _restore_stop_conditions(trainer: Any) -> Iterator[None]:
+    names_by_owner = {
+        trainer: ("check_val_every_n_epoch",),
+        trainer.fit_loop: ("min_epochs", "max_epochs"),
+        trainer.fit_loop.epoch_loop: ("min_steps", "max_steps"),
+    }
+    values = [(owner, name, getattr(owner, name)) for owner, names in names_by_owner.items() for name in names]
+    try:
+        yield
+    finally:
+        for owner, name, value in values:
+            setattr(owner, name, value)
+
+
+@contextmanager
+def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) -> Iterator[None]:
+    """A hook that leaves other weights in the module would write the committed model over the local training later."""
+    parameters = select_sampled_parameters(module)
+    with swarm.use_committed_model():
+        committed_sample = sample_parameters(parameters)
+        yield
+        # A forward pass may change single tensors, such as an embedding with `max_norm`.
+        if (sample_parameters(parameters) != committed_sample).float().mean() > 0.5 and not swarm.should_stop:
+            raise SwarmLedgerError(
+                "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
+                "the committed model, so restore them in on_validation_end, or change them in a training hook"
+            )
+
+
+def _exit_if_terminated(trainer: Any) -> None:
+    """Lightning would first wait for the next round, or validate."""
+    if trainer.received_sigterm:
+        package_name = type(trainer.fit_loop).__module__.rpartition(".loops")[0]
+        raise importlib.import_module(f"{package_name}.utilities.exceptions").SIGTERMException

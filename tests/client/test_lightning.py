@@ -105,10 +105,13 @@ def test_checkpoint_beyond_the_limits_resumes(peer, create_trainer):
     assert list_committed_weights(peer)[4:] == [16, 20, 24]
 
 
-@pytest.mark.parametrize(("interval", "length"), [("step", 48), ("epoch", 8)])
-def test_schedule_is_spread_over_the_study(create_trainer, interval, length):
+@pytest.mark.parametrize(
+    ("interval", "limits", "length"),
+    [("step", {"max_steps": 48}, 48), ("epoch", {"max_epochs": 8}, 8), ("step", {}, 16)],
+)
+def test_schedule_is_spread_over_the_study(create_trainer, interval, limits, length):
     model = CounterModule(interval)
-    create_trainer(max_epochs=8).fit(model, LOADER)
+    create_trainer(**limits).fit(model, LOADER)
     assert model.rates == [100 - length * step // 16 for step in range(16)]
 
 
@@ -155,11 +158,20 @@ class ManualCounterModule(CounterModule):
 
 
 @pytest.mark.parametrize(
-    ("module", "limits"), [(CounterModule("step"), {}), (ManualCounterModule(), {"max_epochs": 2})]
+    ("module", "limits"),
+    [
+        (CounterModule("step"), {"max_epochs": 8}),
+        (CounterModule("epoch"), {"max_steps": 8}),
+        (CounterModule("epoch"), {}),
+        (ManualCounterModule(), {"max_epochs": 2}),
+    ],
 )
-def test_schedule_of_unknown_length_stays_with_the_script(create_trainer, module, limits):
-    create_trainer(**limits).fit(module, LOADER)
-    assert module.rates == list(range(100, 84, -1))
+def test_schedule_whose_length_depends_on_the_site_needs_schedule_length(create_trainer, module, limits):
+    with pytest.raises(SwarmLedgerError, match="schedule_length=N"):
+        create_trainer(**limits).fit(module, LOADER)
+    assert module.rates == []
+    create_trainer(options={"schedule_length": 32}, **limits).fit(module, LOADER)
+    assert module.rates == list(range(100, 68, -2))
 
 
 def test_fast_dev_run_submits_nothing(peer, create_trainer, caplog):

@@ -148,6 +148,7 @@ def test_committed_models_reach_checkpoints_and_the_final_one_is_scored(peer, se
         model,
         peer.site_directory,
         sample_count=7,
+        evaluation_sample_count=3,
         sync_frequency=2,
         evaluate_model=lambda module: {"batch_count": module.norm.num_batches_tracked},
         on_merged_model=lambda module, round_number: checkpoints.update({round_number: serialize_model(module)}),
@@ -163,7 +164,8 @@ def test_committed_models_reach_checkpoints_and_the_final_one_is_scored(peer, se
         callback.on_batch_end()
     callback.on_train_end()
     assert checkpoints == {1: peer.models[1], 2: peer.models[2]}
-    assert peer.evaluations == {2: {"sample_count": 7, "metrics": {"batch_count": 4}}}
+    assert peer.evaluations == {2: {"sample_count": 3, "metrics": {"batch_count": 4}}}
+    assert [(query["sample_count"], query["evaluation_sample_count"]) for query in peer.queries] == [("7", "3")] * 2
     assert "stops training" not in caplog.text
 
 

@@ -62,7 +62,7 @@ def test_evaluations_and_checkpoints_use_committed_models(peer, run_trainer, tmp
 
 
 def test_schedule_is_spread_over_the_study_also_after_a_restart(peer, run_trainer):
-    settings = {"lr_scheduler_type": "linear", "num_train_epochs": 8, "warmup_steps": 12}
+    settings = {"lr_scheduler_type": "linear", "max_steps": 48, "warmup_steps": 12}
     run_trainer(**settings)
     rates = [position / 12 if position < 12 else (48 - position) / 36 for position in range(0, 48, 3)]
     assert list_committed_weights(peer) == pytest.approx([sum(rates[:count]) for count in range(0, 17, 4)])

@@ -7,9 +7,10 @@ rank 0 talks to the peer, and every branch of the callback depends on a value th
 import logging
 import math
 import os
+import signal
 import time
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import Any, TypedDict
 
@@ -17,29 +18,37 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmledger.client.task import Outcome
-from swarmledger.client.update import Metrics, convert_count, convert_metrics, create_evaluation
+from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.continuity import ContinuityCheck
+from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode
 from swarmledger.torch.local_tensors import LocalTensorKeeper
-from swarmledger.torch.optimization import ProximalTerm, StudySchedule, unwrap_optimizer
+from swarmledger.torch.optimization import ProximalTerm, reset_optimizer_state, unwrap_optimizers
 from swarmledger.torch.pacing import GapPredictor
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
+from swarmledger.torch.schedule import StudySchedule
 from swarmledger.torch.selection import Patterns
 from swarmledger.torch.session import RoundPlan, StudySession
 from swarmledger.torch.state import unwrap_model
+from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 
 logger = logging.getLogger("swarmledger.torch")
 
 MAX_NON_FINITE_UPDATE_COUNT = 3
+
+ModelHook = Callable[[Any, int], object]
 
 
 class CallbackOptions(TypedDict, total=False):
     """The optional arguments that the frameworks' callbacks pass on to `SwarmCallback`."""
 
     evaluate_model: Callable[[Any], Metrics] | None
+    evaluation_sample_count: int | None
     sync_frequency: int | None
     local_tensors: Patterns
-    on_merged_model: Callable[[Any, int], object] | None
+    on_merged_model: ModelHook | None
+    on_revert: ModelHook | None
     proximal_mu: float
     dry_run: bool
 
@@ -59,8 +68,10 @@ class SwarmCallback:
 
     `evaluate_model(module)` returns metrics. It runs on every rank, on the unwrapped module, in evaluation mode and
     without gradients: once per round for the merged model, and once for the local weights.
+    `evaluation_sample_count` is the number of samples that it scores.
     `on_merged_model(module, round_number)` runs on rank 0 while the module holds that round's model.
-    `proximal_mu` adds FedProx's term to the steps of `optimizer`. The state of `optimizer` is cleared after a
+    `on_revert` precedes it with the same arguments if that model undoes earlier rounds.
+    `proximal_mu` adds FedProx's term to the steps of `optimizer`. The state of `optimizer` is reset after a
     non-finite update and after a revert, since it stems from the discarded steps. A dry run stops after one update.
     """
 
@@ -71,9 +82,11 @@ class SwarmCallback:
         *,
         sample_count: int,
         evaluate_model: Callable[[Any], Metrics] | None = None,
+        evaluation_sample_count: int | None = None,
         sync_frequency: int | None = None,
         local_tensors: Patterns = (),
-        on_merged_model: Callable[[Any, int], object] | None = None,
+        on_merged_model: ModelHook | None = None,
+        on_revert: ModelHook | None = None,
         optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer] | None = None,
         proximal_mu: float = 0.0,
         dry_run: bool = False,
@@ -87,6 +100,7 @@ class SwarmCallback:
             raise ValueError("proximal_mu needs the optimizer argument")
         self.should_stop = False
         self.round: int | None = None
+        self.model_hash: str | None = None
         self.max_rounds: int | None = None
         self.progress: float | None = None
         self.config: dict[str, Any] = {}
@@ -94,13 +108,17 @@ class SwarmCallback:
         self.last_outcome: Outcome | None = None
         self._model = unwrap_model(model)
         self._site_directory = site_directory
-        self._sample_count: int = create_evaluation({}, sample_count)["sample_count"]
+        self._sample_count = convert_sample_count("sample_count", sample_count)
+        if evaluation_sample_count is not None:
+            evaluation_sample_count = convert_sample_count("evaluation_sample_count", evaluation_sample_count)
+        self._evaluation_sample_count = evaluation_sample_count
         self._evaluate_model = evaluate_model
         self._sync_frequency = sync_frequency
         self._local_tensors = local_tensors
         self._on_merged_model = on_merged_model
-        self._optimizers = [unwrap_optimizer(optimizer) for optimizer in optimizers]
-        self._proximal_term = ProximalTerm(self._optimizers, proximal_mu) if proximal_mu else None
+        self._on_revert = on_revert
+        self._optimizers = optimizers
+        self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._dry_run = dry_run
         self._schedules: list[StudySchedule] = []
         self._training: _Training | None = None
@@ -109,23 +127,32 @@ class SwarmCallback:
         self._preparation_seconds = 0.0
         self._uses_batch_hook = False
         self._non_finite_count = 0
+        self._is_evaluating = False
+        self._is_closed = False
+        self._termination = TerminationGuard()
         self._session: StudySession | None = None  # Only rank 0 has one.
 
-    def attach_scheduler(self, scheduler: LRScheduler, total_steps: int | None = None) -> None:
+    def attach_scheduler(self, scheduler: LRScheduler, total_steps: float | None = None) -> None:
         """Spread the `total_steps` of `scheduler` over the study. The script's `scheduler.step()` then does nothing."""
         self._schedules.append(StudySchedule(scheduler, total_steps))
         if self.progress is not None:
             self._schedules[-1].advance(self.progress)
 
     def on_train_begin(self) -> None:
-        """Check the model, wait for an open round, and load the committed model."""
-        if self._training is None:
-            # Frameworks create the process group after the script has constructed its callbacks.
-            self._ranks = RankGroup()
-            self._replica = Replica(self._model, self._local_tensors)
-            self._keeper = LocalTensorKeeper(self._model, self._replica.selection, self._site_directory, self._dry_run)
-            self._ranks.run_on_rank_zero(self._create_session)
+        """Check the model and its optimizers, wait for an open round, and load the committed model."""
+        if self._training is not None:
+            return
+        # Frameworks create the process group after the script has constructed its callbacks.
+        self._ranks = RankGroup()
+        self._replica = Replica(self._model, self._local_tensors)
+        self._continuity = ContinuityCheck(self._model, self._optimizers)
+        self._keeper = LocalTensorKeeper(self._model, self._replica.selection, self._site_directory, self._dry_run)
+        self._ranks.run_on_rank_zero(self._create_session)
+        with self._stop_on_termination():
             self._begin_round()
+        if self._training is None:
+            # The module holds no committed model that the script could save.
+            raise SystemExit(128 + signal.SIGTERM)
 
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
@@ -141,24 +168,37 @@ class SwarmCallback:
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
         has_trained = self._get_training().has_trained
-        if not self.should_stop:
-            self._run_session(StudySession.announce_stop)
-            if has_trained:
-                self._synchronize_model()
-        if not self.should_stop:
-            self._stop_training()
-        # The loop may have trained on until the end of its epoch after the study finished.
-        self._replica.restore_committed_state()
-        self._replica.release_layers()
-        for schedule in self._schedules:
+        with self._stop_on_termination():
+            if not self.should_stop:
+                self._run_session(StudySession.announce_stop)
+                if has_trained:
+                    self._synchronize_model()
+            if not self.should_stop:
+                self._stop_training()
+        self.close()
+
+    def close(self) -> None:
+        """Submit nothing more, leave the committed model in the module, and release the script's objects."""
+        if self._is_closed:
+            return
+        self._is_closed = self.should_stop = True
+        for schedule in reversed(self._schedules):
             schedule.release()
         if self._proximal_term is not None:
             self._proximal_term.release()
+        if self._training is not None:
+            self._continuity.release()
+            self._replica.release_layers()
+            # The loop may have trained on until the end of its epoch after the study finished.
+            self._replica.restore_committed_state()
 
     def use_committed_model(self) -> AbstractContextManager[None]:
-        """Hold the last committed model in the module for a `with` block, and then restore the local training."""
+        """Hold the last committed model in the module for a `with` block, and then restore the local training.
+
+        Inside `evaluate_model`, the module keeps the weights that are to be scored.
+        """
         self._get_training()
-        return self._replica.use_committed_state()
+        return nullcontext() if self._is_evaluating else self._replica.use_committed_state()
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """Return the module's `state_dict` with the last committed model, for a checkpoint. Do not modify it."""
@@ -171,6 +211,19 @@ class SwarmCallback:
     def _run_session(self, function: Callable[[StudySession], Any]) -> Any:
         """Return the result of `function` for rank 0's session on every rank."""
         return self._ranks.run_on_rank_zero(lambda: None if self._session is None else function(self._session))
+
+    def _wait_for_peer(self, function: Callable[[StudySession], Any]) -> Any:
+        """`_run_session` for a call that may wait without a limit."""
+        return self._run_session(lambda session: self._termination.run_wait(lambda: function(session)))
+
+    @contextmanager
+    def _stop_on_termination(self) -> Iterator[None]:
+        with self._termination.defer_handler():
+            try:
+                yield
+            except WaitInterrupted:
+                logger.warning("SIGTERM ends this site's training; the module holds the last model that it received")
+                self.close()
 
     def _get_training(self) -> _Training:
         if self._training is None:
@@ -190,9 +243,11 @@ class SwarmCallback:
         if training.step_count == 0 and self._uses_batch_hook:
             return
         training.has_trained = True
+        self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
         if round_fraction >= 1:
-            self._synchronize_model()
+            with self._stop_on_termination():
+                self._synchronize_model()
         else:
             self._set_progress(round_fraction)
 
@@ -217,7 +272,8 @@ class SwarmCallback:
             return
         self._non_finite_count = 0
         metrics = self._compute_metrics()
-        self.last_outcome = self._run_session(lambda session: self._submit_update(session, metrics))
+        self._run_session(lambda session: self._keeper.save())
+        self.last_outcome = self._wait_for_peer(lambda session: self._submit_update(session, metrics))
         if self._dry_run:
             self.should_stop = True
         else:
@@ -225,86 +281,88 @@ class SwarmCallback:
 
     def _submit_update(self, session: StudySession, metrics: Metrics) -> Outcome:
         assert session.task is not None
-        self._keeper.save()
         return session.task.submit(
             self._replica.export_update(),
             self._sample_count,
             step_count=self._get_training().step_count or None,
             metrics=metrics,
             base_model_metrics=self.base_model_metrics,
+            evaluation_sample_count=self._evaluation_sample_count,
         )
 
     def _begin_round(self) -> None:
-        plan: RoundPlan | None = self._run_session(StudySession.wait_for_round)
-        start_time = time.monotonic()
+        plan: RoundPlan = self._wait_for_peer(StudySession.wait_for_round)
         tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
-        self._keeper.start(self._ranks, tensors)
-        self._replica.load_committed_model(tensors)
+        with self._continuity.watch_load():
+            self._keeper.start(self._ranks, tensors)
+            start_time = time.monotonic()
+            self._replica.load_committed_model(tensors)
+        self.round, self.model_hash = plan.round, plan.model_hash
+        self._start_training()
         self.base_model_metrics = self._compute_metrics()
         # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
         self._preparation_seconds = time.monotonic() - start_time
-        self.round = None if plan is None else plan.round
-        self._start_training()
-        if plan is None:
-            self._stop_training()
+        if plan.follows_revert:
+            self._handle_revert(plan.model_round)
+        if plan.round is None:
+            self.should_stop = True
         else:
             self.config, self.max_rounds = plan.config, plan.max_rounds
             self._step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
-            self._gaps.begin_round(self._get_training().available_seconds)
+            self._gaps.begin_round(self._get_seconds_left())
             self._set_progress(0.0)
-            if plan.follows_revert:
-                self._clear_optimizer_state()
             if self._proximal_term is not None:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
-        self._run_session(self._announce_merged_model)
+        if plan.model_round > 0:
+            self._run_script_hook(self._on_merged_model, plan.model_round)
+        if plan.round is None:
+            self._stop_training()
         self._start_training()
+
+    def _handle_revert(self, round_number: int) -> None:
+        reset_optimizer_state(self._optimizers)
+        self._run_script_hook(self._on_revert, round_number)
+        if self._on_revert is None:
+            logger.warning(
+                "the model of round %d undoes earlier rounds. An average of the weights that the script keeps, such as "
+                "an EMA in on_merged_model, still contains them; reset it in on_revert",
+                round_number,
+            )
+
+    def _run_script_hook(self, hook: ModelHook | None, round_number: int) -> None:
+        def run_hook(session: StudySession) -> None:
+            if hook is not None:
+                with preserve_random_state(self._model):
+                    hook(self._model, round_number)
+
+        self._run_session(run_hook)
 
     def _start_training(self) -> None:
         self._training = _Training(time.monotonic(), self._get_seconds_left())
 
     def _stop_training(self) -> None:
         self.should_stop = True
-        self._run_session(lambda session: session.report_evaluation(self.base_model_metrics, self._sample_count))
-
-    def _announce_merged_model(self, session: StudySession) -> None:
-        if self._on_merged_model is not None and session.model_round > 0:
-            self._on_merged_model(self._model, session.model_round)
+        metrics, sample_count = self.base_model_metrics, self._evaluation_sample_count
+        self._wait_for_peer(lambda session: session.report_evaluation(metrics, sample_count))
 
     def _recover_from_non_finite_update(self, tensor_name: str) -> None:
         """Restart the same round, which may need this site's update to reach `min_updates`."""
         self._non_finite_count += 1
         self._replica.restore_committed_state()
         self._start_training()
-        self._clear_optimizer_state()
+        reset_optimizer_state(self._optimizers)
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")
         logger.warning("%s; reloaded the committed model", problem)
 
-    def _clear_optimizer_state(self) -> None:
-        for optimizer in self._optimizers:
-            optimizer.state.clear()
-
     def _compute_metrics(self) -> dict[str, float]:
         if self._evaluate_model is None:
             return {}
-        training_modes = {module: module.training for module in self._model.modules()}
-        self._model.eval()
+        self._is_evaluating = True
         try:
-            with torch.no_grad():
+            with use_evaluation_mode(self._model):
                 metrics = self._evaluate_model(self._model)
         finally:
-            for module, is_training in training_modes.items():
-                module.training = is_training
-        return self._ranks.run_on_rank_zero(lambda: _select_finite_metrics(metrics))
-
-
-def _select_finite_metrics(metrics: Metrics) -> dict[str, float]:
-    """An AUC is undefined on a validation set with one class; that must not cost the site its update."""
-    numbers = convert_metrics("the result of evaluate_model", metrics)
-    # The limits apply to omitted metrics too, which may be finite in a later round.
-    create_evaluation(dict.fromkeys(numbers, 0.0), sample_count=1)
-    finite_numbers = {name: value for name, value in numbers.items() if math.isfinite(value)}
-    if len(finite_numbers) < len(numbers):
-        logger.warning("omitted non-finite metrics: %s", ", ".join(sorted(numbers.keys() - finite_numbers.keys())))
-    return finite_numbers
+            self._is_evaluating = False
+        return self._ranks.run_on_rank_zero(lambda: select_finite_metrics(metrics))

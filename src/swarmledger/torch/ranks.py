@@ -13,6 +13,7 @@ import torch.distributed as distributed
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.state import Tensors
+from swarmledger.torch.termination import WaitInterrupted
 
 _GROUP_TIMEOUT = timedelta(days=20)
 
@@ -35,13 +36,14 @@ class RankGroup:
         try:
             if self._rank == 0:
                 message[0] = function()
-        except Exception as error:
-            message[1] = f"rank 0 failed: {error}"
+        except BaseException as error:
+            is_interrupted = isinstance(error, WaitInterrupted)
+            message[1] = WaitInterrupted() if is_interrupted else SwarmLedgerError(f"rank 0 failed: {error}")
             raise
         finally:
             distributed.broadcast_object_list(message, src=0, group=self._group, device=torch.device("cpu"))
         if message[1] is not None:
-            raise SwarmLedgerError(message[1])
+            raise message[1]
         result: Result = message[0]
         return result
 

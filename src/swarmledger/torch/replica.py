@@ -9,6 +9,8 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from swarmledger.client.model import Weights
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
@@ -17,6 +19,7 @@ from swarmledger.torch.state import (
     get_state,
     is_dense_tensor,
     load_tensors,
+    map_parameters_to_state_names,
     normalize_name,
     replace_values,
 )
@@ -34,6 +37,7 @@ class Replica:
         self.selection = TensorSelection(module, local_tensors)
         # Refuses unsupported state now: the first round may open hours later.
         self.selection.select_file_tensors()
+        self._check_local_parameter_names()
         self._match = FileMatch({}, {}, {})
         self._local_snapshot: Tensors = {}
         self._frozen_layers: dict[torch.nn.Module, RemovableHandle] = {}
@@ -62,7 +66,7 @@ class Replica:
 
     @contextmanager
     def use_committed_state(self) -> Iterator[None]:
-        state = get_state(self._module)
+        state = self._get_current_state()
         trained_state = copy_to_cpu({name: state[name] for name in self._get_committed_state()})
         self.restore_committed_state()
         try:
@@ -75,23 +79,41 @@ class Replica:
 
     def export_update(self) -> Weights:
         """Return arrays with the committed model's names. They share memory with CPU tensors of the module."""
-        state = get_state(self._module)
+        state = self._get_current_state()
         tensors = self._match.constants | {key: state[name] for key, name in self._match.shared_names.items()}
         return {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
 
     def find_non_finite_tensor(self) -> str | None:
-        state = get_state(self._module)
-        names = [*self._match.shared_names.values(), *(self._local_snapshot.keys() & self.selection.trainable_names)]
+        state = self._get_current_state()
+        local_names = self._local_snapshot.keys() & self.selection.trainable_names & state.keys()
+        names = [*self._match.shared_names.values(), *local_names]
         return next((name for name in names if not state[name].isfinite().all()), None)
 
     def get_proximal_anchors(self) -> dict[torch.Tensor, torch.Tensor]:
         """Return the committed value of each shared parameter, on the parameter's device."""
         values = self._match.values
-        return {
-            parameter: values[name].to(parameter.device)
-            for key, parameter in self._module.named_parameters()
-            if (name := normalize_name(key)) in values
-        }
+        names = map_parameters_to_state_names(self._module)
+        return {parameter: values[name].to(parameter.device) for parameter, name in names.items() if name in values}
+
+    def _check_local_parameter_names(self) -> None:
+        """Whether a local tensor is frozen or trained is looked up by its name in `named_parameters`."""
+        local_names = self.selection.matched_names - self.selection.parameter_names
+        for name in local_names.intersection(map_parameters_to_state_names(self._module).values()):
+            raise SwarmLedgerError(
+                f"the local {describe_tensor(name)} has different names in state_dict() and named_parameters(); "
+                "remove the wrapper or hook that renames it"
+            )
+
+    def _get_current_state(self) -> dict[str, Any]:
+        """Return the module's state, which must still have the study's tensors."""
+        state = get_state(self._module)
+        if missing_names := self._match.values.keys() - state.keys():
+            raise SwarmLedgerError(
+                f"{describe_tensor(min(missing_names))} has left the module's state_dict during the training, as after "
+                "torch.nn.utils.prune or a parametrization. A study's tensors are fixed: make such a change before "
+                "save_model writes the initial model and at every site, or apply it to the final model"
+            )
+        return state
 
     def _get_committed_state(self) -> Tensors:
         """A local cache that was resized or removed since the snapshot keeps its current state."""

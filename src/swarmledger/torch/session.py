@@ -2,7 +2,7 @@
 
 import logging
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from swarmledger.client.client import Client
@@ -19,13 +19,33 @@ _EVALUATION_TIMEOUT_SECONDS = 60.0
 
 @dataclass(frozen=True)
 class RoundPlan:
-    """What every rank must know about the open round."""
+    """What every rank must know about the committed model and the open round. `round` is None if there is none."""
 
-    round: int
-    config: dict[str, Any]
-    max_rounds: int | None
-    max_steps: int | None
+    model_round: int
+    model_hash: str
     follows_revert: bool
+    round: int | None = None
+    config: dict[str, Any] = field(default_factory=dict)
+    max_rounds: int | None = None
+    max_steps: int | None = None
+
+
+def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[int | None, int | None]:
+    """Return `max_rounds` and `max_steps_per_round`. Waits through outages.
+
+    The values with which the study was founded take precedence: a restarted trainer must get those of a running one.
+    """
+    client = Client(site_directory)
+    backoff = Backoff()
+    while True:
+        try:
+            status = client.get_status()
+            genesis = client.get_entry(0) or {}
+        except SwarmLedgerError as error:
+            backoff.handle_error(error)
+        else:
+            max_rounds = status["max_rounds"] and (genesis.get("max_rounds") or status["max_rounds"])
+            return max_rounds, genesis.get("max_steps_per_round") or status["max_steps_per_round"]
 
 
 class StudySession:
@@ -38,21 +58,22 @@ class StudySession:
         self._client = Client(site_directory, dry_run=dry_run)
         self._tasks = self._client.iter_tasks()
 
-    def wait_for_round(self) -> RoundPlan | None:
+    def wait_for_round(self) -> RoundPlan:
         previous_task, task = self.task, next(self._tasks, None)
         self.task = task
         if task is None:
             model = self._client.get_model()
-            weights, self.model_round = model.weights, model.round
+            weights, self.model_round, model_hash = model.weights, model.round, model.model_hash
         else:
-            weights, self.model_round = task.weights, task.round - 1
+            weights, self.model_round, model_hash = task.weights, task.round - 1, task.base_model_hash
         self.tensors = {name: convert_to_tensor(array) for name, array in weights.items()}
+        new_rounds = range(0) if previous_task is None else range(previous_task.round, self.model_round + 1)
+        plan = RoundPlan(self.model_round, model_hash, follows_revert=any(map(self._is_revert, new_rounds)))
         if task is None:
-            return None
-        follows_revert = previous_task is not None and any(map(self._is_revert, range(previous_task.round, task.round)))
-        return RoundPlan(task.round, task.config, task.max_rounds, task.max_steps, follows_revert)
+            return plan
+        return replace(plan, round=task.round, config=task.config, max_rounds=task.max_rounds, max_steps=task.max_steps)
 
-    def report_evaluation(self, metrics: dict[str, float], sample_count: int) -> None:
+    def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""
         if not metrics:
             return

@@ -15,7 +15,9 @@ from swarmledger.merge.schema import SchemaError, describe_tensor
 
 Tensors = dict[str, torch.Tensor]
 
+_SAMPLE_LENGTH = 64
 _COMPILE_ATTRIBUTE = "_orig_mod"
+_IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, "_checkpoint_wrapped_module")
 # Classes are matched by name, so that their packages need not be installed.
 _WRAPPED_ATTRIBUTE_BY_CLASS = {
     "DataParallel": "module",
@@ -43,8 +45,8 @@ def unwrap_model(model: torch.nn.Module) -> torch.nn.Module:
 
 
 def normalize_name(key: str) -> str:
-    """Remove the path component that `torch.compile` adds for a compiled submodule."""
-    return ".".join(part for part in key.split(".") if part != _COMPILE_ATTRIBUTE)
+    """Remove the path components that `torch.compile` and `checkpoint_wrapper` add for a submodule."""
+    return ".".join(part for part in key.split(".") if part not in _IGNORED_NAME_COMPONENTS)
 
 
 def remove_wrapper_components(name: str) -> str:
@@ -67,6 +69,25 @@ def is_dense_tensor(value: object) -> bool:
     return isinstance(value, torch.Tensor) and value.layout == torch.strided and not (value.is_meta or value.is_nested)
 
 
+def sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """Return a float32 copy of evenly spaced elements, on the tensor's device."""
+    values = tensor.detach().reshape(-1)
+    values = values.real if values.is_complex() else values
+    return values[:: len(values) // _SAMPLE_LENGTH + 1].to(torch.float32, copy=True)
+
+
+def map_parameters_to_state_names(module: torch.nn.Module) -> dict[torch.nn.Parameter, str]:
+    """Return a name in `get_state` for each parameter that has one. A wrapper may give it another name there."""
+    state = get_state(module)
+    names = {_get_storage_key(value): name for name, value in state.items() if is_dense_tensor(value)}
+    parameters = [parameter for parameter in module.parameters() if is_dense_tensor(parameter) and parameter.numel()]
+    return {parameter: names[key] for parameter in parameters if (key := _get_storage_key(parameter)) in names}
+
+
+def _get_storage_key(tensor: torch.Tensor) -> tuple[object, ...]:
+    return tensor.device, tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
+
+
 def group_aliases(state: Mapping[str, Any]) -> list[list[str]]:
     """Return the sorted names of each distinct value. A tied tensor has several."""
     groups: dict[object, list[str]] = defaultdict(list)
@@ -74,7 +95,7 @@ def group_aliases(state: Mapping[str, Any]) -> list[list[str]]:
         value = state[name]
         # Empty tensors all have the null address without being tied.
         if is_dense_tensor(value) and value.data_ptr():
-            groups[value.device, value.data_ptr(), value.dtype, value.shape, value.stride()].append(name)
+            groups[_get_storage_key(value)].append(name)
         else:
             groups[name].append(name)
     return list(groups.values())
@@ -101,7 +122,12 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor]) -
         state_dict = replace_values(module.state_dict(), tensors)
         for key in [key for key in state_dict if normalize_name(key) not in tensors]:
             del state_dict[key]
-        module.load_state_dict(state_dict, strict=False)
+        result = module.load_state_dict(state_dict, strict=False)
+    if ignored_names := getattr(result, "unexpected_keys", None):
+        raise SwarmLedgerError(
+            f"the module's state_dict has {describe_tensor(ignored_names[0])}, but its load_state_dict ignores that "
+            "name, so the merged model cannot be loaded; use the same names in both"
+        )
 
 
 def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:

@@ -1,0 +1,162 @@
+"""Checks at run time that the training continues from the model that the callback has loaded.
+
+The checks compare samples of the parameters, so they do not depend on the class that holds other weights. See
+journal/trainer-callbacks.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+
+import torch
+from torch.optim import Optimizer
+
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.optimization import (
+    find_optimizers,
+    flatten_optimizers,
+    list_optimized_parameters,
+    unwrap_optimizers,
+)
+from swarmledger.torch.state import SHARDING_REMEDY, sample_tensor
+from swarmledger.torch.weight_copies import WeightCopies, is_builtin_optimizer
+
+_MAX_SAMPLED_PARAMETER_COUNT = 8
+# The weights have returned if they are this many times closer to the replaced weights than to the loaded ones.
+_RETURN_RATIO = 2
+# An ordinary step can lead back to the replaced weights, unless those are this many steps away.
+_MIN_DISTANCE_IN_STEPS = 4
+
+
+def sample_parameters(parameters: Sequence[torch.Tensor]) -> torch.Tensor:
+    """Return some values of `parameters` on the device of the first, without waiting for the device."""
+    samples = [sample_tensor(parameter).to(parameters[0].device) for parameter in parameters]
+    return torch.cat(samples) if samples else torch.zeros(0)
+
+
+def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
+    parameters: list[torch.Tensor] = [parameter for parameter in module.parameters() if parameter.requires_grad]
+    return parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
+
+
+class ContinuityCheck:
+    """Construction refuses optimizers that cannot continue from a loaded model."""
+
+    def __init__(self, module: torch.nn.Module, script_optimizers: Sequence[Optimizer]) -> None:
+        self._module = module
+        self._script_optimizers = script_optimizers
+        self._optimizers: list[Optimizer] = []
+        self._copies = WeightCopies()
+        self._parameters: list[torch.Tensor] = []
+        self._step_samples: list[torch.Tensor] = []
+        self._pending_load: _Load | None = None
+        self._hooks = ExitStack()
+        self._has_stepped = False
+        self._check_optimizers()
+
+    @contextmanager
+    def watch_load(self) -> Iterator[None]:
+        """The block loads a committed model. The next `check_step` checks the training against it."""
+        # For the first load, `check_step` takes the length of the second step after it.
+        step_distance = _compute_distance(*self._step_samples) if len(self._step_samples) == 2 else math.inf
+        self.release()
+        self._parameters = select_sampled_parameters(self._module)
+        replaced_sample = sample_parameters(self._parameters)
+        with self._copies.follow_parameters(self._optimizers):
+            yield
+        self._step_samples = [sample_parameters(self._parameters)]
+        load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
+
+        def record_step_input(*arguments: object) -> None:
+            if load.step_input_sample is None:
+                load.step_input_sample = sample_parameters(self._parameters)
+
+        def record_step_output(*arguments: object) -> None:
+            load.step_output_sample = sample_parameters(self._parameters)
+
+        for optimizer in filter(is_builtin_optimizer, self._optimizers):
+            self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
+            self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
+
+    def check_step(self) -> None:
+        """Call after each step. Raises if the first one after a load has discarded the loaded model."""
+        self._step_samples = [self._step_samples[-1], sample_parameters(self._parameters)]
+        if not self._has_stepped:
+            # The script may have created its optimizer after `on_train_begin`. Most create their state in a step.
+            self._has_stepped = True
+            if not self._optimizers:
+                self._check_optimizers()
+            self._copies.find_copies(self._optimizers)
+        # The weights stay unchanged during gradient accumulation, and if a step is skipped.
+        if (load := self._pending_load) is None or (step_distance := _compute_distance(*self._step_samples)) == 0:
+            return
+        self._hooks.close()
+        if load.trained_sample is None:
+            load.trained_sample = self._step_samples[-1]
+        else:
+            load.step_distance = step_distance
+        if load.step_distance < math.inf:
+            self._pending_load = None
+        if load.is_discarded(load.trained_sample):
+            raise SwarmLedgerError(
+                "the training does not continue from the study's model: after one step, the parameters are back at "
+                "the values that it replaced. An optimizer or a callback holds a copy of the weights, such as master "
+                "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
+            )
+
+    def release(self) -> None:
+        self._pending_load = None
+        self._hooks.close()
+
+    def _check_optimizers(self) -> None:
+        self._optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
+        innermost_optimizers = unwrap_optimizers(self._optimizers)
+        optimized_parameters = {
+            parameter for optimizer in innermost_optimizers for parameter in list_optimized_parameters(optimizer)
+        }
+        if optimized_parameters and optimized_parameters.isdisjoint(self._module.parameters()):
+            raise SwarmLedgerError(
+                f"{type(innermost_optimizers[0]).__name__} updates no parameter of the model, so it would discard each "
+                "merged model. Create it from model.parameters(), and use autocast instead of master weights; "
+                + SHARDING_REMEDY
+            )
+        self._optimizers = [optimizer for optimizer in self._optimizers if isinstance(optimizer, Optimizer)]
+        for optimizer in self._optimizers:
+            # Accelerate's wrapper has `eval` whether or not its optimizer does.
+            if "train_mode" in vars(optimizer) or (optimizer in innermost_optimizers and hasattr(optimizer, "eval")):
+                raise SwarmLedgerError(
+                    f"{type(optimizer).__name__} keeps different weights for training and for evaluation, and only one "
+                    "set can be merged; use an optimizer such as AdamW, with a learning-rate schedule"
+                )
+
+
+class _Load:
+    """The samples around one load. `step_distance` is the length of the last step before it."""
+
+    def __init__(self, replaced_sample: torch.Tensor, loaded_sample: torch.Tensor, step_distance: float) -> None:
+        self.trained_sample: torch.Tensor | None = None
+        self.step_input_sample: torch.Tensor | None = None
+        self.step_output_sample: torch.Tensor | None = None
+        self._replaced_sample = replaced_sample
+        self._loaded_sample = loaded_sample
+        self.step_distance = step_distance
+
+    def is_discarded(self, trained_sample: torch.Tensor) -> bool:
+        if self.step_input_sample is not None and self.step_output_sample is not None:
+            # The step of a built-in optimizer may lead anywhere, as with L-BFGS. Other code must not lead back.
+            has_returned_later = self._has_returned(trained_sample) and not self._has_returned(self.step_output_sample)
+            return self._has_returned(self.step_input_sample) or (has_returned_later and self._is_far())
+        is_trained = _compute_distance(trained_sample, self._replaced_sample) > 0
+        return is_trained and self._has_returned(trained_sample) and self._is_far()
+
+    def _is_far(self) -> bool:
+        load_distance = _compute_distance(self._loaded_sample, self._replaced_sample)
+        return load_distance > _MIN_DISTANCE_IN_STEPS * self.step_distance
+
+    def _has_returned(self, sample: torch.Tensor) -> bool:
+        replaced_distance = _compute_distance(sample, self._replaced_sample)
+        return _RETURN_RATIO * replaced_distance < _compute_distance(sample, self._loaded_sample)
+
+
+def _compute_distance(first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:
+    return float((first_sample.cpu() - second_sample.cpu()).norm())

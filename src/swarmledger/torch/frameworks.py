@@ -1,0 +1,94 @@
+"""What the callbacks for Lightning and Hugging Face have in common."""
+
+import logging
+import os
+from contextlib import AbstractContextManager, ExitStack
+from typing import Any
+
+from swarmledger.client.update import convert_count
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.callback import CallbackOptions, SwarmCallback
+from swarmledger.torch.overrides import skip_repeated_calls
+from swarmledger.torch.ranks import RankGroup
+from swarmledger.torch.schedule import get_schedule_length, is_step_scheduler
+from swarmledger.torch.session import fetch_study_limits
+from swarmledger.torch.state import get_class_names
+
+logger = logging.getLogger("swarmledger.torch")
+
+NOMINAL_STEP_COUNT = 10_000
+"""The length of a schedule in a study whose settings do not determine its number of steps."""
+
+_METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
+
+
+class FrameworkAdapter:
+    """The arguments of a framework's callback. `overrides` undoes all that one run changes in the script's objects."""
+
+    def __init__(
+        self,
+        site_directory: str | os.PathLike[str] | None,
+        sample_count: int,
+        train_until_finished: bool,
+        schedule_length: int | None,
+        options: CallbackOptions,
+    ) -> None:
+        if schedule_length is not None and convert_count("schedule_length", schedule_length) < 1:
+            raise ValueError(f"schedule_length must be at least 1, got {schedule_length}")
+        self.train_until_finished = train_until_finished
+        self.schedule_length = schedule_length
+        self.options = options
+        self.overrides = ExitStack()
+        self._site_directory = site_directory
+        self._sample_count = sample_count
+
+    def fetch_study_step_count(self) -> int | None:
+        """Return a length for step schedules that does not depend on the site's size, or None without `max_rounds`."""
+        max_rounds, max_steps = RankGroup().run_on_rank_zero(lambda: fetch_study_limits(self._site_directory))
+        steps_per_round = max_steps or self.options.get("sync_frequency")
+        if max_rounds is None:
+            return None
+        return NOMINAL_STEP_COUNT if steps_per_round is None else max_rounds * steps_per_round
+
+    def create_callback(self, model: Any, optimizer: Any, is_dry_run: bool = False) -> SwarmCallback:
+        options: CallbackOptions = self.options | {"dry_run": True} if is_dry_run else self.options
+        swarm = SwarmCallback(
+            model, self._site_directory, sample_count=self._sample_count, optimizer=optimizer, **options
+        )
+        self.overrides.callback(swarm.close)
+        return swarm
+
+    def add_override(self, override: AbstractContextManager[None]) -> None:
+        self.overrides.enter_context(override)
+
+    def call_once_per_model(self, swarm: SwarmCallback, target: object, method_name: str) -> None:
+        """Validation scores the committed model. A repeated score must not count as one without improvement."""
+        self.add_override(skip_repeated_calls(target, method_name, lambda: swarm.model_hash))
+
+    def follow_metric_scheduler(self, swarm: SwarmCallback, scheduler: object) -> None:
+        self.call_once_per_model(swarm, scheduler, "step")
+        logger.warning(
+            "%s gets one score per merged model, from this site's validation data; other sites may use other rates",
+            type(scheduler).__name__,
+        )
+
+    def attach_scheduler(self, swarm: SwarmCallback, scheduler: Any, inferred_length: float | None) -> None:
+        """`inferred_length` is None unless the Trainer's settings give the same length at every site."""
+        name = type(scheduler).__name__
+        if not is_step_scheduler(scheduler):
+            raise SwarmLedgerError(
+                f"{name} is no torch.optim.lr_scheduler.LRScheduler, so it cannot follow the study's progress, and "
+                "sites of different size would use different learning rates; express the schedule as a LambdaLR"
+            )
+        length = self.schedule_length or get_schedule_length(scheduler) or inferred_length
+        if length is None:
+            raise SwarmLedgerError(
+                f"the Trainer's settings give {name} no length that is the same at every site, so sites of different "
+                "size would use different learning rates; pass SwarmCallback(schedule_length=N), the number of "
+                "scheduler.step() calls in the whole schedule, and build the schedule for the same N at every site"
+            )
+        swarm.attach_scheduler(scheduler, length)
+
+
+def is_metric_scheduler(scheduler: object) -> bool:
+    return bool(get_class_names(scheduler) & _METRIC_SCHEDULERS)

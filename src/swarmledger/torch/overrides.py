@@ -1,0 +1,68 @@
+"""Temporary overrides of the methods of a script's objects, for behavior that the frameworks have no hook for.
+
+An override replaces the object's class by a subclass. An instance attribute would enter a scheduler's `state_dict`, and
+make checkpoints unpicklable. A pickle or a copy of the object has the original class.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any
+
+
+def replace_class(target: object, **members: object) -> None:
+    """Give `target` a subclass of its class, with the same name and with `members`."""
+    base_class = type(target)
+
+    def reduce_to_base_class(instance: object, protocol: int) -> tuple[Any, ...]:
+        return _create_instance, (getattr(instance, "_script_class"),), instance.__getstate__()  # noqa: B009
+
+    members |= {
+        "_script_class": getattr(base_class, "_script_class", base_class),
+        "__reduce_ex__": reduce_to_base_class,
+        "__qualname__": base_class.__qualname__,
+        "__module__": base_class.__module__,
+    }
+    target.__class__ = type(base_class.__name__, (base_class,), members)
+
+
+@contextmanager
+def override_members(target: object, **members: object) -> Iterator[None]:
+    """Apply `replace_class` for a `with` block."""
+    base_class = type(target)
+    replace_class(target, **members)
+    try:
+        yield
+    finally:
+        target.__class__ = base_class
+
+
+def wrap_method(
+    target: object, name: str, create_scope: Callable[[], AbstractContextManager[object]]
+) -> AbstractContextManager[None]:
+    """Make the method `name` of `target` run inside `create_scope()`."""
+    method = getattr(type(target), name)
+
+    def call_in_scope(*arguments: object, **options: object) -> object:
+        with create_scope():
+            return method(*arguments, **options)
+
+    return override_members(target, **{name: call_in_scope})
+
+
+def skip_repeated_calls(target: object, name: str, get_key: Callable[[], object]) -> AbstractContextManager[None]:
+    """Make the method `name` of `target` do nothing while `get_key()` has the value that it had at the last call."""
+    method = getattr(type(target), name)
+    last_key = object()
+
+    def call_if_key_changed(*arguments: object, **options: object) -> object:
+        nonlocal last_key
+        if get_key() == last_key:
+            return None
+        last_key = get_key()
+        return method(*arguments, **options)
+
+    return override_members(target, **{name: call_if_key_changed})
+
+
+def _create_instance(base_class: type[object]) -> object:
+    return base_class.__new__(base_class)
