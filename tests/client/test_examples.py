@@ -1,4 +1,3 @@
-import hashlib
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +8,7 @@ import pytest
 from safetensors.numpy import load_file
 
 from swarmledger import Client
+from swarmledger.site.model_file import ModelFile
 from tests.support.cluster import wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -76,7 +76,7 @@ def test_framework_example(
     print(outputs)
     assert all(float(output.split()[-1]) > 0.85 for output in outputs), outputs
     entries = cluster.assert_agreement()
-    model_hashes = {hashlib.sha256((tmp_path / peer.name).read_bytes()).hexdigest() for peer in cluster}
+    model_hashes = {ModelFile(tmp_path / peer.name).compute_digest().model_hash.hex() for peer in cluster}
     assert model_hashes == {entries[round_count]["model_hash"]}
     assert [update["step_count"] for entry in entries for update in entry["updates"]] == [step_count] * 3 * round_count
     assert len(cluster[0].get_model(round_count)) < 1_000_000
