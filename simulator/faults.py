@@ -142,7 +142,9 @@ class FaultInjector:
 
     def inject_stall_disk(self, site: Site) -> Iterator[None]:
         site.hardware.max_stall_seconds = self._generator.choice((0.3, 1, 4))
+        site.hardware.is_disk_hung = self._generator.random() < 0.5
         yield
+        site.hardware.is_disk_hung = False
         site.hardware.max_stall_seconds = 0.0
 
     def inject_jump_clock(self, site: Site) -> Iterator[None]:

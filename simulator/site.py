@@ -49,7 +49,7 @@ class Site:
     def start_process(self, genesis: Genesis, on_start: Callable[["Site", Peer], None]) -> None:
         if self.process is None and not self.is_retired:
             self.process, self.host.has_power = Process(self.name), True
-            self.disk.on_operation = lambda: self.on_disk_operation()
+            self.disk.on_operation = self._record_disk_operation
             self.peer_task = self._fabric.loop.start_task(self.process, self._run_peer(self.process, genesis, on_start))
 
     def stop_process(self, *, loses_power: bool) -> None:
@@ -65,6 +65,10 @@ class Site:
             self.host.has_power = False
             self.disk.lose_power()
             self.reboot_count += 1
+
+    def _record_disk_operation(self) -> None:
+        self.hardware.disk_operation_count += 1
+        self.on_disk_operation()
 
     async def _run_peer(self, process: Process, genesis: Genesis, on_start: Callable[["Site", Peer], None]) -> None:
         """Restart after the failures that the product documents. Any other exception fails the simulation."""

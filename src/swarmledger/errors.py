@@ -5,6 +5,10 @@ class SwarmLedgerError(Exception):
     """A failure that one line of text explains to an operator."""
 
 
+class TransientError(SwarmLedgerError):
+    """An operation of a peer failed in a way that is expected under faults, and may succeed when it is repeated."""
+
+
 class RequestError(SwarmLedgerError):
     """A refused API request. `code` is the `error` field of the HTTP response."""
 

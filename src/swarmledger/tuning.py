@@ -20,6 +20,12 @@ MIN_FAILURE_TIMEOUT_SECONDS = 2.0
 # Control frames overtake bulk data, so a link that is only busy delays them by less. See journal/late-members.md.
 LATE_TIMEOUTS = 3
 
+# A worker thread's job that takes this many failure timeouts starts a probe of the disk, which gets the rest of one.
+DISK_PROBE_DELAY_TIMEOUTS = 1 / 4
+DISK_PROBE_TIMEOUTS = 1 - DISK_PROBE_DELAY_TIMEOUTS
+# The probe may queue behind a model's writes, and gets the time that they take at this rate. See journal/hung-disks.md.
+MIN_DISK_BYTES_PER_SECOND = 50 * MIB
+
 # Bounds the processor time for approvals and evaluations to about 3% of a core, however many sites send them.
 GOSSIP_RECORDS_PER_SECOND = 200
 
@@ -144,6 +150,8 @@ RETRY_SECONDS_RANGE = 0.025, 1.0
 
 # For this site's encoded update, and again for an owner's inputs. The rest goes to temporary files.
 SCRATCH_MEMORY_BYTES = 128 * MIB
+# A successor may decide an earlier plan of the round, so a peer keeps the sums of this many, and releases older ones.
+KEPT_PLAN_COUNT = 4
 # The bytes that a worker thread takes at once: a few milliseconds, so that the stages overlap.
 WORK_BATCH_BYTES = 4 * MIB
 # Below this size, handing work to a thread costs more than the work.

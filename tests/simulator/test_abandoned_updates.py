@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from swarmledger import tuning
-from swarmledger.round.inputs import KEPT_PLAN_COUNT
 from swarmledger.storage.masked_sums import MaskedSumFiles, MaskedSumHeader
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds, wait_until
 
@@ -53,9 +52,9 @@ def test_member_keeps_the_masked_sums_of_its_last_plans_only():
         site = study.sites[0]
         await wait_until(study, lambda: site.peer.history.state.round == study.checker.state.round, "the commit")
         session = site.peer.data.session
-        plan_ids = [bytes([index]) for index in range(3 * KEPT_PLAN_COUNT)]
+        plan_ids = [bytes([index]) for index in range(3 * tuning.KEPT_PLAN_COUNT)]
         for plan_id in plan_ids:
             await session._aggregation._backup._save_file(plan_id, MaskedSumHeader({}, plan_id, []))
-        assert MaskedSumFiles(site.disk, session.round_number).list_plan_ids() == plan_ids[-KEPT_PLAN_COUNT:]
+        assert MaskedSumFiles(site.disk, session.round_number).list_plan_ids() == plan_ids[-tuning.KEPT_PLAN_COUNT :]
 
     assert_scenario_passes(run_scenario, 4, secure_aggregation=True)

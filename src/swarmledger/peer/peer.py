@@ -17,6 +17,7 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
 from swarmledger.peer.data_path import DataPath
+from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
@@ -179,6 +180,7 @@ class Peer:
             lambda: self.data.is_busy or self.data.catch_up.is_progressing,
             self._index_history,
         )
+        self._disk_watchdog = DiskWatchdog(disk, runtime, tasks)
         self._maintained_round = history.state.round
 
     @property
@@ -238,6 +240,7 @@ class Peer:
         replica, quorum = self.replica, self.replica.quorum
         if lag_seconds is not None:
             self._maintain_links(lag_seconds)
+            self._check_disk()
         replica.advance(self.now)
         self.driver.start_actions()
         self.store.verify_current_models(replica.voter.current.accepted_entry)
@@ -267,6 +270,11 @@ class Peer:
         seeds = () if quorum.has_quorum and quorum.is_recovered else self.config.seeds
         self.dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)
 
+    def _check_disk(self) -> None:
+        is_writing_model = self.data.is_busy or self.data.catch_up.is_progressing
+        queued_bytes = self.layout.data_size if is_writing_model else 0
+        self._disk_watchdog.check_disk(self.replica.detector.timeout_seconds, queued_bytes)
+
     def _start_background_jobs(self) -> None:
         state, detector, quorum = self.history.state, self.replica.detector, self.replica.quorum
         self._maintained_round = state.round
@@ -291,6 +299,7 @@ class Peer:
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
+            is_disk_stalled=self._disk_watchdog.is_stalled,
         )
 
     def _create_progress(self) -> DataProgress:

@@ -7,13 +7,14 @@ A peer is offline while one of these holds:
 | Expired | No heartbeat and no route, or a closed link that stays closed | The failure timeout, or a third of it |
 | Silent | No byte arrives from the member, here and at as many peers as a majority of a group | About two heartbeats |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
+| Stalled | Its status says that its disk completes no write (`peer/disk_watchdog.py`) | The failure timeout |
 
 These are the other terms for a slow peer, here and in `planning/`:
 
 | Term | Meaning | Effect |
 |---|---|---|
-| Suspected | Silent or late | It does not lead, own chunks or relay, unless there is no quorum without it |
-| Overdue | Its newest heartbeat is two intervals old, or its link has closed | It is examined for the other states |
+| Suspected | Silent, late or stalled | It does not lead, own chunks or relay, unless there is no quorum without it |
+| Overdue | Its heartbeat is two intervals old, its link has closed, or it is stalled | It is examined further |
 | Delayed | Its heartbeats are half a timeout old, or its link cannot carry chunks | It neither relays nor is relayed |
 | Congested | Its own link delays all heartbeats to it | It is delayed, and resigns if it leads |
 | Reported | Some peer names it in `silent_members` | A failover does not wait for it |
@@ -233,7 +234,7 @@ class FailureDetector:
             self._update_online(key)
 
     def _list_overdue_keys(self, now: float) -> list[Key]:
-        """Return the peers that may be expired, silent, late or delayed. Usually there are none."""
+        """Return the peers that may be expired, silent, late, stalled or delayed. Usually there are none."""
         senders, sent_before = self._senders, now - 2 * self.heartbeat_seconds
         return [
             key
@@ -241,6 +242,7 @@ class FailureDetector:
             if observation.sent_at + (sender := senders[key]).clock_offset_seconds < sent_before
             or sender.link_closed_at < now
             or sender.is_late
+            or observation.status.is_disk_stalled
             if key != self.key
         ]
 
@@ -293,6 +295,7 @@ class FailureDetector:
     def _find_suspected_keys(self, members: MemberSet, confirmed_keys: set[Key]) -> set[Key]:
         observed = {key: observation for key, observation in self.observations.items() if key in members}
         keys = {key for key in observed if self._senders[key].is_late} | confirmed_keys
+        keys |= {key for key, seen in observed.items() if seen.status.is_disk_stalled and key != self.key}
         if keys and not self._can_suspect(members, observed, keys):
             keys = set()
         return keys | {key for key in self.suspected_keys - observed.keys() if self._senders[key].is_late}

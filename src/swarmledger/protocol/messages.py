@@ -76,6 +76,7 @@ class DataStatus(Record, frozen=True):
     is_catching_up: bool
     is_link_too_slow: bool
     stored_plan_id: bytes | None = None
+    is_disk_stalled: bool = False
     trainer_state: TrainerState = TrainerState.TRAINING
 
 

@@ -15,6 +15,7 @@ import functools
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.protocol.messages import ChunkRequest, ModelChunkRequest, RoundChunkRequest
@@ -23,8 +24,6 @@ from swarmledger.runtime.tasks import Signal
 from swarmledger.transfer.chunks import ChunkSet
 from swarmledger.transfer.scheduler import Priority, Transfer
 from swarmledger.transport.rpc import RpcError
-
-KEPT_PLAN_COUNT = 4
 
 
 class FetchSpec(NamedTuple):
@@ -54,7 +53,7 @@ class Inputs:
         self._transfers: dict[bytes, Transfer] = {}
         self._newest_update_ids: dict[Key, bytes] = {}
         self._listed_update_ids: Collection[bytes] = ()
-        self._recent_sum_ids = collections.deque[Collection[bytes]](maxlen=KEPT_PLAN_COUNT)
+        self._recent_sum_ids = collections.deque[Collection[bytes]](maxlen=tuning.KEPT_PLAN_COUNT)
         self._merged_chunks: ChunkSet | None = None
 
     def get_chunks(self, object_id: bytes) -> ChunkSet:
@@ -67,11 +66,15 @@ class Inputs:
         self.get_chunks(object_id).mark_final()
         self._objects[object_id] = chunks
 
-    def get_served_chunks(self, object_id: bytes) -> ChunkSet:
-        """Return an object that this peer holds, or may be about to. Another site's update is never passed on."""
-        if object_id in self._fetched_ids:
-            raise RpcError(f"the object {object_id.hex()} belongs to another member")
-        return self.get_chunks(object_id)
+    async def wait_for_served_chunks(self, object_id: bytes, indices: list[int], timeout_seconds: float) -> ChunkSet:
+        """Return an object once this peer holds its chunks at `indices`, or raise RpcError."""
+        self._check_origin(object_id)
+        chunks = self.get_chunks(object_id)
+        if not await chunks.wait_for_chunks(indices, timeout_seconds):
+            raise RpcError(f"the chunks {indices} of the object {object_id.hex()} are not held")
+        # This peer may have learned during the wait that the object is another site's update.
+        self._check_origin(object_id)
+        return chunks
 
     def set_merge_objects(self, update_ids: Collection[bytes], sum_ids: Collection[bytes], merged: ChunkSet) -> None:
         """Keep the objects of a new merge, and release those that only earlier merges needed."""
@@ -112,6 +115,11 @@ class Inputs:
                 }
                 self._scheduler.assign_chunks(self._transfers[object_id], missing)
         self.changed.notify()
+
+    def _check_origin(self, object_id: bytes) -> None:
+        """An owner never passes on another site's update."""
+        if object_id in self._fetched_ids:
+            raise RpcError(f"the object {object_id.hex()} belongs to another member")
 
     def _set_newest_update(self, site: Key, object_id: bytes) -> None:
         previous_id = self._newest_update_ids.get(site, object_id)

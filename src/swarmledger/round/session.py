@@ -33,7 +33,7 @@ from swarmledger.round.workspace import BufferSizes
 from swarmledger.runtime.tasks import Job
 from swarmledger.transfer.chunks import ChunkSet, create_reply
 from swarmledger.transfer.scheduler import Priority
-from swarmledger.transport.rpc import BulkReply, RpcError
+from swarmledger.transport.rpc import BulkReply
 
 
 class RoundSession:
@@ -88,10 +88,8 @@ class RoundSession:
 
     async def serve_chunks(self, recipient: Key, request: RoundChunkRequest, timeout_seconds: float) -> BulkReply:
         """Serve this site's update or a partial sum, as soon as the requested chunks exist."""
-        chunks = self._inputs.get_served_chunks(request.object_id)
         indices = request.indices
-        if not await chunks.wait_for_chunks(indices, timeout_seconds):
-            raise RpcError(f"the chunks {indices} of the object {request.object_id.hex()} are not held")
+        chunks = await self._inputs.wait_for_served_chunks(request.object_id, indices, timeout_seconds)
         reply = create_reply(chunks, indices, self._store.run_with_models)
         if self.own_update.has_object_id(request.object_id):
             return await self.own_update.pace_reply(reply, recipient, indices, chunks.count_bytes(indices))

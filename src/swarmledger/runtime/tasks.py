@@ -10,13 +10,11 @@ import sqlite3
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from swarmledger.storage.models import CorruptModelError
-from swarmledger.storage.scratch import ScratchReleasedError
-from swarmledger.transport.rpc import RpcError
+from swarmledger.errors import TransientError
 
 ResultT = TypeVar("ResultT")
 
-TRANSIENT_ERRORS = (RpcError, CorruptModelError, ScratchReleasedError, OSError, sqlite3.OperationalError)
+TRANSIENT_ERRORS = (TransientError, OSError, sqlite3.OperationalError)
 RETRY_SECONDS = 0.25
 
 

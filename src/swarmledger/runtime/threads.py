@@ -4,10 +4,11 @@ Monotonic time and timers come from the running event loop.
 """
 
 import asyncio
+import contextlib
 import random
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
@@ -16,8 +17,26 @@ from swarmledger import tuning
 ResultT = TypeVar("ResultT")
 
 
+class PendingJobs:
+    """The jobs that a task is waiting for. Use it only on the event loop."""
+
+    def __init__(self) -> None:
+        self.start_times: list[float] = []
+
+    @contextlib.contextmanager
+    def track_job(self) -> Iterator[None]:
+        started_at = asyncio.get_running_loop().time()
+        self.start_times.append(started_at)
+        try:
+            yield
+        finally:
+            self.start_times.remove(started_at)
+
+
 class Runtime(Protocol):
     random: random.Random
+    blocking_jobs: PendingJobs
+    """The calls of `run_blocking`, and those of `run_compute` that use a worker thread."""
 
     def get_wall_time(self) -> float: ...
     def create_token(self, byte_count: int) -> bytes: ...
@@ -31,6 +50,7 @@ class Runtime(Protocol):
 class ThreadRuntime:
     def __init__(self) -> None:
         self.random = random.Random()
+        self.blocking_jobs = PendingJobs()
         self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT, "blocking")
         self._compute_pool = ThreadPoolExecutor(1, "compute")
         self._offloaded_until = 0.0
@@ -42,7 +62,7 @@ class ThreadRuntime:
         return secrets.token_bytes(byte_count)
 
     async def run_blocking(self, function: Callable[[], ResultT]) -> ResultT:
-        return await asyncio.get_running_loop().run_in_executor(self._blocking_pool, function)
+        return await self._run_in_pool(self._blocking_pool, function)
 
     async def run_compute(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
         """Use the event loop's thread, unless such jobs have recently blocked it for half of the time.
@@ -53,7 +73,7 @@ class ThreadRuntime:
         if byte_count <= tuning.INLINE_WORK_BYTES:
             return function()
         if (started_at := time.monotonic()) < self._offloaded_until:
-            return await asyncio.get_running_loop().run_in_executor(self._compute_pool, function)
+            return await self._run_in_pool(self._compute_pool, function)
         cpu_seconds = time.thread_time()
         try:
             return function()
@@ -65,3 +85,7 @@ class ThreadRuntime:
     def close(self) -> None:
         for pool in (self._blocking_pool, self._compute_pool):
             pool.shutdown(cancel_futures=True)
+
+    async def _run_in_pool(self, pool: ThreadPoolExecutor, function: Callable[[], ResultT]) -> ResultT:
+        with self.blocking_jobs.track_job():
+            return await asyncio.get_running_loop().run_in_executor(pool, function)

@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import TransientError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunk
@@ -22,7 +22,7 @@ _READ_BYTES = 1024 * 1024
 _MAX_COALESCED_BYTES = 64 * 1024
 
 
-class CorruptModelError(SwarmLedgerError):
+class CorruptModelError(TransientError):
     """A model file is missing or differs from its hash. `model_hash` is None for an incomplete one."""
 
     condition = "corrupt"

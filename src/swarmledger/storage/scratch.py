@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import TransientError
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk, File, load_page_cache
@@ -27,7 +27,7 @@ _ALIGNMENT_BYTES = 8
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 
 
-class ScratchReleasedError(SwarmLedgerError):
+class ScratchReleasedError(TransientError):
     """Work on a round's chunks was overtaken by their release, or by the end of that round."""
 
 

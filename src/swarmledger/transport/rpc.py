@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 import msgspec
 
 from swarmledger import tuning
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import TransientError
 from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.transport.frames import Packet, PacketKind
@@ -25,7 +25,7 @@ from swarmledger.transport.router import Router
 ReplyT = TypeVar("ReplyT")
 
 
-class RpcError(SwarmLedgerError):
+class RpcError(TransientError):
     """A call failed or was refused. It may succeed later or elsewhere."""
 
 

@@ -4,8 +4,9 @@ import functools
 import logging
 from collections.abc import Collection, Iterable
 
+from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
-from swarmledger.round.inputs import KEPT_PLAN_COUNT, Inputs
+from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Job
@@ -55,7 +56,7 @@ class MaskedSumBackup:
         self._file_plan_ids = [item for item in self._file_plan_ids if item != plan_id] + [plan_id]
         records = (chunks.load_chunk(index)[:2] for index in header.indices)
         try:
-            while len(self._file_plan_ids) > KEPT_PLAN_COUNT:
+            while len(self._file_plan_ids) > tuning.KEPT_PLAN_COUNT:
                 oldest_plan_id = self._file_plan_ids.pop(0)
                 self.saved_plan_ids.discard(oldest_plan_id)
                 await self._run_blocking(functools.partial(self._files.remove_plan, oldest_plan_id))

@@ -1,0 +1,71 @@
+"""A member whose disk hangs delays a commit by at most one failure timeout more than its crash. Times are virtual."""
+
+import asyncio
+
+import pytest
+
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_phase,
+    wait_until,
+)
+from tests.simulator.test_fault_rounds import MAX_ADDED_SECONDS
+
+INTERVAL_SECONDS = 4
+TIMEOUT_SECONDS = 5
+
+
+@pytest.mark.parametrize("max_group_size", [64, pytest.param(8, marks=pytest.mark.slow)], ids=["one_group", "groups"])
+@pytest.mark.parametrize("phase", ["committed", "promised", "sealed"])
+@pytest.mark.parametrize("role", ["leader", "member"])
+@pytest.mark.parametrize("is_secure", [False, True], ids=["plain", "secure"])
+def test_hung_disk_costs_about_as_much_as_a_crash(is_secure, role, phase, max_group_size):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await wait_for_phase(study, phase)
+        leader_index = [site.key for site in study.sites].index(study.checker.state.next_leader)
+        site = study.sites[leader_index if role == "leader" else leader_index - 1]
+        site.hardware.is_disk_hung = True
+        remaining_seconds = 0 if phase == "sealed" else INTERVAL_SECONDS
+        await wait_for_more_rounds(study, 1, timeout_seconds=remaining_seconds + TIMEOUT_SECONDS + MAX_ADDED_SECONDS)
+        # The two other members of a group of three are too few for a masked sum.
+        max_excluded_count = 3 if is_secure and study.checker.state.members.group_count > 1 else 1
+        assert len(get_latest_entry(study).excluded) <= max_excluded_count
+        # The member stays hung, and the next rounds run at their normal pace.
+        await wait_for_more_rounds(study, 3, timeout_seconds=3 * (INTERVAL_SECONDS + 1) + TIMEOUT_SECONDS)
+        site.hardware.is_disk_hung = False
+        await wait_for_full_round(study)
+
+    settings = {"secure_aggregation": is_secure, "max_group_size": max_group_size}
+    assert_scenario_passes(run_scenario, 5 if max_group_size == 64 else 12, parameter_count=4000, **settings)
+
+
+def test_long_job_on_a_healthy_disk_is_no_stall():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        peer = study.sites[0].peer
+        with peer.runtime.blocking_jobs.track_job():
+            for _ in range(8 * TIMEOUT_SECONDS):
+                await asyncio.sleep(0.5)
+                assert not peer.create_status().is_disk_stalled
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_study_continues_after_all_disks_have_hung():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        for site in study.sites:
+            site.hardware.is_disk_hung = True
+        await wait_until(
+            study, lambda: all(site.peer.create_status().is_disk_stalled for site in study.sites), "stalls"
+        )
+        await asyncio.sleep(TIMEOUT_SECONDS)
+        for site in study.sites:
+            site.hardware.is_disk_hung = False
+        await wait_for_full_round(study)
+
+    assert_scenario_passes(run_scenario, 5, secure_aggregation=True)
