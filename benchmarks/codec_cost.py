@@ -19,7 +19,8 @@ from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
-from swarmledger.merge.ring.lanes import add_payload
+from swarmledger.merge.ring.fitting import ScaleFitter
+from swarmledger.merge.ring.lanes import NARROW_CODE_BITS, add_payload
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, TensorSpec
 from swarmledger.round.secure.masks import apply_masks
 
@@ -73,14 +74,16 @@ def report_codec(layout: ModelLayout, compression: str, base: list[bytes], updat
 
 
 def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes]) -> None:
-    """`mask` is a keystream for each site, added to the whole payload."""
-    codec, groups = RingCodec(layout, "mean", None, bytes(32)), {f"site-{index}": 0 for index in range(SITE_COUNT)}
+    """`encode` includes the measurement. `mask` is a keystream for each site, added to the whole payload."""
+    codec = RingCodec(layout, "mean", None, bytes(32), NARROW_CODE_BITS)
+    groups = {f"site-{index}": 0 for index in range(SITE_COUNT)}
     all_indices, owned_indices = range(layout.chunk_count), range(0, layout.chunk_count, SITE_COUNT)
-    summary = codec.summarize([codec.measure_chunk(i, update[i], base[i], 100)[0] for i in all_indices])
-    scale = codec.choose_scale(dict.fromkeys(groups, UpdateProfile(100, 1.0, summary)), groups, None)
+    summary = codec.summarize([codec.measure_chunk(i, update[i], base[i], 100).measurement for i in all_indices])
+    updates = codec.weigh_updates(dict.fromkeys(groups, UpdateProfile(100, 1.0, summary)), groups)
+    scale = ScaleFitter(codec.code_bits, groups, {}).predict_scale(updates)
 
     def encode_chunk(index: int) -> bytearray:
-        return codec.encode_update(index, update[index], base[index], 100, 1.0, scale, "site-0")
+        return codec.measure_chunk(index, update[index], base[index], 100, scale).payload
 
     def combine_chunk(index: int) -> Buffer:
         return codec.combine_sums(index, [payloads[index]], SITE_COUNT, 4000, base[index], scale)
@@ -98,7 +101,6 @@ def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes
     merged = [combine_chunk(index) for index in all_indices]
     masks = [Mask(os.urandom(32), True) for _ in groups]
     seconds = {
-        "measure": measure_cpu_seconds(lambda i: codec.measure_chunk(i, update[i], base[i], 100), all_indices),
         "encode": measure_cpu_seconds(encode_chunk, all_indices),
         "mask": measure_cpu_seconds(mask_chunk, all_indices),
         "sum": measure_cpu_seconds(sum_chunk, owned_indices),

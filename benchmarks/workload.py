@@ -64,7 +64,7 @@ class Workload:
     def _runs(self) -> dict[int, list[Run]]:
         """The runs of each block."""
         model = {name: np.broadcast_to(np.float32(0), shape) for name, _, _, shape in self._tensors}
-        runs = [run for runs in find_runs(model).values() for run in runs if run.stop]
+        runs = [run for runs in find_runs({"format_version": 3}, model).values() for run in runs if run.stop]
         return {
             index: list(group) for index, group in itertools.groupby(runs, lambda run: run.position // BLOCK_LENGTH)
         }

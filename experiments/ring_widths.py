@@ -1,7 +1,7 @@
-"""Compares ring widths on real training, in one process: `python -m experiments.ring_widths mlp --bits 16`.
+"""Measures secure aggregation on real training, in one process: `python -m experiments.ring_widths mlp`.
 
-It runs the product's codec with another CODE_BITS, and its policy for the scale: predict it from the previous round,
-and replace it if it is inaccurate. `--bits 0` is the exact mean. journal/secure-aggregation.md has the results.
+It runs the product's codec and its policy for the scale, and reports each round's number of scales, which is the number
+of uploads, and the error of its worst tensor. journal/ring-arithmetic.md has the results.
 """
 
 import argparse
@@ -13,11 +13,8 @@ import numpy as np
 import torch
 from torch import nn
 
-from benchmarks.fashion_mnist import FashionMnist, get_weights, load_weights, measure_merge_error
-from swarmledger.merge import native
-from swarmledger.merge.ring import lanes
-from swarmledger.merge.ring import scale as scales
-from tests.merge.test_ring import RingRound
+from benchmarks.fashion_mnist import FashionMnist, get_weights, load_weights
+from tests.merge.ring_rounds import RingStudy
 
 
 class ConvolutionalFashionMnist(FashionMnist):
@@ -108,11 +105,14 @@ WORKLOADS = {
 }
 
 
-def set_code_bits(bit_count):
-    if bit_count != lanes.CODE_BITS:
-        native.IS_AVAILABLE = False
-        lanes.CODE_BITS, lanes.CODES_PER_LANE = bit_count, lanes.LANE_BITS // bit_count
-        lanes.MAX_CODE_SUM = scales.MAX_CODE_SUM = 2 ** (bit_count - 1) - 1
+def create_sample_counts(kind, site_count):
+    """`dominant` gives one site 52% of the samples, and the others counts that span a factor of 94."""
+    if kind == "similar":
+        return np.geomspace(500, 2000, site_count).astype(int).tolist()
+    if kind == "uneven":
+        return np.geomspace(5, 50_000, site_count).round().astype(int).tolist()
+    counts = np.geomspace(100, 9400, site_count - 1).astype(int).tolist()
+    return [*counts, round(sum(counts) * 52 / 48)]
 
 
 def merge_exactly(updates, sample_counts):
@@ -122,44 +122,41 @@ def merge_exactly(updates, sample_counts):
     }
 
 
-def run_study(workload, round_count, is_exact, miss_probability):
+def run_study(workload, options):
     model, generator = workload.initial_weights, np.random.default_rng(workload.seed)
-    groups = {f"site-{index}": 0 for index in range(len(workload.sample_counts))}
-    errors, rescaled_rounds, scale = [], [], None
-    for round_number in range(1, round_count + 1):
-        indices = np.flatnonzero(generator.random(len(groups)) >= miss_probability).tolist()
+    sample_counts, study = create_sample_counts(options.sample_counts, options.sites), RingStudy(options.sites)
+    step_errors, difference_errors, code_sizes = [], [], []
+    for round_number in range(1, options.rounds + 1):
+        indices = np.flatnonzero(generator.random(options.sites) >= options.miss_probability)
+        shuffled = generator.permutation(indices)
+        indices = (shuffled if options.order == "random" else indices).tolist()
         updates = [workload.train_site(model, index, round_number) for index in indices]
-        counts = [workload.sample_counts[index] for index in indices]
-        names, seed = [f"site-{index}" for index in indices], generator.bytes(32)
-        if is_exact:
+        counts, seed = [sample_counts[index] for index in indices], generator.bytes(32)
+        if options.exact:
             model = merge_exactly(updates, counts)
             continue
-        ring_round = RingRound(model, updates, counts, names=names, seed=seed)
-        codec, profiles = ring_round.codec, ring_round.profiles
-        if scale is None or not codec.is_scale_accurate(scale, profiles, groups, is_final=True):
-            rescaled_rounds.append(round_number)
-            previous, scale = scale, codec.choose_scale(profiles, groups, scale)
-            if not codec.is_scale_accurate(scale, profiles, groups, is_final=True):
-                scale = codec.choose_scale(profiles, groups, previous, is_final=True)
-        base, model = model, ring_round.merge_updates(scale)
-        errors.append(measure_merge_error(base, updates, counts, model))
-        scale = codec.choose_scale(profiles, groups, scale)
-    rounded_errors = [round(error, 4) for error in errors]
-    return workload.evaluate_model(model) | {"errors": rounded_errors, "rescaled_rounds": rescaled_rounds}
+        ring_round, scale = study.run_round(model, updates, counts, indices, seed)
+        model = ring_round.merge_updates(scale)
+        for results, errors in zip((step_errors, difference_errors), ring_round.measure_errors(model), strict=True):
+            results.append(round(max(error for name, error in errors.items() if model[name].ndim > 1), 4))
+        code_sizes.append(scale.code_bits)
+    results = {"scale_counts": study.scale_counts, "code_bits": code_sizes}
+    return workload.evaluate_model(model) | results | {"step_errors": step_errors, "errors": difference_errors}
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", choices=WORKLOADS)
-    parser.add_argument("--bits", type=int, choices=(0, 8, 9, 12, 16), default=lanes.CODE_BITS)
+    parser.add_argument("--exact", action="store_true", help="merge by the exact mean instead")
+    parser.add_argument("--sample-counts", choices=("similar", "uneven", "dominant"), default="uneven")
+    parser.add_argument("--order", choices=("random", "smallest-first"), default="random", help="of the announcements")
     parser.add_argument("--sites", type=int, default=40)
     parser.add_argument("--rounds", type=int, default=25)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--miss-probability", type=float, default=0.1)
     options = parser.parse_args()
-    set_code_bits(options.bits or lanes.CODE_BITS)
     workload = WORKLOADS[options.workload](options.sites, options.rounds, options.seed)
-    print(json.dumps(vars(options) | run_study(workload, options.rounds, not options.bits, options.miss_probability)))
+    print(json.dumps(vars(options) | run_study(workload, options)))
 
 
 if __name__ == "__main__":

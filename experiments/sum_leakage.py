@@ -10,41 +10,28 @@ import ml_dtypes
 import numpy as np
 
 from harness.reference_ring import _apply_hadamard, _list_windows, compute_codes, find_runs
-from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
-from swarmledger.merge.schema import TensorSpec
+from tests.merge.ring_rounds import RingRound
 
 SAMPLE_COUNTS = {"curious": 9001, "first": 20011, "second": 31517}
 DTYPES = {"F32": np.float32, "BF16": ml_dtypes.bfloat16}
 PARENT_HASH = bytes(32)
 
 
-def create_entry(dtype_name, base, updates):
-    layout = ModelLayout([TensorSpec("tensor", dtype_name, base.shape)])
-    codec, size, profiles = RingCodec(layout, "mean", None, PARENT_HASH), layout.chunk_size, {}
-    for name, values in updates.items():
-        chunks = [
-            [item.tobytes()[i * size : (i + 1) * size] for item in (values, base)] for i in range(layout.chunk_count)
-        ]
-        measurements, squares = zip(*(codec.measure_chunk(i, *pair, 1) for i, pair in enumerate(chunks)), strict=True)
-        profiles[name] = UpdateProfile(SAMPLE_COUNTS[name], sum(squares) ** 0.5, codec.summarize(measurements))
-    scale = codec.choose_scale(profiles, dict.fromkeys(updates, 0), None, True)
-    return {
-        "merge": "mean",
-        "parent_hash": PARENT_HASH.hex(),
-        "ring_scale": {"steps": scale.steps, "vector_step": scale.vector_step, "limits": scale.limits},
-        "updates": [{"member": name, **profile._asdict()} for name, profile in profiles.items()],
-    }
+def create_entry(base, updates):
+    models = [{"tensor": values} for values in updates.values()]
+    counts = [SAMPLE_COUNTS[name] for name in updates]
+    ring_round = RingRound({"tensor": base}, models, counts, names=list(updates), seed=PARENT_HASH)
+    return ring_round.describe_entry(ring_round.choose_scale())
 
 
 def decode_sum(entry, base, codes):
     """Return the sum of the weighted differences."""
     scale, parts = entry["ring_scale"], []
-    for run in find_runs({"tensor": base})["tensor"]:
+    for run in find_runs(entry, {"tensor": base})["tensor"]:
         values = codes[run.start : run.stop].astype(np.float64)
         for window, signs in [] if run.segment is None else reversed(_list_windows(entry["parent_hash"], values.size)):
             values[window] = _apply_hadamard(values[window]) * signs
-        parts.append(values * (scale["vector_step"] if run.segment is None else scale["steps"][run.segment]))
+        parts.append(values * (scale["vector_steps"][0] if run.segment is None else scale["steps"][run.segment]))
     return np.concatenate(parts)
 
 
@@ -52,7 +39,7 @@ def measure_recovered_fraction(dtype_name, shape, step_size):
     generator, dtype = np.random.default_rng(0), DTYPES[dtype_name]
     base, spacing = generator.uniform(1.3, 1.7, shape).astype(dtype), float(ml_dtypes.finfo(dtype).eps)
     updates = {name: (base + generator.normal(0, step_size, shape)).astype(dtype) for name in SAMPLE_COUNTS}
-    entry = create_entry(dtype_name, base, updates)
+    entry = create_entry(base, updates)
     codes = sum(
         compute_codes(entry, name, {"tensor": base}, {"tensor": updates[name]})["tensor"]
         for name in ("first", "second")
@@ -65,7 +52,7 @@ def measure_recovered_fraction(dtype_name, shape, step_size):
     errors = remainders - SAMPLE_COUNTS["second"] * second_steps
     prior_costs = (first_steps**2 + second_steps**2) * (spacing / step_size) ** 2
     # The sum's noise is that of the rounding, or that of the dither.
-    rounding_noise = max([entry["ring_scale"]["vector_step"], *entry["ring_scale"]["steps"]]) / spacing / 2
+    rounding_noise = max([*entry["ring_scale"]["vector_steps"], *entry["ring_scale"]["steps"]]) / spacing / 2
     return max(
         np.mean(first_steps[((errors / noise) ** 2 + prior_costs).argmin(axis=1)] == expected_steps[:512])
         for noise in (rounding_noise, SAMPLE_COUNTS["second"] / 3, SAMPLE_COUNTS["second"] * 3)

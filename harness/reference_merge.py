@@ -4,6 +4,7 @@
 """
 
 import hashlib
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -25,11 +26,17 @@ def merge_model(
     for name in sort_tensor_names(base_model):
         base = base_model[name]
         values = (update[name].reshape(-1) for update in updates)
-        model[name] = merge_slice(entry, base.reshape(-1), values, offset // base.itemsize, base.ndim).reshape(
-            base.shape
-        )
+        ndim = count_dimensions(entry, name, base.shape)
+        model[name] = merge_slice(entry, base.reshape(-1), values, offset // base.itemsize, ndim).reshape(base.shape)
         offset += base.nbytes
     return model
+
+
+def count_dimensions(entry: Mapping[str, Any], name: str, shape: Sequence[int]) -> int:
+    """Return the number of dimensions that decides whether a tensor is rounded as a matrix."""
+    if entry.get("format_version", 2) < 3:  # An entry of an earlier format does not report it.
+        return len(shape)
+    return 1 if re.split(r"[._/]", name)[-1] in ("var", "variance") else sum(length > 1 for length in shape)
 
 
 def sort_tensor_names(model: Mapping[str, Array]) -> list[str]:
@@ -37,7 +44,7 @@ def sort_tensor_names(model: Mapping[str, Array]) -> list[str]:
 
 
 def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array], position: int, ndim: int) -> Array:
-    """Merge a flat slice of a tensor with `ndim` dimensions. Slices of about 65,536 elements are fastest.
+    """Merge a flat slice of a tensor whose `count_dimensions` is `ndim`. Slices of about 65,536 elements are fastest.
 
     `position` is the slice's offset in the file's data section, divided by the element size. Each end of the slice
     must be an end of the tensor, or at a position that is a multiple of BLOCK_SIZE.

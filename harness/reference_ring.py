@@ -12,21 +12,22 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from harness.reference_merge import Array, add_difference, merge_model, quantize, sort_tensor_names
+from harness.reference_merge import Array, add_difference, count_dimensions, merge_model, quantize, sort_tensor_names
 
-MAX_WIDE_CODE = 2**41 - 1
+WIDE_CODE_UNIT = 2**41
 
 
 class Run(NamedTuple):
     """The flat elements `start` to `stop` of a tensor. `position` is as in `merge_slice`, for element `start`.
 
-    `segment` is None for a tensor that is not rotated.
+    `segment` indexes the scale's `steps` for a matrix, and `vector` its `vector_steps` for another float tensor.
     """
 
     start: int
     stop: int
     position: int
     segment: int | None
+    vector: int | None
 
 
 def reproduce_model(
@@ -45,7 +46,7 @@ def compute_codes(
 ) -> dict[str, Array]:
     """Return the integers that `member_name` masked and sent, given the previous model and its submitted tensors."""
     codes = {}
-    for name, runs in find_runs(base_model).items():
+    for name, runs in find_runs(entry, base_model).items():
         parts = _split_runs(runs, base_model[name], update[name])
         codes[name] = np.concatenate([compute_run_codes(entry, member_name, *part) for part in parts])
     return codes
@@ -59,60 +60,71 @@ def merge_codes(
         return dict(base_model)
     sums = functools.reduce(lambda total, codes: {name: total[name] + codes[name] for name in total}, site_codes)
     model = {}
-    for name, runs in find_runs(base_model).items():
+    for name, runs in find_runs(entry, base_model).items():
         merged = [merge_run_codes(entry, *part) for part in _split_runs(runs, base_model[name], sums[name])]
         model[name] = np.concatenate(merged).reshape(base_model[name].shape)
     return model
 
 
-def find_runs(model: Mapping[str, Array]) -> dict[str, list[Run]]:
-    """Return the runs of each tensor. Only shapes and dtypes are read."""
+def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str, list[Run]]:
+    """Return the runs of each tensor. Only shapes, dtypes and the entry's `format_version` are read."""
     data_size, chunk_size = sum(tensor.nbytes for tensor in model.values()), 1024
     while (chunk_size < 2**19 and 512 * chunk_size <= data_size) or 16384 * chunk_size < data_size:
         chunk_size *= 2
     span = max(2, 4096 // chunk_size, -(-data_size // (512 * chunk_size)))
-    runs, offset, first_segment = {}, 0, 0
+    runs, offset, first_segment, vector_count = {}, 0, 0, 0
     for name in sort_tensor_names(model):
         tensor = model[name]
         position, run_size = offset // tensor.itemsize, chunk_size // tensor.itemsize
         bounds = [0, *range(run_size - position % run_size, tensor.size, run_size), tensor.size]
-        run_count, is_rotated = len(bounds) - 1, tensor.dtype.kind not in "iub" and tensor.ndim >= 2 and tensor.size
+        run_count, is_float = len(bounds) - 1, tensor.dtype.kind not in "iub" and tensor.size > 0
+        is_rotated = is_float and count_dimensions(entry, name, tensor.shape) >= 2
         segment_count = max(1, run_count // span) if is_rotated else 0
+        segments = [first_segment + i * segment_count // run_count if is_rotated else None for i in range(run_count)]
+        vector = vector_count if is_float and not is_rotated else None
         runs[name] = [
-            Run(start, stop, position + start, first_segment + i * segment_count // run_count if is_rotated else None)
-            for i, (start, stop) in enumerate(itertools.pairwise(bounds))
+            Run(start, stop, position + start, segment, vector)
+            for (start, stop), segment in zip(itertools.pairwise(bounds), segments, strict=True)
         ]
         offset, first_segment = offset + tensor.nbytes, first_segment + segment_count
+        vector_count += vector is not None
     return runs
 
 
 def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base: Array, values: Array) -> Array:
-    """Return the codes of one run, given only its elements. Those of integer tensors are Python integers."""
+    """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers."""
     if base.dtype.kind in "iub":
         return np.asarray(values.astype(object) + 0)
+    if not base.size:
+        return np.zeros(0, np.int64)
     scale, weight = entry["ring_scale"], _get_weight(entry, member_name)
-    dither: Array | float = 0.0
+    is_format_2 = "limits" in scale
+    difference = values.astype(np.float64) - base.astype(np.float64)
     if run.segment is None or (values.itemsize == 2 and values.tobytes() != base.tobytes()):
-        integers = np.frombuffer(hashlib.shake_128(values.tobytes()).digest(4 * values.size), "<i4")
-        spacings = abs(values.astype(np.float64) - np.nextafter(values, np.zeros_like(values)).astype(np.float64))
-        dither = integers * (2.0**-32 - 2.0**-48) * spacings
+        difference += _create_dither(values, 8 if run.segment is None and not is_format_2 else 4)
+    if not is_format_2:
+        difference = difference.clip(-(2.0**200), 2.0**200)
     if run.segment is None:
-        factor = weight / scale["vector_step"] * (1 - 2.0**-48)
-        return np.asarray(np.trunc(_scale_difference(values, base, factor, MAX_WIDE_CODE, dither)), np.int64)
-    rotated = _scale_difference(values, base, weight / scale["steps"][run.segment], 2.0**30, dither).astype(np.float32)
+        factor = weight / _get_vector_step(scale, run) * (1 - 2.0**-48)
+        limit = float((WIDE_CODE_UNIT - 1) * (1 if is_format_2 else WIDE_CODE_UNIT))
+        return np.array([int(value) for value in _scale_difference(difference, factor, limit)], object)
+    rotated = _scale_difference(difference, weight / scale["steps"][run.segment], 2.0**30).astype(np.float32)
     for window, multipliers in _list_windows(entry["parent_hash"], rotated.size):
         rotated[window] = _apply_hadamard(rotated[window] * multipliers)
-    limit = scale["limits"][member_name]
-    return np.asarray(np.rint(rotated).clip(-limit, limit), np.int32)
+    # Since format 3 no code has a limit. A peer's model therefore differs if it clamps a code or a sum overflows.
+    limit = scale["limits"][member_name] if is_format_2 else np.inf
+    return np.asarray(np.rint(rotated).clip(-limit, limit), np.int64)
 
 
 def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array) -> Array:
     """Return the merged elements of one run, given the sum of the listed sites' codes."""
+    if not base.size:
+        return base
     if base.dtype.kind in "iub":
         return (-(-sums // len(entry["updates"]))).astype(base.dtype)
     scale, total_sample_count = entry["ring_scale"], sum(fields["sample_count"] for fields in entry["updates"])
     if run.segment is None:
-        return add_difference(base, sums * (scale["vector_step"] / total_sample_count))
+        return add_difference(base, sums.astype(np.float64) * (_get_vector_step(scale, run) / total_sample_count))
     values = sums.astype(np.float32)
     for window, multipliers in reversed(_list_windows(entry["parent_hash"], values.size)):
         values[window] = _apply_hadamard(values[window]) * multipliers
@@ -143,9 +155,19 @@ def _apply_hadamard(values: Array) -> Array:
     return matrix.reshape(-1)
 
 
-def _scale_difference(values: Array, base: Array, factor: float, limit: float, dither: Array | float = 0.0) -> Array:
+def _create_dither(values: Array, noise_bytes: int) -> Array:
+    integers = np.frombuffer(hashlib.shake_128(values.tobytes()).digest(noise_bytes * values.size), f"<i{noise_bytes}")
+    spacings = abs(values.astype(np.float64) - np.nextafter(values, np.zeros_like(values)).astype(np.float64))
+    return np.asarray(integers * ((1 - 2.0**-16) / 256**noise_bytes) * spacings)
+
+
+def _scale_difference(difference: Array, factor: float, limit: float) -> Array:
     with np.errstate(over="ignore"):
-        return ((values.astype(np.float64) - base.astype(np.float64) + dither) * factor).clip(-limit, limit)
+        return (difference * factor).clip(-limit, limit)
+
+
+def _get_vector_step(scale: Mapping[str, Any], run: Run) -> float:
+    return float(scale["vector_step"] if "vector_step" in scale else scale["vector_steps"][run.vector])
 
 
 def _get_weight(entry: Mapping[str, Any], member_name: str) -> float:

@@ -241,7 +241,11 @@ class Checker:
         }
         if masked_list := self.state.masked_list:
             fields["ring_scale"] = msgspec.msgpack.decode(masked_list.scale)
-        return fields | {"parent_hash": entry.parent_hash.hex(), "updates": updates}
+        return fields | {
+            "format_version": entry.format_version,
+            "parent_hash": entry.parent_hash.hex(),
+            "updates": updates,
+        }
 
     def _compute_next_members(self, entry: Entry) -> set[bytes]:
         next_keys = set(self.member_keys[-1])

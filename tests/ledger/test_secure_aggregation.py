@@ -10,9 +10,11 @@ from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.state import validate_decision, validate_entry
 from swarmledger.ledger.views import describe_entry
-from swarmledger.masking.ring import check_decided_scale
+from swarmledger.masking.ring import RoundRing, check_decided_scale
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import RingScale, encode_scale
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.ring.summary import Measurement, encode_summary
 from swarmledger.merge.schema import TensorSpec
 from tests.ledger.builders import Study
 
@@ -118,21 +120,46 @@ def test_unchanged_update_counts_in_format_2_only(is_secure):
         assert validate_entry(state, entry).format_version == 3
 
 
+MATRIX_LAYOUT = ModelLayout([TensorSpec("weight", "F32", (2, 2))])
+FORMAT_2_SCALE = msgspec.msgpack.encode({"steps": [1.0], "vector_step": 1.0, "limits": {"site-0": 682}})
+
+
+def create_list(study, scale):
+    """Each of the three updates has one sample, and a rotated difference whose summary bounds it by 1."""
+    amplitudes = encode_summary(RingLayout(MATRIX_LAYOUT), [Measurement([1.0], [0.9], [])])
+    updates = tuple(replace(item, sample_count=1, amplitudes=amplitudes) for item in create_updates(study, [0, 1, 2]))
+    return MaskedList(updates, (), scale, bytes(3), ())
+
+
+def check_scale(study, scale):
+    decision = Decision(*study.state.position, study.state.head_hash, masked_list=create_list(study, scale))
+    check_decided_scale(study.state, decision, MATRIX_LAYOUT)
+
+
 @pytest.mark.parametrize(
-    ("steps", "limit", "message"),
-    [([1.0], 683, "sum to 2049"), ([1.0, 1.0], 682, "2 steps, expected 1"), ([0.0], 682, "malformed")],
+    ("code_bits", "steps", "message"),
+    [
+        (24, [1 / 2_796_203], "can sum to 8388609"),
+        (24, [1.0, 1.0], r"number \(24, 2, 0\), expected \(24, 1, 0\)"),
+        (16, [1.0], r"number \(16, 1, 0\)"),
+        (24, [0.0], "malformed"),
+    ],
 )
-def test_voter_refuses_a_scale_that_does_not_fit_the_model_or_could_overflow(steps, limit, message):
-    state, layout = Study(3, secure_aggregation=True).state, ModelLayout([TensorSpec("weight", "F32", (2, 2))])
-
-    def check_scale(steps, limit):
-        scale = encode_scale(RingScale(steps, 1.0, {member.name: limit for member in state.members}))
-        decision = Decision(*state.position, state.head_hash, masked_list=MaskedList((), (), scale, bytes(3), ()))
-        check_decided_scale(state, decision, layout)
-
-    check_scale([1.0], 682)
+def test_voter_refuses_a_scale_that_does_not_fit_the_model_or_could_overflow(code_bits, steps, message):
+    study = Study(3, secure_aggregation=True)
+    check_scale(study, encode_scale(RingScale(24, [1 / 2_796_202], [])))
     with pytest.raises(LedgerError, match=message):
-        check_scale(steps, limit)
+        check_scale(study, encode_scale(RingScale(code_bits, steps, [])))
+
+
+def test_a_list_of_format_2_can_be_decided_and_predicts_no_scale():
+    study = Study(3, secure_aggregation=True)
+    check_scale(study, FORMAT_2_SCALE)
+    for scale, expected_bits in ((FORMAT_2_SCALE, 24), (encode_scale(RingScale(24, [1.0], [])), 16)):
+        ring = RoundRing(
+            dataclasses.replace(study.state, previous_masked_list=create_list(study, scale)), MATRIX_LAYOUT
+        )
+        assert (ring.codec.code_bits, bool(ring.predict_scale())) == (expected_bits, expected_bits == 16)
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,14 @@ from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec
 
 FLOAT_NAMES = ["F64", "F32", "BF16", "F16"]
 DTYPE_NAMES = {dtype: name for name, dtype in NUMPY_DTYPES.items()}
+STATISTICS_TENSORS = [
+    ("norm.statistic", (1, 512, 1, 1)),
+    ("batch_norm/~/var_ema/average", (1, 1, 1, 512)),
+    ("column", (512, 1)),
+    ("observations.running_var", (3, 16, 16)),
+    ("batch_stats/scanned_layers/var", (4, 128)),
+    ("normalization/moving_variance", (16, 32)),
+]
 
 seeded = settings(derandomize=True, database=None, deadline=None, max_examples=150)
 
@@ -43,3 +51,11 @@ def merge_models(rule, groups, base=None):
 def create_random_bits(generator, dtype_name, count):
     dtype = NUMPY_DTYPES[dtype_name]
     return np.frombuffer(generator.bytes(count * dtype.itemsize), dtype).copy()
+
+
+def create_variance_models(name, shape):
+    """Return a base model of ones, and three updates with positive values from 0.001 to 10."""
+    generator = np.random.default_rng(0)
+    variances = 10 ** generator.uniform(-3, 1, shape)
+    updates = [{name: (variances * generator.uniform(0.8, 1.2, shape)).astype("f4")} for _ in range(3)]
+    return {name: np.ones(shape, "f4")}, updates

@@ -21,7 +21,15 @@ from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.rules import RULE_NAMES
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError, TensorSpec
-from tests.merge.helpers import FLOAT_NAMES, create_layout, create_random_bits, seeded, split_chunks
+from tests.merge.helpers import (
+    FLOAT_NAMES,
+    STATISTICS_TENSORS,
+    create_layout,
+    create_random_bits,
+    create_variance_models,
+    seeded,
+    split_chunks,
+)
 
 SEED = bytes(range(32))
 COMBINATIONS = [(name, rule) for name in COMPRESSION_NAMES for rule in ("mean", "clipped_mean")]
@@ -41,6 +49,7 @@ def run_round(
     layout = create_layout(base)
     codec, base_chunks = create_codec(layout, compression, rule, clip_distance, seed), split_chunks(layout, base)
     entry = {"compression": compression, "merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
+    entry["format_version"] = 3
     entry["updates"], encodings, groups = [], [], {}
     for number, (update, sample_count) in enumerate(zip(updates, sample_counts or [1] * len(updates), strict=True)):
         name, group = f"sité-{number}", -number % group_count
@@ -96,7 +105,7 @@ def create_tensor(generator, dtype_name, shape, distribution, sample_count=1, ba
 def draw_round(draw):
     shapes = st.lists(st.integers(0, 30), max_size=2) | st.tuples(st.integers(1, 5), st.integers(1, 300))
     specs = draw(st.lists(st.tuples(st.sampled_from(FLOAT_NAMES * 4 + list(NUMPY_DTYPES)), shapes), max_size=6))
-    specs.append((draw(st.sampled_from(FLOAT_NAMES)), (3, draw(st.integers(1, 400)))))
+    specs.append((draw(st.sampled_from(FLOAT_NAMES)), (3, draw(st.integers(2, 400)))))
     distributions = st.sampled_from(["normal", "sparse", "bits", "extremes", "subnormal"])
     generator, base_distribution = np.random.default_rng(draw(st.integers(0, 2**32))), draw(distributions)
     base = {f"t{i}": create_tensor(generator, *spec, base_distribution) for i, spec in enumerate(specs)}
@@ -132,7 +141,11 @@ def test_both_implementations_match_the_reference(compression, rule, inputs, cli
 @given(inputs=draw_round())
 def test_native_and_numpy_codes_are_identical(compression, inputs):
     base, updates, sample_counts = inputs
-    names = [name for name, values in base.items() if values.ndim == 2 and values.dtype in FLOAT_DTYPES]
+    names = [
+        name
+        for name, values in base.items()
+        if min(values.shape, default=0) > 1 and values.ndim == 2 and values.dtype in FLOAT_DTYPES
+    ]
     base, *updates = ({name: model[name] for name in names} for model in (base, *updates))
     # Only the native module can choose a lossless delta instead of codes.
     with mock.patch("swarmledger.merge.codecs.quantized.encode_delta", return_value=bytes(4096)):
@@ -328,3 +341,22 @@ def test_every_16_bit_value_is_widened_and_rounded_like_the_reference(dtype_name
 def test_savings_name_only_settings_that_help(dtype_name, shape, compression, rule, expected):
     description = describe_savings(ModelLayout([TensorSpec("w", dtype_name, shape)]), compression, rule)
     assert description is None if expected is None else all(part in description for part in expected)
+
+
+@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize(("name", "shape"), STATISTICS_TENSORS)
+def test_statistics_stay_exact_whatever_their_shape(compression, name, shape):
+    base, updates = create_variance_models(name, shape)
+    entry, model, _ = run_round(compression, base, updates)
+    assert get_bytes(model) == get_bytes(run_round("lossless", base, updates)[1])
+    assert get_bytes(model) == get_bytes(merge_model(entry, base, updates))
+    # The reference still gives the result of an entry of format 2.
+    assert merge_model(entry | {"format_version": 2}, base, updates)[name].min() < 0
+
+
+@pytest.mark.parametrize("name", ["fc_var.weight", "var.blocks.0.weight", "covar", "layers/dense/vars/0"])
+def test_a_matrix_is_quantized_unless_its_name_ends_as_a_variance(name):
+    base, updates = create_variance_models(name, (16, 32))
+    entry, model, _ = run_round("int8", base, updates)
+    assert get_bytes(model) != get_bytes(run_round("lossless", base, updates)[1])
+    assert get_bytes(model) == get_bytes(merge_model(entry, base, updates))

@@ -59,6 +59,8 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
     decisions = [_describe_decision(decision, members) for decision in entry.decisions]
     return {
         "round": entry.round,
+        # An audit bundle holds these descriptions, so those of earlier formats must not change.
+        **({"format_version": entry.format_version} if entry.format_version >= 3 else {}),
         "entry_hash": hash_value(entry).hex(),
         "parent_hash": entry.parent_hash.hex(),
         "model_hash": entry.model_hash.hex(),

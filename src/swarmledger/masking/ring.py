@@ -1,28 +1,42 @@
 """The ring arithmetic of one round with secure aggregation, in the ledger's terms: headers, and the scale's bytes."""
 
 import functools
-import math
 from collections.abc import Iterable
 
+import msgspec
+
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import Decision, UpdateHeader
-from swarmledger.ledger.settings import StudySettings
+from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
-from swarmledger.merge.ring.scale import RingScale, decode_scale, encode_scale
+from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits
+from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
 from swarmledger.merge.schema import SchemaError
 
 
-def get_clip_distance(settings: StudySettings) -> float:
-    return (settings.merge == "clipped_mean" and settings.clip_distance) or math.inf
+class _Format2Scale(msgspec.Struct):
+    limits: dict[str, int]
+
+
+def has_format_2_scale(masked_list: MaskedList) -> bool:
+    """Return whether the list was proposed before the upgrade to ledger format 3. Its codes are never merged."""
+    try:
+        msgspec.msgpack.decode(masked_list.scale, type=_Format2Scale)
+    except msgspec.DecodeError:
+        return False
+    return True
 
 
 def check_decided_scale(state: StudyState, decision: Decision, layout: ModelLayout) -> None:
-    """The ledger's rules do not know the model's layout, so a voter checks the scale of a masked list beside them."""
-    if decision.masked_list is not None:
+    """The ledger's rules do not know the model's layout, so a voter checks the scale of a masked list beside them.
+
+    A leader may have to propose a list of format 2 again, because it may have been chosen before the upgrade.
+    """
+    masked_list = decision.masked_list
+    if masked_list is not None and not has_format_2_scale(masked_list):
         try:
-            RoundRing(state, layout).decode_scale(decision.masked_list.scale)
+            RoundRing(state, layout).check_list(masked_list)
         except SchemaError as error:
             raise LedgerError(f"the masked list of round {decision.round} is invalid: {error}") from error
 
@@ -31,12 +45,22 @@ class RoundRing:
     """Immutable. The scale `b""` stands for none: the study's first secure round has to wait for an update."""
 
     def __init__(self, state: StudyState, layout: ModelLayout) -> None:
-        settings, members = state.settings, state.members
-        self.codec = RingCodec(layout, settings.merge, settings.clip_distance, state.entry_hash)
-        self.clip_distance = get_clip_distance(settings)
-        self.chunk_count = layout.chunk_count
-        self._state = state
+        settings = state.settings
+        members = state.members
+        self._members = members
         self._groups = {member.name: members.get_group_index(member.key) for member in members}
+        self._previous_profiles: dict[str, UpdateProfile] = {}
+        known_counts: dict[str, int] = {}
+        if (previous := state.previous_masked_list) is not None and not has_format_2_scale(previous):
+            self._previous_profiles = self._list_profiles(previous.updates)
+            recorded_counts = decode_scale(previous.scale).sample_counts
+            known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
+            known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
+        code_bits = choose_code_bits(known_counts, self._groups)
+        self._fitter = ScaleFitter(code_bits, self._groups, known_counts)
+        self.codec = RingCodec(layout, settings.merge, settings.clip_distance, state.entry_hash, code_bits)
+        self.clip_distance = settings.effective_clip_distance
+        self.chunk_count = layout.chunk_count
 
     @functools.cached_property
     def payload_bytes(self) -> int:
@@ -44,26 +68,28 @@ class RoundRing:
         return sum(map(self.codec.get_payload_size, range(self.chunk_count)))
 
     def decode_scale(self, data: bytes) -> RingScale:
-        """Raises SchemaError if a group's sum could overflow."""
-        self.codec.check_scale(scale := decode_scale(data), self._groups)
+        self.codec.check_scale(scale := decode_scale(data))
         return scale
+
+    def check_list(self, masked_list: MaskedList) -> None:
+        """Raise SchemaError unless the list's scale is for this round, and no group's sum can overflow."""
+        check_range(self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates))
 
     def predict_scale(self) -> bytes:
         """Return the scale that suits the last decided list, so that the sites can upload before all have trained."""
-        if (previous := self._state.previous_masked_list) is None:
-            return b""
-        profiles = self._list_profiles(previous.updates)
-        return encode_scale(self.codec.choose_scale(profiles, self._groups, decode_scale(previous.scale)))
+        scale = self._fitter.predict_scale(self.codec.weigh_updates(self._previous_profiles, self._groups))
+        return encode_scale(scale) if scale else b""
 
     def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:
-        """Return the scale `data` if it is accurate for `updates`, or else a new one. `is_final` means no more come."""
-        scale, profiles = decode_scale(data) if data else None, self._list_profiles(updates)
-        if scale is not None and self.codec.is_scale_accurate(scale, profiles, self._groups, is_final):
-            return data
-        return encode_scale(self.codec.choose_scale(profiles, self._groups, scale, is_final))
+        """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
+        scale = self._fitter.select_scale(decode_scale(data) if data else None, self._weigh_updates(updates), is_final)
+        return encode_scale(scale) if scale else b""
+
+    def _weigh_updates(self, updates: Iterable[UpdateHeader]) -> WeightedUpdates:
+        return self.codec.weigh_updates(self._list_profiles(updates), self._groups)
 
     def _list_profiles(self, updates: Iterable[UpdateHeader]) -> dict[str, UpdateProfile]:
-        members = self._state.members
+        members = self._members
         return {
             members.get_member(item.signer).name: UpdateProfile(item.sample_count, item.distance, item.amplitudes)
             for item in updates

@@ -7,6 +7,7 @@ The encoding of a chunk's runs is a little-endian bitmap of the changed blocks, 
 A decoder returns None for malformed input.
 """
 
+import re
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -24,6 +25,7 @@ STEP_BYTES = 2
 CODE_BITS = {"int8": 8, "int4": 4}
 _STEP_SHIFT = 47
 _MIN_STEP, _MAX_STEP = 2.0**-1022, 2.0**1012
+_VARIANCE_NAME = re.compile(r"(^|[._/])var(iance)?\Z")
 
 
 class Quantization(NamedTuple):
@@ -37,8 +39,12 @@ class Quantization(NamedTuple):
 
 
 def is_quantized(spec: TensorSpec) -> bool:
-    """Vectors stay exact, because quantization can make a running variance negative."""
-    return len(spec.shape) >= 2 and NUMPY_DTYPES[spec.dtype] in FLOAT_DTYPES
+    """Return whether the tensor is a float matrix. Vectors stay exact, because rounding can make a variance negative.
+
+    A broadcast shape such as (1, C, 1, 1) is a vector, and so is a tensor of any shape that is named as a variance.
+    """
+    is_matrix = sum(length > 1 for length in spec.shape) >= 2 and not _VARIANCE_NAME.search(spec.name)
+    return is_matrix and NUMPY_DTYPES[spec.dtype] in FLOAT_DTYPES
 
 
 def quantize_update(

@@ -5,8 +5,9 @@ import math
 
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.quantization import BLOCK_SIZE, CODE_BITS, STEP_BYTES, is_quantized
-from swarmledger.merge.ring.lanes import CODES_PER_LANE, LANE_BYTES
-from swarmledger.merge.schema import compute_tensor_size
+from swarmledger.merge.ring.lanes import LANE_BYTES, NARROW_CODE_BITS
+from swarmledger.merge.ring.vectors import count_wide_lanes
+from swarmledger.merge.schema import NUMPY_DTYPES, compute_tensor_size
 from swarmledger.text import format_bytes
 
 # Encoded size / raw size. Real training leaves 0.35 to 0.86 of float32; a 16-bit float has fewer random low bits.
@@ -21,8 +22,10 @@ def estimate_update_size(layout: ModelLayout, encoding: str) -> int:
     total_size = 0.0
     for spec in layout.tensors:
         size = compute_tensor_size(spec) * _LOSSLESS_FRACTIONS.get(spec.dtype, 1.0)
-        if encoding == "masked":
-            size = math.prod(spec.shape) * LANE_BYTES / (CODES_PER_LANE if is_quantized(spec) else 1)
+        if encoding == "masked" and is_quantized(spec):
+            size = math.prod(spec.shape) * NARROW_CODE_BITS / 8
+        elif encoding == "masked":
+            size = LANE_BYTES * count_wide_lanes(NUMPY_DTYPES[spec.dtype], math.prod(spec.shape))
         elif encoding in CODE_BITS and is_quantized(spec):
             bits_per_element = CODE_BITS[encoding] + (8 * STEP_BYTES + 1) / BLOCK_SIZE
             size = min(size, math.prod(spec.shape) * bits_per_element / 8)

@@ -77,18 +77,19 @@ typedef double Float64 __attribute__((aligned(1), may_alias));
 typedef float Float32 __attribute__((aligned(1), may_alias));
 typedef uint64_t Uint64 __attribute__((aligned(1), may_alias));
 typedef uint32_t Uint32 __attribute__((aligned(1), may_alias));
+typedef int32_t Int32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 
-enum { LANE_BYTES = 6, RING_CODE_BITS = 12, CODES_PER_LANE = 8 * LANE_BYTES / RING_CODE_BITS };
+enum { LANE_BYTES = 6, LANE_BITS = 8 * LANE_BYTES, NARROW_CODE_BITS = 16, EXTENDED_CODE_BITS = 24 };
 
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
-void encode_run(
-    Uint16 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
+float encode_run(
+    Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
     int limit
 );
 void undo_rotation(Float32 *values, size_t count, const int8_t *signs);
-void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes);
-void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count);
+void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits);
+void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
 void accumulate_payload(uint8_t *total, Bytes term, int sign);
 
 #define BIT_CAST(From, To, value) (((union { From from; To to; }){.from = (value)}).to)

@@ -234,18 +234,19 @@ static PyObject *call_encode_run(PyObject *module, PyObject *arguments) {
     enum { ALIGNMENT = 64 };
     Py_buffer codes, data, base, signs;
     int type, limit;
-    double factor;
+    double factor, peak = 0;
     if (!PyArg_ParseTuple(arguments, "w*y*y*idy*i", &codes, &data, &base, &type, &factor, &signs, &limit)) return NULL;
     Py_ssize_t count = base.len / get_width(type);
-    int is_valid = is_run_valid(&data, &base, type) && codes.len == 2 * count && signs.len >= count && limit >= 0;
+    int is_valid = is_run_valid(&data, &base, type) && codes.len == 4 * count && signs.len >= count &&
+                   limit >= 0 && limit < 1 << (EXTENDED_CODE_BITS - 1);
     PyObject *scratch = allocate_result(is_valid, count * sizeof(float) + ALIGNMENT);
     float *values = scratch ? (float *)(((uintptr_t)get_output(scratch) + ALIGNMENT - 1) & -ALIGNMENT) : NULL;
     Py_BEGIN_ALLOW_THREADS
-    if (values) encode_run(codes.buf, values, data.buf, get_bytes(&base), type, factor, signs.buf, limit);
+    if (values) peak = encode_run(codes.buf, values, data.buf, get_bytes(&base), type, factor, signs.buf, limit);
     Py_END_ALLOW_THREADS
     Py_XDECREF(scratch);
     PyBuffer_Release(&codes), PyBuffer_Release(&data), PyBuffer_Release(&base), PyBuffer_Release(&signs);
-    return values ? Py_NewRef(Py_None) : NULL;
+    return values ? PyFloat_FromDouble(peak) : NULL;
 }
 
 static PyObject *call_undo_rotation(PyObject *module, PyObject *arguments) {
@@ -259,15 +260,22 @@ static PyObject *call_undo_rotation(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_NewRef(Py_None) : raise_argument_error();
 }
 
+/* Returns 0 for an unsupported code size. */
+static int count_lane_fields(int code_bits) {
+    return code_bits == NARROW_CODE_BITS || code_bits == EXTENDED_CODE_BITS ? LANE_BITS / code_bits : 0;
+}
+
 static PyObject *call_pack_payload(PyObject *module, PyObject *arguments) {
     Py_buffer codes, wide_codes;
-    if (!PyArg_ParseTuple(arguments, "y*y*", &codes, &wide_codes)) return NULL;
-    int is_valid = codes.len % (2 * CODES_PER_LANE) == 0 && wide_codes.len % 8 == 0;
-    Py_ssize_t size = LANE_BYTES * (codes.len / (2 * CODES_PER_LANE) + wide_codes.len / 8);
+    int code_bits;
+    if (!PyArg_ParseTuple(arguments, "y*y*i", &codes, &wide_codes, &code_bits)) return NULL;
+    int field_count = count_lane_fields(code_bits);
+    int is_valid = field_count && codes.len % (4 * field_count) == 0 && wide_codes.len % 8 == 0;
+    Py_ssize_t size = is_valid ? LANE_BYTES * (codes.len / (4 * field_count) + wide_codes.len / 8) : 0;
     PyObject *result = is_valid ? PyByteArray_FromStringAndSize(NULL, size) : raise_argument_error();
     uint8_t *payload = result ? (uint8_t *)PyByteArray_AS_STRING(result) : NULL;
     Py_BEGIN_ALLOW_THREADS
-    if (payload) pack_payload(payload, get_bytes(&codes), get_bytes(&wide_codes));
+    if (payload) pack_payload(payload, get_bytes(&codes), get_bytes(&wide_codes), code_bits);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&codes), PyBuffer_Release(&wide_codes);
     return result;
@@ -276,13 +284,16 @@ static PyObject *call_pack_payload(PyObject *module, PyObject *arguments) {
 static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
     Py_buffer payload;
     Py_ssize_t packed_count;
-    if (!PyArg_ParseTuple(arguments, "y*n", &payload, &packed_count)) return NULL;
-    int is_valid = payload.len % LANE_BYTES == 0 && packed_count >= 0 && packed_count <= payload.len / LANE_BYTES;
-    Py_ssize_t size = is_valid ? 8 * (payload.len / LANE_BYTES + (CODES_PER_LANE - 1) * packed_count) : 0;
+    int code_bits;
+    if (!PyArg_ParseTuple(arguments, "y*ni", &payload, &packed_count, &code_bits)) return NULL;
+    int field_count = count_lane_fields(code_bits);
+    int is_valid =
+        field_count && payload.len % LANE_BYTES == 0 && packed_count >= 0 && packed_count <= payload.len / LANE_BYTES;
+    Py_ssize_t size = is_valid ? 8 * (payload.len / LANE_BYTES + (field_count - 1) * packed_count) : 0;
     PyObject *result = is_valid ? PyByteArray_FromStringAndSize(NULL, size) : raise_argument_error();
     Uint64 *codes = result ? (Uint64 *)PyByteArray_AS_STRING(result) : NULL;
     Py_BEGIN_ALLOW_THREADS
-    if (codes) unpack_payload(codes, get_bytes(&payload), (size_t)packed_count);
+    if (codes) unpack_payload(codes, get_bytes(&payload), (size_t)packed_count, code_bits);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&payload);
     return result;

@@ -3,6 +3,7 @@
 
 enum { VECTOR_SIZE = 8, SUM_COUNT = 32, CACHE_BLOCK_SIZE = 4096 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
+#define MAX_DIFFERENCE 0x1p200
 
 typedef float Vector __attribute__((vector_size(4 * VECTOR_SIZE), aligned(1), may_alias));
 
@@ -87,28 +88,35 @@ INLINE void scale_differences(
 ) {
     for (int i = 0; i < count; i++) {
         double difference = load_float(data, i, type) - load_float(base, i, type);
+        if (type == F64) difference = clamp_magnitude(difference, MAX_DIFFERENCE);
         values[i] = (float)clamp_magnitude(difference * factor, MAX_SCALED_DIFFERENCE);
     }
 }
 
-/* `values` is scratch memory for one float per element. */
-MULTIVERSION void encode_run(
-    Uint16 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
+/* `values` is scratch memory for one float per element. `limit` is below 2^23. */
+MULTIVERSION float encode_run(
+    Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
     int limit
 ) {
     size_t count = base.size / get_width(type), size = get_window_size(count);
+    int32_t limit_bits = BIT_CAST(float, int32_t, (float)limit);
     DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
     for (size_t start = 0;; start = count - size) {
         multiply_signs(values + start, signs + start, size);
         apply_hadamard(values + start, size);
         if (start == count - size) break;
     }
+    /* Magnitudes order like their bit patterns, and an integer maximum is vectorized. */
+    int32_t peak_bits = 0;
     for (size_t i = 0; i < count; i++) {
-        float value = values[i] < (float)limit ? values[i] : (float)limit;
-        value = value > (float)-limit ? value : (float)-limit;
-        /* The sum's unit in the last place is 1, so its low bits are the value, rounded with ties to even. */
-        codes[i] = (uint16_t)BIT_CAST(float, uint32_t, value + 0x1.8p23f);
+        int32_t bits = BIT_CAST(float, int32_t, values[i]) & INT32_MAX;
+        peak_bits = bits > peak_bits ? bits : peak_bits;
+        float magnitude = BIT_CAST(int32_t, float, bits < limit_bits ? bits : limit_bits);
+        /* The sum's unit in the last place is 1, so its low bits are the magnitude, rounded with ties to even. */
+        int32_t code = BIT_CAST(float, int32_t, magnitude + 0x1p23f) - BIT_CAST(float, int32_t, 0x1p23f);
+        codes[i] = BIT_CAST(float, int32_t, values[i]) < 0 ? -code : code;
     }
+    return BIT_CAST(int32_t, float, peak_bits);
 }
 
 MULTIVERSION void undo_rotation(Float32 *values, size_t count, const int8_t *signs) {
@@ -120,14 +128,15 @@ MULTIVERSION void undo_rotation(Float32 *values, size_t count, const int8_t *sig
     }
 }
 
-MULTIVERSION void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes) {
-    size_t packed_count = codes.size / (2 * CODES_PER_LANE), wide_count = wide_codes.size / 8;
+INLINE void pack_lanes(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
+    int field_count = LANE_BITS / code_bits;
+    size_t packed_count = codes.size / (4 * field_count), wide_count = wide_codes.size / 8;
     Uint32 *restrict low = (Uint32 *)payload;
     Uint16 *restrict high = (Uint16 *)(low + packed_count + wide_count);
     for (size_t i = 0; i < packed_count; i++) {
         uint64_t lane = 0;
-        for (int field = 0; field < CODES_PER_LANE; field++)
-            lane += (uint64_t)(int16_t)((const Uint16 *)codes.data)[field * packed_count + i] << RING_CODE_BITS * field;
+        for (int field = 0; field < field_count; field++)
+            lane += (uint64_t)((const Int32 *)codes.data)[field * packed_count + i] << code_bits * field;
         low[i] = (uint32_t)lane, high[i] = (uint16_t)(lane >> 32);
     }
     for (size_t i = 0; i < wide_count; i++) {
@@ -136,25 +145,36 @@ MULTIVERSION void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes) 
     }
 }
 
+MULTIVERSION void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
+    if (code_bits == NARROW_CODE_BITS) pack_lanes(payload, codes, wide_codes, NARROW_CODE_BITS);
+    else pack_lanes(payload, codes, wide_codes, EXTENDED_CODE_BITS);
+}
+
 INLINE uint64_t extend_sign(uint64_t value, int bit_count) {
     uint64_t sign = (uint64_t)1 << (bit_count - 1);
     return ((value & (2 * sign - 1)) ^ sign) - sign;
 }
 
-MULTIVERSION void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count) {
+INLINE void unpack_lanes(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits) {
+    int field_count = LANE_BITS / code_bits;
     size_t count = payload.size / LANE_BYTES;
     const Uint32 *low = (const Uint32 *)payload.data;
     const Uint16 *high = (const Uint16 *)(low + count);
 #pragma GCC ivdep
     for (size_t i = 0; i < packed_count; i++) {
         uint64_t lane = (uint64_t)high[i] << 32 | low[i];
-        for (int field = 0; field < CODES_PER_LANE; field++) {
-            uint64_t code = extend_sign(lane, RING_CODE_BITS);
-            codes[field * packed_count + i] = code, lane = (lane - code) >> RING_CODE_BITS;
+        for (int field = 0; field < field_count; field++) {
+            uint64_t code = extend_sign(lane, code_bits);
+            codes[field * packed_count + i] = code, lane = (lane - code) >> code_bits;
         }
     }
     for (size_t i = packed_count; i < count; i++)
-        codes[(CODES_PER_LANE - 1) * packed_count + i] = extend_sign((uint64_t)high[i] << 32 | low[i], 8 * LANE_BYTES);
+        codes[(field_count - 1) * packed_count + i] = extend_sign((uint64_t)high[i] << 32 | low[i], LANE_BITS);
+}
+
+MULTIVERSION void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits) {
+    if (code_bits == NARROW_CODE_BITS) unpack_lanes(codes, payload, packed_count, NARROW_CODE_BITS);
+    else unpack_lanes(codes, payload, packed_count, EXTENDED_CODE_BITS);
 }
 
 MULTIVERSION void accumulate_payload(uint8_t *total, Bytes term, int sign) {

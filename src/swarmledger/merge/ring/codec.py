@@ -1,15 +1,13 @@
 """Encodes updates as payloads that can be masked, and turns their unmasked sums into a merged chunk.
 
-A *run* is the part of a matrix in one chunk, and is rotated as a whole. A *segment* is a few consecutive runs of one
-matrix: it has one amplitude in an update's summary, and one step in the scale. The merged chunk has the int8 format.
-A payload's last lane is 0, which shows whether a sum's masks were removed.
+A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, and a last lane of 0, which
+shows whether a sum's masks were removed. The merged chunk has the int8 format.
 """
 
-import collections
 import functools
-import hashlib
+import math
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,25 +16,25 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.quantization import is_quantized
 from swarmledger.merge.ring import lanes, rotation, vectors
-from swarmledger.merge.ring import scale as scales
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates
+from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layout
+from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
-from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError, compute_tensor_size
+from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
 from swarmledger.merge.validation import check_encoded_update
 
-# A summary is public. These bound its size and its resolution: a segment that is not a whole matrix has at least
-# half of _MIN_SEGMENT_BYTES.
-_MAX_SPLIT_COUNT = 512
-_MIN_SEGMENT_BYTES = 4096
 # The grid of these is coarser than the rounding of the codes, so a sum of few sites could be solved on it.
 _DITHERED_TYPES = frozenset(map(native.KERNEL_TYPES.index, ("BF16", "F16")))
+_MATRIX_DITHER_BITS = 32
+_VECTOR_DITHER_BITS = 64
+# If a run's scaled norm is within this factor of 1, its float32 rotation neither saturates nor underflows.
+_MAX_SCALED_NORM = rotation.MAX_SCALED_DIFFERENCE / 2
 
-# The squared distance of each run of a chunk, with its dither. Unlike a summary, it must not leave the site.
-Measurement = list[float]
+_KernelInput = tuple[Buffer, Buffer, int]
+"""A run's data, base and element type."""
 
 
 class WrongMaskError(SwarmLedgerError):
@@ -51,155 +49,90 @@ class UpdateProfile(NamedTuple):
     amplitudes: bytes
 
 
-class _Run(NamedTuple):
-    element_type: int
-    byte_range: slice
-    code_range: slice
-    segment: int
+class MeasuredChunk(NamedTuple):
+    """`squared_distance` is the chunk's share of the update's. `payload` is None if no scale was given."""
 
-
-class _RingLayout:
-    """The runs of each chunk, and the sizes of runs and segments in elements."""
-
-    def __init__(self, layout: ModelLayout) -> None:
-        self.runs: list[list[_Run]] = [[] for _ in range(layout.chunk_count)]
-        span = max(2, _MIN_SEGMENT_BYTES // layout.chunk_size, -(-layout.chunk_count // _MAX_SPLIT_COUNT))
-        self.segment_count = end = 0
-        for spec in layout.tensors:
-            begin, end = end, end + compute_tensor_size(spec)
-            if not is_quantized(spec) or begin == end:
-                continue
-            indices = range(begin // layout.chunk_size, -(-end // layout.chunk_size))
-            split_count = max(1, len(indices) // span)
-            for run_index, index in enumerate(indices):
-                offset, runs = index * layout.chunk_size, self.runs[index]
-                byte_range = slice(max(begin - offset, 0), min(end - offset, layout.chunk_size))
-                first_code = runs[-1].code_range.stop if runs else 0
-                code_count = (byte_range.stop - byte_range.start) // NUMPY_DTYPES[spec.dtype].itemsize
-                code_range = slice(first_code, first_code + code_count)
-                segment = self.segment_count + run_index * split_count // len(indices)
-                runs.append(_Run(native.KERNEL_TYPES.index(spec.dtype), byte_range, code_range, segment))
-            self.segment_count += split_count
-        all_runs = [run for runs in self.runs for run in runs]
-        self.run_segments = np.array([run.segment for run in all_runs], np.intp)
-        self.run_sizes = np.array([run.code_range.stop - run.code_range.start for run in all_runs], np.intp)
-        self.segment_sizes = self.sum_by_segment(self.run_sizes.astype(np.float64))
-
-    def sum_by_segment(self, run_values: scales.FloatArray) -> scales.FloatArray:
-        return np.bincount(self.run_segments, run_values, self.segment_count).astype(np.float64)
-
-    def count_codes(self, index: int) -> int:
-        return self.runs[index][-1].code_range.stop if self.runs[index] else 0
-
-
-# A codec lasts for one round, and a layout for the study.
-_get_ring_layout = functools.lru_cache(maxsize=4)(_RingLayout)
+    measurement: Measurement
+    squared_distance: float
+    payload: bytearray | None
 
 
 class RingCodec:
-    """Immutable and thread-safe. `base` is always chunk `index` of the previous model, and `seed` its entry's hash.
+    """Immutable and thread-safe. `base` is always chunk `index` of the previous model, and `seed` its entry's hash."""
 
-    `groups` maps the name of every member of the round to its group. `profiles` maps names to updates, without
-    outliers. `is_final` means that no other update will be listed, so that no range is reserved for one.
-    """
-
-    def __init__(self, layout: ModelLayout, rule_name: str, clip_distance: float | None, seed: bytes) -> None:
+    def __init__(
+        self, layout: ModelLayout, rule_name: str, clip_distance: float | None, seed: bytes, code_bits: int
+    ) -> None:
         rule = create_rule(rule_name, clip_distance)
         if not isinstance(rule, MeanRule):
             raise SwarmLedgerError(f"merge rule {rule_name} needs each update, but secure aggregation gives their sum")
+        self.code_bits = code_bits
         self._layout = layout
         self._rule = rule
-        self._ring_layout = _get_ring_layout(layout)
+        self._ring_layout = get_ring_layout(layout)
         self._exact_layout = get_exact_layout(layout)
         self._merged_codec = QuantizedCodec(layout, rule, "int8", seed)
         self._kernels = native.kernels if native.IS_AVAILABLE else rotation
-        max_run_size = int(self._ring_layout.run_sizes.max(initial=0))
-        sign_bits = np.unpackbits(np.frombuffer(hashlib.shake_128(seed).digest(-(-max_run_size // 8)), np.uint8))
-        self._signs = (1 - 2 * sign_bits.view(np.int8)).tobytes()
-        self.summary_size = scales.get_summary_size(self._ring_layout.segment_count)
+        self._signs = rotation.create_signs(seed, self._ring_layout.max_run_size)
 
-    def measure_chunk(self, index: int, chunk: Buffer, base: Buffer, sample_count: int) -> tuple[Measurement, float]:
-        """Validate `chunk`. Return its measurement and its share of the update's squared distance from the base."""
+    def measure_chunk(
+        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, scale: RingScale | None = None
+    ) -> MeasuredChunk:
+        """Validate and measure `chunk`. The same rotation gives its payload at `scale`, for an unclipped update."""
+        runs = self._ring_layout.matrix_runs[index]
         exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
-        measurement = [
-            self._kernels.measure_run(*_view_run(run, chunk, base), run.element_type)
-            for run in self._ring_layout.runs[index]
-        ]
+        energies = [self._kernels.measure_run(*_view_run(run, chunk, base)) for run in runs]
         exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
-        squared_distance = sum(measurement, exact_distance)
-        squared_distance = check_encoded_update(self._layout, index, chunk, sample_count, squared_distance)
-        for run_index, run in enumerate(self._ring_layout.runs[index]):
+        squared_distance = check_encoded_update(self._layout, index, chunk, sample_count, sum(energies, exact_distance))
+        codes = self._allocate_codes(index)
+        peaks = []
+        for run_index, run in enumerate(runs):
+            kernel_input = _dither_run(run, chunk, base)
             if run.element_type in _DITHERED_TYPES:
-                measurement[run_index] = self._kernels.measure_run(*_dither_run(run, chunk, base))
-        return measurement, squared_distance
+                energies[run_index] = self._kernels.measure_run(*kernel_input)
+            factor = sample_count / scale.steps[run.segment] if scale else None
+            peaks.append(self._measure_peak(codes[run.code_range], kernel_input, energies[run_index], factor))
+        differences = self._subtract_vectors(index, chunk, base)
+        vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
+        payload = self._pack_payload(index, chunk, codes, differences, sample_count, scale) if scale else None
+        return MeasuredChunk(Measurement(energies, peaks, vector_peaks), squared_distance, payload)
 
     def summarize(self, measurements: Sequence[Measurement]) -> bytes:
-        """Return the public summary, given the measurements of all chunks in order.
-
-        A segment's amplitude is the RMS of its runs, averaged by their energy, because the largest runs need the range.
-        """
-        ring_layout = self._ring_layout
-        energies = np.array([energy for measurement in measurements for energy in measurement]).clip(max=2.0**480)
-        weighted_sums = ring_layout.sum_by_segment(energies**2 / ring_layout.run_sizes)
-        totals = ring_layout.sum_by_segment(energies)
-        return scales.encode_summary(np.sqrt(weighted_sums / np.where(totals > 0, totals, 1)))
-
-    def choose_scale(
-        self,
-        profiles: Mapping[str, UpdateProfile],
-        groups: Mapping[str, int],
-        previous: RingScale | None,
-        is_final: bool = False,
-    ) -> RingScale:
-        """Return a scale for which `is_scale_accurate` holds. Profiles of non-members are ignored."""
-        return scales.choose_scale(self.weigh_updates(profiles, groups), groups, previous, is_final)
-
-    def is_scale_accurate(
-        self, scale: RingScale, profiles: Mapping[str, UpdateProfile], groups: Mapping[str, int], is_final: bool = False
-    ) -> bool:
-        return scales.is_scale_accurate(scale, self.weigh_updates(profiles, groups), groups, is_final)
+        """Return the public summary, given the measurements of all chunks in order."""
+        return encode_summary(self._ring_layout, measurements)
 
     def weigh_updates(self, profiles: Mapping[str, UpdateProfile], groups: Mapping[str, int]) -> WeightedUpdates:
-        names = [name for name in groups if name in profiles]
-        selected = [profiles[name] for name in names]
-        weights = np.array([self._compute_weight(profile.sample_count, profile.distance) for profile in selected])
-        amplitudes = scales.decode_summaries([item.amplitudes for item in selected], self._ring_layout.segment_count)
-        distances = [weight * item.distance for weight, item in zip(weights.tolist(), selected, strict=True) if weight]
+        """`profiles` and `groups` map members' names to their updates and to their groups."""
+        weights = np.array([self._compute_weight(item.sample_count, item.distance) for item in profiles.values()])
+        summaries = decode_summaries(self._ring_layout, [item.amplitudes for item in profiles.values()])
         return WeightedUpdates(
-            names, weights[:, None] * amplitudes, self._ring_layout.segment_sizes, max(distances, default=0.0)
+            self._ring_layout,
+            {name: item.sample_count for name, item in profiles.items()},
+            np.array([groups[name] for name in profiles], np.intp),
+            *(weights[:, None] * figures for figures in summaries),
         )
 
-    def check_scale(self, scale: RingScale, groups: Mapping[str, int]) -> None:
-        """Raise SchemaError unless `scale` is for this model, and no group's sum can overflow."""
-        if len(scale.steps) != self._ring_layout.segment_count:
+    def check_scale(self, scale: RingScale) -> None:
+        """Raise SchemaError unless `scale` is for this model and this round's code size."""
+        actual = (scale.code_bits, len(scale.steps), len(scale.vector_steps))
+        expected = (self.code_bits, self._ring_layout.segment_count, self._ring_layout.vector_count)
+        if actual != expected:
             raise SchemaError(
-                f"the ring scale has {len(scale.steps)} steps, expected {self._ring_layout.segment_count}"
+                f"the ring scale's code_bits, steps and vector_steps number {actual}, expected {expected}"
             )
-        scales.check_limits(scale, groups)
 
     def get_payload_size(self, index: int) -> int:
-        packed_lane_count = lanes.count_packed_lanes(self._ring_layout.count_codes(index))
-        return lanes.LANE_BYTES * (packed_lane_count + sum(self._count_wide_lanes(index)) + 1)
+        return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._ring_layout.count_wide_lanes(index) + 1)
 
     def encode_update(
-        self,
-        index: int,
-        chunk: Buffer,
-        base: Buffer,
-        sample_count: int,
-        distance: float,
-        scale: RingScale,
-        member_name: str,
+        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, distance: float, scale: RingScale
     ) -> bytearray:
         """Return the unmasked payload. `chunk` must have passed `measure_chunk`, and `scale` `check_scale`."""
-        weight, limit = self._compute_weight(sample_count, distance), scale.limits[member_name]
-        wide_codes = self._encode_vectors(index, chunk, base, weight / scale.vector_step)
-        packed_lane_count = lanes.count_packed_lanes(self._ring_layout.count_codes(index))
-        codes = np.zeros(lanes.CODES_PER_LANE * packed_lane_count, np.int16)
-        for run in self._ring_layout.runs[index]:
-            run_codes, factor = codes[run.code_range].data, weight / scale.steps[run.segment]
-            self._kernels.encode_run(run_codes, *_dither_run(run, chunk, base), factor, self._signs, limit)
-        return lanes.pack_payload(codes, np.concatenate([*wide_codes, np.zeros(1, np.int64)]))
+        weight = self._compute_weight(sample_count, distance)
+        codes = self._allocate_codes(index)
+        for run in self._ring_layout.matrix_runs[index]:
+            self._encode_run(codes[run.code_range], _dither_run(run, chunk, base), weight / scale.steps[run.segment])
+        return self._pack_payload(index, chunk, codes, self._subtract_vectors(index, chunk, base), weight, scale)
 
     def combine_sums(
         self,
@@ -213,24 +146,27 @@ class RingCodec:
         """Return the encoded merged chunk, given the unmasked sum of each non-empty group's payloads, in any order."""
         if sizes := set(map(len, group_sums)) - {self.get_payload_size(index)}:
             raise SchemaError(f"a sum of chunk {index} has {min(sizes)} bytes, expected {self.get_payload_size(index)}")
-        code_count, steps = self._ring_layout.count_codes(index), scale.steps
-        packed_lane_count = lanes.count_packed_lanes(code_count)
-        sums = functools.reduce(np.add, (lanes.unpack_payload(payload, packed_lane_count) for payload in group_sums))
+        lane_count = self._count_packed_lanes(index)
+        sums = functools.reduce(np.add, (lanes.unpack_payload(item, lane_count, self.code_bits) for item in group_sums))
         if sums[-1]:
             raise WrongMaskError(f"a sum of chunk {index} is still masked: its last lane is {sums[-1]}, expected 0")
-        differences = np.empty(code_count)
-        for run in self._ring_layout.runs[index]:
+        differences = np.empty(self._ring_layout.count_codes(index))
+        for run in self._ring_layout.matrix_runs[index]:
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
-            np.multiply(values, steps[run.segment] / total_sample_count, differences[run.code_range], dtype=np.float64)
-        exact, wide_sums = [], sums[lanes.CODES_PER_LANE * packed_lane_count :]
-        vector_factor = scale.vector_step / total_sample_count
-        exact_bases = self._exact_layout.view_exact_part(index, base)
-        for exact_base, lane_count in zip(exact_bases, self._count_wide_lanes(index), strict=True):
-            exact.append(
-                vectors.merge_vector(wide_sums[:lane_count], exact_base, vector_factor, update_count).tobytes()
-            )
-            wide_sums = wide_sums[lane_count:]
+            factor = scale.steps[run.segment] / total_sample_count
+            np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
+        wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
+        exact = []
+        for vector_run in self._ring_layout.vector_runs[index]:
+            run_sums = wide_sums[vector_run.lane_range]
+            run_base = _view_vector(vector_run, base)
+            if vector_run.vector is None:
+                merged = vectors.merge_integers(run_sums, run_base, update_count)
+            else:
+                factor = scale.vector_steps[vector_run.vector] / total_sample_count
+                merged = vectors.merge_floats(run_sums, run_base, factor)
+            exact.append(merged.tobytes())
         return self._merged_codec.encode_merged(index, b"".join(exact), differences, base)
 
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
@@ -240,32 +176,74 @@ class RingCodec:
         clip_factor = self._rule.compute_scale(distance)
         return sample_count * (1.0 if clip_factor is None else clip_factor)
 
-    def _encode_vectors(self, index: int, chunk: Buffer, base: Buffer, factor: float) -> list[NDArray[np.int64]]:
-        runs = collections.defaultdict(list)
-        for spec, begin, end in self._layout.iterate_tensor_ranges(index):
-            if not is_quantized(spec):
-                values = np.frombuffer(memoryview(chunk)[begin:end], NUMPY_DTYPES[spec.dtype])
-                runs[values.dtype].append(values)
-        exact_bases = self._exact_layout.view_exact_part(index, base)
-        return [vectors.encode_vector(runs[exact_base.dtype], exact_base, factor) for exact_base in exact_bases]
+    def _count_packed_lanes(self, index: int) -> int:
+        return lanes.count_packed_lanes(self._ring_layout.count_codes(index), self.code_bits)
 
-    def _count_wide_lanes(self, index: int) -> list[int]:
-        return [
-            vectors.count_wide_lanes(NUMPY_DTYPES[dtype], byte_count // NUMPY_DTYPES[dtype].itemsize)
-            for dtype, _, byte_count in self._exact_layout.get_segments(index)
-        ]
+    def _allocate_codes(self, index: int) -> NDArray[np.int32]:
+        """Return an array for the codes of whole lanes. Only its padding is initialized."""
+        codes = np.empty(self._count_packed_lanes(index) * lanes.LANE_BITS // self.code_bits, np.int32)
+        codes[self._ring_layout.count_codes(index) :] = 0
+        return codes
+
+    def _encode_run(self, codes: NDArray[np.int32], kernel_input: _KernelInput, factor: float) -> float:
+        """Fill `codes`, and return their peak before the rounding."""
+        limit = lanes.get_max_code_sum(self.code_bits)
+        return float(self._kernels.encode_run(codes.data, *kernel_input, factor, self._signs, limit))
+
+    def _measure_peak(
+        self, codes: NDArray[np.int32], kernel_input: _KernelInput, energy: float, factor: float | None
+    ) -> float:
+        """Return the peak of a run's rotated difference. With a `factor`, also fill `codes`."""
+        norm = min(math.sqrt(energy), rotation.MAX_DIFFERENCE)
+        if factor is not None:
+            scaled_peak = self._encode_run(codes, kernel_input, factor)
+            if 1 / _MAX_SCALED_NORM < norm * factor < _MAX_SCALED_NORM:
+                return scaled_peak / factor
+        return norm and norm * self._encode_run(np.empty_like(codes), kernel_input, 1 / norm)
+
+    def _subtract_vectors(self, index: int, chunk: Buffer, base: Buffer) -> dict[int, NDArray[np.float64]]:
+        """Return the dithered differences of the chunk's float vectors, by vector index."""
+        return {
+            run.vector: vectors.subtract_with_dither(
+                _view_vector(run, chunk), _view_vector(run, base), _VECTOR_DITHER_BITS
+            )
+            for run in self._ring_layout.vector_runs[index]
+            if run.vector is not None
+        }
+
+    def _pack_payload(
+        self,
+        index: int,
+        chunk: Buffer,
+        codes: NDArray[np.int32],
+        vector_differences: Mapping[int, NDArray[np.float64]],
+        weight: float,
+        scale: RingScale,
+    ) -> bytearray:
+        wide_codes = np.zeros(self._ring_layout.count_wide_lanes(index) + 1, np.int64)
+        for run in self._ring_layout.vector_runs[index]:
+            if run.vector is None:
+                wide_codes[run.lane_range] = vectors.encode_integers(_view_vector(run, chunk))
+            else:
+                factor = weight / scale.vector_steps[run.vector]
+                wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
+        return lanes.pack_payload(codes, wide_codes, self.code_bits)
 
 
-def _dither_run(run: _Run, chunk: Buffer, base: Buffer) -> tuple[Buffer, Buffer, int]:
-    """Return a kernel's data, base and element type. An unchanged run gets no dither, so that it keeps its bits."""
-    data, run_base = _view_run(run, chunk, base)
-    if run.element_type not in _DITHERED_TYPES or bytes(data) == bytes(run_base):
-        return data, run_base, run.element_type
-    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
+def _dither_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
+    """An unchanged run gets no dither, so that it keeps its bits."""
+    data, run_base, element_type = _view_run(run, chunk, base)
+    if element_type not in _DITHERED_TYPES or bytes(data) == bytes(run_base):
+        return data, run_base, element_type
+    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[element_type]]
     values = np.frombuffer(data, dtype)
-    differences = np.subtract(values, np.frombuffer(run_base, dtype), dtype=np.float64) + vectors.create_dither(values)
+    differences = vectors.subtract_with_dither(values, np.frombuffer(run_base, dtype), _MATRIX_DITHER_BITS)
     return differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64")
 
 
-def _view_run(run: _Run, chunk: Buffer, base: Buffer) -> tuple[memoryview, memoryview]:
-    return memoryview(chunk)[run.byte_range], memoryview(base)[run.byte_range]
+def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
+    return memoryview(chunk)[run.byte_range], memoryview(base)[run.byte_range], run.element_type
+
+
+def _view_vector(run: VectorRun, chunk: Buffer) -> NDArray[Any]:
+    return np.frombuffer(memoryview(chunk)[run.byte_range], run.dtype)

@@ -1,6 +1,6 @@
 """The payload of a chunk: integers modulo 2^48, called lanes. Uniformly random bytes of its size are a valid mask.
 
-A packed lane is the sum of `code[j] << CODE_BITS * j`, and a wide lane is one value. Adding lanes adds their fields,
+A packed lane is the sum of `code[j] << code_bits * j`, and a wide lane is one value. Adding lanes adds their fields,
 and each field's sum can be read back if it is within the field's signed range. A payload has the low 32 bits of all
 lanes, then their high 16 bits, so that addition is vectorized. Only payloads of the same size can be added.
 """
@@ -13,10 +13,9 @@ from swarmledger.merge.schema import Buffer, SchemaError
 
 LANE_BYTES = 6
 LANE_BITS = 8 * LANE_BYTES
-# journal/ring-arithmetic.md compares 8, 12 and 16 bits. csrc/ring.c has the same constant.
-CODE_BITS = 12
-CODES_PER_LANE = LANE_BITS // CODE_BITS
-MAX_CODE_SUM = 2 ** (CODE_BITS - 1) - 1
+# The two sizes of a matrix's codes. journal/ring-arithmetic.md compares them with 8 and 12 bits.
+NARROW_CODE_BITS = 16
+EXTENDED_CODE_BITS = 24
 MAX_GROUP_SIZE = 64
 MAX_WIDE_CODE = 2 ** (LANE_BITS - 1) // MAX_GROUP_SIZE - 1
 
@@ -29,28 +28,33 @@ def subtract_payload(total: bytearray | memoryview, term: Buffer) -> None:
     _accumulate_payload(total, term, -1)
 
 
-def count_packed_lanes(code_count: int) -> int:
-    return -(-code_count // CODES_PER_LANE)
+def get_max_code_sum(code_bits: int) -> int:
+    return (1 << code_bits - 1) - 1
 
 
-def pack_payload(codes: NDArray[np.int16], wide_codes: NDArray[np.int64]) -> bytearray:
+def count_packed_lanes(code_count: int, code_bits: int) -> int:
+    return -(-code_count * code_bits // LANE_BITS)
+
+
+def pack_payload(codes: NDArray[np.int32], wide_codes: NDArray[np.int64], code_bits: int) -> bytearray:
     """`codes` is padded to whole lanes. Field j of the packed lanes holds its j-th contiguous part."""
     if native.IS_AVAILABLE:
-        return native.kernels.pack_payload(codes.data, wide_codes.data)
-    fields = codes.reshape(CODES_PER_LANE, len(codes) // CODES_PER_LANE).astype(np.int64)
-    packed = (fields << CODE_BITS * np.arange(CODES_PER_LANE)[:, None]).sum(axis=0)
+        return native.kernels.pack_payload(codes.data, wide_codes.data, code_bits)
+    field_count = LANE_BITS // code_bits
+    fields = codes.reshape(field_count, len(codes) // field_count).astype(np.int64)
+    packed = (fields << code_bits * np.arange(field_count)[:, None]).sum(axis=0)
     return bytearray(_encode_lanes(np.concatenate([packed, wide_codes])))
 
 
-def unpack_payload(payload: Buffer, packed_lane_count: int) -> NDArray[np.int64]:
+def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> NDArray[np.int64]:
     """Return the padded codes followed by the wide codes."""
     if native.IS_AVAILABLE:
-        return np.frombuffer(native.kernels.unpack_payload(payload, packed_lane_count), np.int64)
+        return np.frombuffer(native.kernels.unpack_payload(payload, packed_lane_count, code_bits), np.int64)
     lanes = _decode_lanes(payload)
     packed, fields = lanes[:packed_lane_count], []
-    for _ in range(CODES_PER_LANE):
-        fields.append(_extend_sign(packed, CODE_BITS))
-        packed = (packed - fields[-1]) >> CODE_BITS
+    for _ in range(LANE_BITS // code_bits):
+        fields.append(_extend_sign(packed, code_bits))
+        packed = (packed - fields[-1]) >> code_bits
     return np.concatenate([*fields, _extend_sign(lanes[packed_lane_count:], LANE_BITS)])
 
 

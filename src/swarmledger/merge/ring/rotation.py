@@ -1,10 +1,11 @@
 """The kernels for one run of a matrix, in NumPy. csrc/ring.c has the same functions, and gives the same codes.
 
 A randomized Hadamard rotation spreads a run's energy evenly over its elements, so that the codes are nearly Gaussian
-and their limit can be a small multiple of their RMS. A run whose length is no power of two is rotated twice, at its
-start and at its end. `signs` holds an int8 of 1 or -1 for each element.
+and their peak is a small multiple of their RMS. A run whose length is no power of two is rotated twice, at its start
+and at its end. `signs` holds an int8 of 1 or -1 for each element.
 """
 
+import hashlib
 import math
 
 import numpy as np
@@ -14,7 +15,15 @@ from swarmledger.merge.native import KERNEL_TYPES
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
 # Keeps the float32 rotation finite. No run that fits its scale comes near it.
-_MAX_SCALED_DIFFERENCE = 2.0**30
+MAX_SCALED_DIFFERENCE = 2.0**30
+# Only a float64 can exceed it. It keeps weighted sums of squares finite.
+MAX_DIFFERENCE = 2.0**200
+
+
+def create_signs(seed: bytes, count: int) -> bytes:
+    """Return the `signs` for runs of up to `count` elements. This function has no native counterpart."""
+    bits = np.unpackbits(np.frombuffer(hashlib.shake_128(seed).digest(-(-count // 8)), np.uint8))
+    return (1 - 2 * bits.view(np.int8)).tobytes()
 
 
 def measure_run(data: Buffer, base: Buffer, element_type: int, /) -> float:
@@ -25,15 +34,19 @@ def measure_run(data: Buffer, base: Buffer, element_type: int, /) -> float:
 
 def encode_run(
     codes: memoryview, data: Buffer, base: Buffer, element_type: int, factor: float, signs: Buffer, limit: int, /
-) -> None:
-    """Write the int16 `codes` of `(data - base) * factor`, rotated, rounded and limited to ±`limit`."""
+) -> float:
+    """Write the int32 `codes` of `(data - base) * factor`, rotated, rounded and limited to ±`limit`.
+
+    Return the largest magnitude before the rounding and the limit.
+    """
     with np.errstate(all="ignore"):
-        scaled = _subtract_base(data, base, element_type) * factor
-    values = scaled.clip(-_MAX_SCALED_DIFFERENCE, _MAX_SCALED_DIFFERENCE).astype(np.float32)
+        scaled = _subtract_base(data, base, element_type).clip(-MAX_DIFFERENCE, MAX_DIFFERENCE) * factor
+    values = scaled.clip(-MAX_SCALED_DIFFERENCE, MAX_SCALED_DIFFERENCE).astype(np.float32)
     for window, multipliers in _find_windows(values, signs):
         window *= multipliers
         _apply_hadamard(window)
-    np.frombuffer(codes, np.int16)[:] = np.rint(values.clip(-limit, limit))
+    np.frombuffer(codes, np.int32)[:] = np.rint(values.clip(-limit, limit))
+    return float(np.abs(values).max())
 
 
 def undo_rotation(values: memoryview, signs: Buffer, /) -> None:

@@ -12,7 +12,7 @@ import msgspec
 from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.ring import RoundRing, has_format_2_scale
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring
 from swarmledger.merge.codecs import create_codec
@@ -32,8 +32,8 @@ from swarmledger.round.workspace import BufferSizes
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.scratch import Scratch
 
-_DIFFERENCE_FRACTION = 2 / 3
-"""The size of the merged `int8` difference, relative to a masked update."""
+_DIFFERENCE_CODE_BITS = 8
+"""The bits per value of the merged `int8` difference."""
 
 
 class MaskedAggregation:
@@ -88,6 +88,9 @@ class MaskedAggregation:
     def apply_directive(self, directive: Directive) -> Directive:
         """A decided list overrides the directive of a leader that has not learned of it."""
         if (decided := self._get_decided_list()) is not None:
+            if has_format_2_scale(decided):
+                # No member stores a sum for this list, so the leader finds it unrecoverable.
+                return msgspec.structs.replace(directive, updates=(), scale=self.scale)
             directive = msgspec.structs.replace(directive, updates=decided.updates, scale=decided.scale)
         if directive.scale and directive.scale != self.scale:
             self.scale = directive.scale
@@ -151,7 +154,7 @@ class MaskedAggregation:
         self._mask_job.start(self._pair_masks.precompute_masks(self._services.runtime))
         return expected_sizes._replace(
             update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
-            difference_bytes=int(_DIFFERENCE_FRACTION * self.update_bytes),
+            difference_bytes=self.update_bytes * _DIFFERENCE_CODE_BITS // self._ring.codec.code_bits,
         )
 
     async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:

@@ -14,8 +14,8 @@ from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask, round_up_distance
 from swarmledger.merge.manifest import hash_chunk
-from swarmledger.merge.ring.codec import Measurement
 from swarmledger.merge.ring.scale import RingScale
+from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.secure.masks import PairMasks, apply_masks
 from swarmledger.round.submit import Submission, UpdateRequest
@@ -79,21 +79,21 @@ class StagedSubmission(Submission):
         if (base := self._store.get_model(request.base_model_hash)) is None:
             raise CorruptModelError(None, f"the base model of round {request.round} is being repaired")
         chunk, base_chunk = self.chunks.load_chunk(index).data, base.read_chunks(index)
-        codes = self.codec.encode_update(
-            index, chunk, base_chunk, request.sample_count, distance, scale, self._member_name
-        )
+        codes = self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
         self.chunks.check_usable()
         return codes
 
     def _measure_chunk(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, _: str
     ) -> tuple[Buffer, float]:
-        self._measurements[index], squared_distance = self.codec.measure_chunk(index, chunk, base, sample_count)
-        if (scale := self._expected_scale) and self._code_scratch.has_memory_for(self.codec.get_payload_size(index)):
-            codes = self.codec.encode_update(index, chunk, base, sample_count, 0.0, scale, self._member_name)
+        has_memory = self._code_scratch.has_memory_for(self.codec.get_payload_size(index))
+        scale = self._expected_scale if has_memory else None
+        measured = self.codec.measure_chunk(index, chunk, base, sample_count, scale)
+        self._measurements[index] = measured.measurement
+        if measured.payload is not None:
             with contextlib.suppress(ScratchReleasedError):
-                self._codes.store_chunk(index, EncodedChunk(codes, b""))
-        return chunk, squared_distance
+                self._codes.store_chunk(index, EncodedChunk(measured.payload, b""))
+        return chunk, measured.squared_distance
 
 
 class MaskedChunks(ChunkSet):

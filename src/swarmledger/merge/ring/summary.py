@@ -1,0 +1,88 @@
+"""An update's public summary: bounds on the size of its change in each tensor, from which the scale is chosen.
+
+| Figure | One for each | Rounded | Proves |
+|---|---|---|---|
+| Peak of the rotated difference | Segment | Up, by less than 19% | That the sum of the codes cannot overflow |
+| RMS of the difference | Matrix | Down, by less than 16% | That the rounding error is small |
+| Peak of the difference | Float vector | Up, by less than a factor of 64 | Both |
+
+A figure is stored as its index in a logarithmic table, and an RMS as its offset from the matrix's largest peak.
+"""
+
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmledger.merge.ring.segments import FloatArray, RingLayout
+from swarmledger.merge.schema import SchemaError
+
+# The table has only exact operations, so that every voter computes the same bounds. It spans a float32's differences,
+# and the rotation of the largest difference that the kernels allow.
+_OCTAVE_FRACTIONS = np.array([1.0, 1.189, 1.414, 1.682])
+_MAGNITUDES = np.append(0.0, np.ldexp(_OCTAVE_FRACTIONS, np.arange(-200, 230)[:, None]))
+_VECTOR_LEVEL_STRIDE = 6 * len(_OCTAVE_FRACTIONS)
+# Covers the float32 rounding of the rotation, which differs with the step at which the peak was measured.
+_PEAK_MARGIN = 1 + 2.0**-6
+
+
+class Measurement(NamedTuple):
+    """The exact figures of each run of a chunk, dither included. Unlike a summary, they must not leave the site."""
+
+    energies: list[float]
+    peaks: list[float]
+    vector_peaks: list[float]
+
+
+class Summaries(NamedTuple):
+    """Each array has a row for each update. `norms` has the L2 norm of each matrix's difference."""
+
+    peaks: FloatArray
+    norms: FloatArray
+    vector_peaks: FloatArray
+
+
+def encode_summary(layout: RingLayout, measurements: Sequence[Measurement]) -> bytes:
+    """Return the summary of an update, given the measurements of all its chunks in order."""
+    energies, run_peaks, vector_run_peaks = (np.concatenate(figures) for figures in zip(*measurements, strict=True))
+    peak_levels = _find_peak_levels(run_peaks, layout.run_segments, layout.segment_count)
+    vector_levels = _find_peak_levels(vector_run_peaks, layout.run_vectors, layout.vector_count)
+    segment_energies = np.bincount(layout.run_segments, energies, layout.segment_count).astype(np.float64)
+    amplitudes = np.sqrt(layout.sum_by_matrix(segment_energies) / layout.matrix_sizes)
+    amplitude_levels = np.searchsorted(_MAGNITUDES, amplitudes, "right") - 1
+    offsets = (np.maximum.reduceat(peak_levels, layout.first_segments) - amplitude_levels).clip(min=0)
+    levels = np.concatenate([peak_levels, offsets, -(-vector_levels // _VECTOR_LEVEL_STRIDE)]).astype("<u2")
+    # The low bytes precede the high bytes, which are nearly constant.
+    return zlib.compress(levels.view(np.uint8).reshape(-1, 2).T.tobytes(), wbits=-zlib.MAX_WBITS)
+
+
+def decode_summaries(layout: RingLayout, summaries: Sequence[bytes]) -> Summaries:
+    column_counts = np.cumsum([layout.segment_count, len(layout.first_segments), layout.vector_count]).tolist()
+    data = b"".join(_decompress_summary(summary, 2 * column_counts[-1]) for summary in summaries)
+    planes = np.frombuffer(data, np.uint8).reshape(len(summaries), 2, column_counts[-1]).astype(np.intp)
+    peak_levels, offsets, vector_levels = np.split(planes[:, 0] + 256 * planes[:, 1], column_counts[:-1], axis=1)
+    amplitude_levels = np.maximum.reduceat(peak_levels, layout.first_segments, axis=1) - offsets
+    return Summaries(
+        _MAGNITUDES.take(peak_levels, mode="clip"),
+        _MAGNITUDES.take(amplitude_levels, mode="clip") * np.sqrt(layout.matrix_sizes),
+        _MAGNITUDES.take(vector_levels * _VECTOR_LEVEL_STRIDE, mode="clip"),
+    )
+
+
+def _find_peak_levels(run_peaks: FloatArray, run_parts: NDArray[np.intp], part_count: int) -> NDArray[np.intp]:
+    """Return the level of an upper bound for each segment or vector. `run_parts` has the part of each run."""
+    peaks = np.zeros(part_count)
+    np.maximum.at(peaks, run_parts, run_peaks)
+    return np.searchsorted(_MAGNITUDES, peaks * _PEAK_MARGIN)
+
+
+def _decompress_summary(summary: bytes, expected_size: int) -> bytes:
+    try:
+        data = zlib.decompressobj(-zlib.MAX_WBITS).decompress(summary, expected_size + 1)
+    except zlib.error as error:
+        raise SchemaError(f"an update's summary is malformed: {error}") from error
+    if len(data) != expected_size:
+        raise SchemaError(f"an update's summary expands to {len(data)} bytes, expected {expected_size}")
+    return data
