@@ -4,11 +4,11 @@ import asyncio
 import re
 from typing import Any, Literal, NamedTuple
 
-from swarmledger.api.evaluations import create_scoreboard
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_best_round
+from swarmledger.peer.evaluations import create_scoreboard
 from swarmledger.peer.peer import Peer
 
 _MAX_WAIT_SECONDS = 0.5

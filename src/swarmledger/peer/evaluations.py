@@ -1,0 +1,69 @@
+"""This site's evaluations of committed models, and the scores that the peer knows of."""
+
+import asyncio
+from typing import Any
+
+from swarmledger.errors import RequestError
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import MAX_METRIC_COUNT, check_update_fields
+from swarmledger.ledger.reports import index_reports
+from swarmledger.ledger.scores import Scoreboard
+from swarmledger.ledger.views import describe_site_scores
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import get_round, require_history
+
+MAX_PENDING_EVALUATIONS = 256
+"""How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
+
+
+def create_scoreboard(peer: Peer) -> Scoreboard:
+    """Return a snapshot of all scores that this peer knows of, which a worker thread may read."""
+    return peer.history.scoreboard.copy_with_evaluations(peer.gossip.pending.evaluations.values())
+
+
+async def submit_evaluation(
+    peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]
+) -> dict[str, Any]:
+    """Return all of this site's evaluated metrics of the model, once a majority of its group has stored `metrics`."""
+    try:
+        check_update_fields(sample_count, None, metrics=metrics)
+    except LedgerError as error:
+        raise RequestError("invalid_evaluation", str(error)) from error
+    if not metrics:
+        raise RequestError("invalid_evaluation", "metrics must have at least one value")
+    await require_scores(peer, round_number)
+    key, name = peer.key, peer.config.name
+    if key not in peer.history.state.members:
+        raise RequestError("not_member", f"{name!r} is not a member, so it cannot report an evaluation")
+    _check_limits(peer, round_number, metrics)
+    # A client that disconnects must not interrupt a write between the disk and the peer's memory.
+    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, sample_count, metrics)):
+        raise RequestError("no_quorum", "the evaluation is stored at this site, but not yet on a majority; repeat it")
+    reports = create_scoreboard(peer).list_site_reports(key, round_number)
+    scores = index_reports(report for report in reports if report.is_evaluation)
+    return describe_site_scores(name, scores)
+
+
+async def require_scores(peer: Peer, round_number: int) -> None:
+    """Require a committed round, and the entries since the round that produced its model."""
+    await get_round(peer, round_number)
+    await require_history(peer, peer.history.scoreboard.origin_rounds[round_number])
+
+
+def _check_limits(peer: Peer, round_number: int, metrics: dict[str, float]) -> None:
+    pending = [item for item in peer.gossip.pending.evaluations.values() if item.signer == peer.key]
+    pending_rounds = {item.round for item in pending}
+    if len(pending_rounds - {round_number}) >= MAX_PENDING_EVALUATIONS:
+        raise RequestError(
+            "too_many_requests",
+            f"{peer.config.name!r} has evaluated {len(pending_rounds)} models since the last committed round, which "
+            "is the limit",
+        )
+    reports = create_scoreboard(peer).list_site_reports(peer.key, round_number)
+    names = set(metrics).union(*(report.metrics for report in reports if report.is_evaluation))
+    if len(names) > MAX_METRIC_COUNT and not names <= {name for report in reports for name in report.metrics}:
+        raise RequestError(
+            "invalid_evaluation",
+            f"with this site's earlier scores, the model of round {round_number} would have {len(names)} "
+            f"metrics; the limit is {MAX_METRIC_COUNT}",
+        )
