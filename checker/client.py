@@ -15,7 +15,7 @@ import aiohttp
 from checker.history import get_time
 from checker.machine import HASH_PREFIX_LENGTH, Machine, digest_json
 from checker.site import Site
-from checker.workload import FIRST_OUTLIER_SEED, hash_bytes
+from checker.workload import FIRST_OUTLIER_SEED, RANKED_METRIC, compute_model_score, hash_bytes
 from harness.blinded_hash import blind_update_hash
 
 BAD_SUBMISSION_KINDS = (
@@ -26,6 +26,8 @@ NO_ANSWER = 0
 # One in this many accepted updates is sent twice.
 REPEAT_PERIOD = 20
 EVALUATIONS_PER_ROUND = 3
+MAX_EVALUATION_LAG_ROUNDS = 3
+OTHER_METRICS = ("dice", "loss", "recall")
 STATUS_FIELDS = ("state", "voting", "committed_round", "model_round", "training")
 
 
@@ -172,22 +174,34 @@ class SiteClient:
             await self.read_model(self.random.randrange(round_number))
 
     async def evaluate_models(self) -> None:
-        """Score some of the models, and read the scores of random rounds. A model's score depends only on its hash."""
+        """Score recent models with concurrent requests, and read the scores of random rounds."""
         generator = random.Random(self.random.random())
         while True:
             await asyncio.sleep(self.settings.interval_seconds)
-            round_number = self.site.reported_round
-            if round_number < 1 or generator.random() > EVALUATIONS_PER_ROUND / self.settings.peer_count:
+            known_round = self.site.reported_round
+            if known_round < 1 or generator.random() > EVALUATIONS_PER_ROUND / self.settings.peer_count:
                 continue
-            score = int(self.machine.model_hashes[round_number][:8], 16) + self.site.index
-            body = json.dumps({"sample_count": self.sample_count, "metrics": {"score": score}}).encode()
-            if (await self.send_request(f"/rounds/{round_number}/evaluation", body))[0] in (200, 202):
-                self.record("evaluation", round=round_number, member=self.site.name, score=score)
-            round_number = generator.randrange(known_round := round_number)
+            round_number = max(0, known_round - generator.randint(0, MAX_EVALUATION_LAG_ROUNDS))
+            if round_number in self.machine.model_hashes:
+                metrics = [RANKED_METRIC, *generator.sample(OTHER_METRICS, 2)]
+                await asyncio.gather(*(self.send_evaluation(round_number, metric) for metric in metrics))
+            round_number = generator.randrange(known_round)
             status_code, content = await self.send_request(f"/rounds/{round_number}/evaluations")
             if status_code == 200 and self.site.reported_round >= known_round:
-                scores = [[item["member"], item["metrics"]["score"]] for item in json.loads(content)["evaluations"]]
+                scores = [
+                    [item["member"], metric, value, item.get("sample_counts", {}).get(metric, item["sample_count"])]
+                    for item in json.loads(content)["evaluations"]
+                    for metric, value in item["metrics"].items()
+                ]
                 self.record("evaluations", round=round_number, known_round=known_round, scores=scores)
+
+    async def send_evaluation(self, round_number: int, metric: str) -> None:
+        """Each metric has its own sample count. A repeated request has the same content."""
+        value = compute_model_score(self.machine.model_hashes[round_number]) + self.site.index
+        sample_count = self.sample_count + (RANKED_METRIC, *OTHER_METRICS).index(metric)
+        body = json.dumps({"sample_count": sample_count, "metrics": {metric: value}}).encode()
+        if (await self.send_request(f"/rounds/{round_number}/evaluation", body))[0] == 200:
+            self.record("evaluation", round=round_number, score=[self.site.name, metric, value, sample_count])
 
     async def submit_update(self, round_number: int, kind: str = "valid") -> int:
         model_hashes = self.machine.model_hashes

@@ -21,6 +21,7 @@ INITIAL_MODEL_SEED = 0
 FIRST_OUTLIER_SEED = 2**48
 """Updates from this seed on are those of a diverged trainer."""
 _OUTLIER_SCALE = 1e6
+RANKED_METRIC = "score"
 
 
 class Workload:
@@ -70,6 +71,11 @@ class LazyUpdate(Tensors):
 
     def __missing__(self, name: str) -> NDArray[Any]:
         return self._workload.generate_tensors(self._update_seed)[name]
+
+
+def compute_model_score(model_hash: str) -> int:
+    """Each site adds its own constant, so every set of sites ranks the models in the same order."""
+    return int(model_hash[:8], 16)
 
 
 def hash_bytes(content: bytes) -> str:

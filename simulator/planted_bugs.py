@@ -14,9 +14,12 @@ import click
 import msgspec
 
 from swarmledger.consensus.proposer import Proposer, VoterReport
+from swarmledger.ledger import ranking
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
+from swarmledger.ledger.keep_best import BestModels
 from swarmledger.peer import driver, submission
+from swarmledger.protocol import proposals
 from swarmledger.replica import voter
 from swarmledger.round.reduce import PlainReducer
 from swarmledger.round.secure.aggregation import MaskedAggregation
@@ -144,6 +147,27 @@ def plant_sealed_list_unmasked() -> None:
         return apply_directive(aggregation, directive)
 
 
+def plant_evaluation_replaces_metrics() -> None:
+    """A newer evaluation supersedes all metrics of a pending one, including those that it does not name."""
+
+    @_wrap_function(proposals, "is_superseded")
+    def ignore_names(_: Any, report: Any, others: Any) -> bool:
+        return any(other.version >= report.version for other in others)
+
+
+def plant_prune_before_scores() -> None:
+    """`keep_best` ranks and prunes a model without waiting for the members' scores."""
+    _wrap_function(BestModels, "_is_score_awaited")(lambda *arguments: False)
+
+
+def plant_worst_model_kept() -> None:
+    """`keep_best` ranks the models in the opposite direction."""
+
+    @_wrap_function(ranking, "find_winner")
+    def swap_mode(find_winner: Any, first: Any, second: Any, mode: str) -> Any:
+        return find_winner(first, second, "min" if mode == "max" else "max")
+
+
 PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "vote_before_fsync": plant_vote_before_fsync,
     "model_without_fsync": plant_model_without_fsync,
@@ -155,6 +179,9 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "rebooted_disk_trusted": plant_rebooted_disk_trusted,
     "accepted_entry_ignored": plant_accepted_entry_ignored,
     "sealed_list_unmasked": plant_sealed_list_unmasked,
+    "evaluation_replaces_metrics": plant_evaluation_replaces_metrics,
+    "prune_before_scores": plant_prune_before_scores,
+    "worst_model_kept": plant_worst_model_kept,
 }
 
 

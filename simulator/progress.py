@@ -50,6 +50,7 @@ class ProgressChecker:
             if site.process
         ]
         await self._require_goal("backfill", lambda: all(task.done() for task in readers))
+        await self._check_evaluations()
         if study.schedule.lasting_fault is not None:
             # An entry that was accepted during the faults may have superseded a running data directory since the
             # first check. Its member counts as faulty until it votes again, and the lasting fault must be the only one.
@@ -58,6 +59,21 @@ class ProgressChecker:
         if study.schedule.should_finish:
             finishing = asyncio.ensure_future(apply_change(study, SetLifecycle("finish")))
             await self._require_goal("finish", lambda: finishing.done() and all(map(_is_finished, study.members)))
+
+    async def _check_evaluations(self) -> None:
+        study, requests = self._study, self._study.evaluations.list_acknowledged()
+
+        def find_loss() -> str | None:
+            peers = (site.peer for site in study.members if site.peer)
+            return next((loss for peer in peers for loss in study.evaluations.find_lost_metrics(peer, requests)), None)
+
+        try:
+            await self._require_goal("evaluations", lambda: find_loss() is None)
+        except Violation as violation:
+            if (loss := find_loss()) and violation.invariant == "progress_evaluations":
+                raise Violation("lost_evaluation", loss) from violation
+            raise
+        self._checker.counters["acknowledged evaluations read back"] += len(requests)
 
     async def _check_degraded_progress(self, fault: Fault) -> None:
         """Require merged rounds while a minority stays faulty, or while members need relays."""

@@ -80,6 +80,7 @@ class Schedule:
     """In how many of the first rounds some trainers diverge."""
     checkpoint_round_count: int | None = None
     """A value of CHECKPOINT_ROUND_COUNT that a short study reaches. A reply then has only one entry."""
+    has_evaluators: bool = False
 
 
 def create_schedule(seed: int) -> Schedule:
@@ -143,7 +144,17 @@ def create_schedule(seed: int) -> Schedule:
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )
-    return _add_saturated_link(schedule)
+    return _add_evaluators(_add_saturated_link(schedule))
+
+
+def _add_evaluators(schedule: Schedule) -> Schedule:
+    """Give a third of the schedules evaluators, and `keep_best` unless they have another retention policy."""
+    generator = random.Random(f"{schedule.seed}/evaluations")
+    if generator.random() >= 1 / 3 or schedule.settings["round_interval_seconds"] > 60:
+        return schedule
+    keep_best = {"metric": "accuracy", "count": generator.choice((1, 1, 2)), "mode": generator.choice(("max", "min"))}
+    retention = schedule.settings["retention"] or {"keep_last": generator.choice((1, 1, 2)), "keep_best": keep_best}
+    return dataclasses.replace(schedule, settings=schedule.settings | {"retention": retention}, has_evaluators=True)
 
 
 def _add_saturated_link(schedule: Schedule) -> Schedule:

@@ -13,6 +13,7 @@ from simulator.faults import FaultInjector
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.operators import confirm_disks, run_planned_change
 from simulator.progress import ProgressChecker
+from simulator.retention import check_retention
 from simulator.schedule import Schedule, create_schedule
 from simulator.study import Study
 from swarmledger import tuning
@@ -66,6 +67,7 @@ async def _run_study(study: Study, scenario: Scenario) -> None:
     for site in study.active_sites:
         study.start_site(site)
     await scenario(study)
+    check_retention(study.checker)
 
 
 async def _run_schedule(study: Study) -> None:

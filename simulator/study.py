@@ -9,6 +9,7 @@ from collections.abc import Callable
 import safetensors.numpy
 
 from simulator.checker import Checker, holds_model
+from simulator.evaluations import Evaluations
 from simulator.histories import watch_history
 from simulator.loop import VirtualLoop, get_current_process
 from simulator.network import Fabric
@@ -50,6 +51,7 @@ class Study:
         content = safetensors.numpy.save(initial_model)
         self.genesis = self._create_genesis(initial_model, content)
         self.checker = Checker(self.genesis, initial_model, self.sites)
+        self.evaluations = Evaluations(self.checker, schedule.seed)
         self.checker.on_phase = self._announce_phase
         has_joiners = schedule.site_count > schedule.founder_count
         for site in self.sites:
@@ -134,6 +136,8 @@ class Study:
         self.checker.watch_peer(site, peer)
         watch_history(self.checker, site, peer)
         self.restart_trainer(site)
+        if self.schedule.has_evaluators and site.process is not None:
+            self.loop.start_task(site.process, self.evaluations.run_evaluator(site, peer))
 
     def _create_site(self, index: int) -> Site:
         schedule = self.schedule

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from checker.analysis import availability, durability, inclusion, ledger, updates
+from checker.analysis import availability, durability, inclusion, ledger, scores, updates
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.faults import DISK_LOSS_KINDS
@@ -44,7 +44,7 @@ def analyze_events(
     ledger.check_outbound_only_leaders(timeline, report)
     durability.check_disks(timeline, report)
     durability.check_final_copies(timeline, report)
-    durability.check_evaluations(timeline, report)
+    scores.check_evaluations(timeline, report)
     durability.check_pruning(timeline, report)
     durability.check_votes_after_disk_loss(timeline, report)
     updates.check_answers(timeline, report)
@@ -86,6 +86,8 @@ def check_coverage(timeline: Timeline, report: Report) -> None:
         report.coverage["founders wiped"], required["founders wiped"] = len(founders & wiped_sites), len(founders)
     if 0 < timeline.settings.outbound_only_period <= timeline.settings.peer_count:
         required |= {"votes of outbound-only sites": 1, "timely updates of outbound-only sites merged": 1}
+    if "retention.keep_best" in timeline.studies[0]:
+        required["models that keep_best had to keep"] = 1
     if timeline.settings.bad_submission_fraction:
         required["bad submissions refused"] = 1
     if len(timeline.settings.hosts) == 1:

@@ -6,14 +6,12 @@ replaced or damaged since the proposal, count as possible holders, so a violatio
 """
 
 import math
-from collections import defaultdict
 
 from checker.analysis.report import Report
+from checker.analysis.scores import compute_best_hashes
 from checker.analysis.timeline import Timeline
 from checker.history import Event
 from checker.settings import compute_majority
-
-EVALUATION_ROUND_LIMIT = 10
 
 
 def check_disks(timeline: Timeline, report: Report) -> None:
@@ -46,12 +44,12 @@ def get_model_hash(timeline: Timeline, round_number: int) -> str:
 
 
 def compute_retained_hashes(timeline: Timeline, last_round: int) -> list[set[str]]:
-    """Return the model hashes that `keep_last` and `keep_every` keep after each round, as in docs/configuration.md.
+    """Return the model hashes that retention must keep after each round, as in docs/configuration.md.
 
     Both policies apply to an entry that changes the policy.
     """
     rounds_by_hash: dict[str, list[int]] = {}
-    retained_hashes = []
+    retained_hashes, best_hashes = [], compute_best_hashes(timeline, last_round)
     for round_number in range(last_round + 1):
         model_hash = get_model_hash(timeline, round_number)
         rounds_by_hash[model_hash] = [*rounds_by_hash.pop(model_hash, []), round_number]
@@ -65,7 +63,7 @@ def compute_retained_hashes(timeline: Timeline, last_round: int) -> list[set[str
                     for value, rounds in rounds_by_hash.items()
                     if value in newest_hashes or (period and any(number % period == 0 for number in rounds))
                 }
-        retained_hashes.append(set(rounds_by_hash))
+        retained_hashes.append(set(rounds_by_hash) | best_hashes[round_number])
     return retained_hashes
 
 
@@ -89,20 +87,6 @@ def check_final_copies(timeline: Timeline, report: Report) -> None:
             if len(members) - len(sites) < compute_majority(len(members)):
                 message = f"at the end, these disks lack the {subject} of round {round_number}: {sorted(sites)}"
                 report.add_violation("final_copies", timeline.end_time, message)
-
-
-def check_evaluations(timeline: Timeline, report: Report) -> None:
-    """An acknowledged evaluation is in the answer of every peer that is `EVALUATION_ROUND_LIMIT` rounds further."""
-    evaluations_by_round = defaultdict(list)
-    for evaluation in timeline.get_events("evaluation"):
-        evaluations_by_round[evaluation["round"]].append(evaluation)
-    for answer in timeline.get_events("evaluations"):
-        for evaluation in evaluations_by_round[answer["round"]]:
-            due_round = timeline.get_latest_round(evaluation["time"]) + EVALUATION_ROUND_LIMIT
-            if answer["known_round"] >= due_round and evaluation["site"] in timeline.get_member_sites(due_round):
-                report.coverage["acknowledged evaluations read back"] += 1
-                if [evaluation["member"], evaluation["score"]] not in answer["scores"]:
-                    report.add_violation("lost_evaluation", answer["time"], f"{answer} lacks {evaluation}")
 
 
 def check_round(timeline: Timeline, report: Report, first: Event, kept_round_count: float) -> None:

@@ -53,6 +53,26 @@ def test_starts_from_checkpoints_pass(tmp_path, compression):
     )
 
 
+KEEP_BEST_OPTIONS = ["--study", 'retention.keep_best={metric="score",mode="max",count=3}', "--interval", 0.5]
+
+
+@pytest.mark.slow
+def test_keep_best_passes(tmp_path):
+    options = ["--peers", 3, "--seconds", 30, "--faults", "kill,wipe,membership", "--study", "retention.keep_last=2"]
+    assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("bug_name", "check"), [("evaluation_replaces_metrics", "lost_evaluation"), ("worst_model_kept", "final_copies")]
+)
+def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
+    command = f"{sys.executable} -m simulator.planted_bugs {bug_name} --"
+    options = ["--peers", 3, "--seconds", 30, "--faults", "", "--peer-command", command]
+    assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 1
+    assert f"VIOLATION {check} " in capfd.readouterr().out
+
+
 @pytest.mark.slow
 def test_outbound_only_sites_pass(tmp_path):
     options = ["--seconds", 30, "--outbound-only", 2, "--faults", "kill,clone,partition,membership"]

@@ -20,6 +20,9 @@ BROKEN_INVARIANTS = {
     "rebooted_disk_trusted": "lost_vote",
     "accepted_entry_ignored": "agreement",
     "sealed_list_unmasked": "unmasking",
+    "evaluation_replaces_metrics": "lost_evaluation",
+    "prune_before_scores": "retention",
+    "worst_model_kept": "retention",
 }
 
 
