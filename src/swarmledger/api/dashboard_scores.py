@@ -1,9 +1,9 @@
 """The dashboard's model scores and best round, from the functions that `log --best` uses."""
 
 import asyncio
-import re
 from typing import Any, Literal, NamedTuple
 
+from swarmledger.api.metric_modes import infer_mode
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.state import StudyState
@@ -13,8 +13,13 @@ from swarmledger.peer.peer import Peer
 
 _MAX_WAIT_SECONDS = 0.5
 _MAX_RANKING_COUNT = 8
-# Only the page's initial choice depends on this, and the page states the direction.
-_LOWER_IS_BETTER = re.compile("loss|error|perplexity|distance|hausdorff|(?<![a-z])(r?mse|mae|nll)(?![a-z])", re.I)
+_EMPTY_FIELDS: dict[str, Any] = {
+    "scores": None,
+    "selected_score": None,
+    "score_names": [],
+    "reverted_by": [],
+    "best": None,
+}
 
 
 class Ranking(NamedTuple):
@@ -50,7 +55,7 @@ class ScoreCache:
             if task.done():
                 task.result()
         summary = self._summaries.get(ranking) or next(reversed(self._summaries.values()), None)
-        return summary.fields if summary else {"scores": None, "selected_score": None, "score_names": [], "best": None}
+        return summary.fields if summary else _EMPTY_FIELDS
 
     async def _update_summary(
         self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None, version: object
@@ -82,12 +87,18 @@ def _summarize_scores(
     scores = scoreboard.compute_scores(state.members, first_round)
     for origin in {origin for _, origin in origin_rounds if origin < first_round}:
         scores |= scoreboard.compute_scores(state.members, origin, origin)
-    selected_score = None
+    selected_score, shown_rounds = None, {round_number for round_number, _ in origin_rounds}
     if selected_round is not None and selected_round < len(scoreboard.origin_rounds):
+        shown_rounds.add(selected_round)
         origin = scoreboard.origin_rounds[selected_round]
         selected_score = selected_round, scoreboard.compute_scores(state.members, origin, origin).get(origin, {})
     return {
         "selected_score": selected_score,
+        "reverted_by": [
+            (round_number, reverting_round)
+            for round_number in sorted(shown_rounds)
+            if (reverting_round := scoreboard.find_reverting_round(round_number))
+        ],
         "scores": [(round_number, scores[origin]) for round_number, origin in origin_rounds if origin in scores],
         "score_names": names,
         "best": ranking and describe_best_round(history, scoreboard, *ranking),
@@ -97,4 +108,4 @@ def _summarize_scores(
 def _choose_default_ranking(state: StudyState, names: list[str]) -> Ranking:
     if (keep_best := state.settings.retention.keep_best) is not None and keep_best.metric in names:
         return Ranking(keep_best.metric, keep_best.mode)
-    return Ranking(names[0], "min" if _LOWER_IS_BETTER.search(names[0]) else "max")
+    return Ranking(names[0], infer_mode(names[0]) or "max")

@@ -5,7 +5,7 @@ import { createElement, createNote, createSvgElement, formatNumber } from "./ele
 const WIDTH = 320, HEIGHT = 130, RIGHT = 312, TOP = 8, BOTTOM = 110, CHARACTER_WIDTH = 6;
 const MAX_METRIC_CHART_COUNT = 11, MIN_DIGIT_COUNT = 3, MAX_DIGIT_COUNT = 17;
 
-export function createCharts({ scores, rounds, best, commit_times: commitTimes }) {
+export function createCharts({ scores, rounds, best, commit_times: commitTimes, reverted_by: revertedBy }) {
   const scoreSeries = collectSeries(scores ?? [], "Merged model on the sites' validation data")
     .map((series) => (series.title === best?.metric ? { ...series, bestRound: best.round } : series))
     .sort((a, b) => ("bestRound" in b) - ("bestRound" in a));
@@ -13,7 +13,7 @@ export function createCharts({ scores, rounds, best, commit_times: commitTimes }
   const allSeries = [...scoreSeries, ...localSeries], omittedCount = allSeries.length - MAX_METRIC_CHART_COUNT;
   const commitSeries = { title: "Commit time", caption: "End of collection to commit, at this site", unit: " s" };
   return [
-    ...allSeries.slice(0, MAX_METRIC_CHART_COUNT).map((series) => createPanel(series, createLine)),
+    ...allSeries.slice(0, MAX_METRIC_CHART_COUNT).map((series) => createPanel({ ...series, revertingRounds: new Map(revertedBy) }, createLine)),
     createPanel({ ...commitSeries, points: commitTimes, includesZero: true }, createBars),
     omittedCount > 0 ? createNote(`${omittedCount} more metrics have no chart. “Round details” lists all of them.`) : "",
   ];
@@ -49,7 +49,7 @@ function computeAxis({ points, includesZero }) {
   return { low, high, digitCount, ticks };
 }
 
-function createPlot({ title, points, unit, bestRound }, { low, high, digitCount, ticks }, createMarks) {
+function createPlot({ title, points, unit, bestRound, revertingRounds }, { low, high, digitCount, ticks }, createMarks) {
   const firstRound = points[0][0], lastRound = points.at(-1)[0];
   const left = CHARACTER_WIDTH * (Math.max(...ticks.map(({ label }) => label.length)) + 1);
   const step = (RIGHT - left) / (lastRound - firstRound + 1);
@@ -58,8 +58,8 @@ function createPlot({ title, points, unit, bestRound }, { low, high, digitCount,
   const getY = (value) => BOTTOM - (BOTTOM - TOP) * (high === low ? 0.5 : (value / 2 - low / 2) / (high / 2 - low / 2));
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
   const marks = points.map(([round, value]) => ({
-    round, x: getX(round), y: getY(value), isBest: round === bestRound,
-    tooltip: createSvgElement("title", {}, `round ${round}: ${formatNumber(value, digitCount + 2)}${unit}`),
+    round, x: getX(round), y: getY(value), isBest: round === bestRound, isReverted: revertingRounds?.has(round),
+    tooltip: createSvgElement("title", {}, `round ${round}: ${formatNumber(value, digitCount + 2)}${unit}${revertingRounds?.has(round) ? ", reverted" : ""}`),
   }));
   return createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${title} by round` },
     ticks.flatMap(({ value, label }) => [
@@ -74,8 +74,8 @@ function createPlot({ title, points, unit, bestRound }, { low, high, digitCount,
 function createLine(marks, step) {
   return [
     createSvgElement("polyline", { points: marks.map(({ x, y }) => `${x},${y}`).join(" ") }),
-    ...marks.map(({ round, x, y, isBest, tooltip }) => createSvgElement("circle",
-      { "data-round": round, class: isBest ? "best" : "", cx: x, cy: y, r: isBest ? 4 : step > 12 ? 2.4 : 1 }, tooltip)),
+    ...marks.map(({ round, x, y, isBest, isReverted, tooltip }) => createSvgElement("circle",
+      { "data-round": round, class: isBest ? "best" : isReverted ? "reverted" : "", cx: x, cy: y, r: isBest ? 4 : step > 12 || isReverted ? 2.4 : 1 }, tooltip)),
   ];
 }
 

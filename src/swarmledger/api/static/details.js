@@ -12,14 +12,17 @@ export function createRankingOptions({ score_names: names, best }) {
   }));
 }
 
-export function createBestRound({ best, scores }) {
+export function createBestRound({ best, scores, score_names: names }) {
   if (!scores) return createNote("The peer is computing the scores.");
+  if (!best && names.length) return createNote("Only reverted models have this score.");
   if (!best) return createNote("No model has a score yet. Trainers report one with base_model_metrics or submit_evaluation.");
   const retainedText = best.best_retained_round === null ? "" : `; the best retained round is ${best.best_retained_round}`;
   return [
     createElement("div", { class: "figure" }, createRoundLink(best.round, `Round ${best.round}`)),
     createFields([
       ["Score", `${formatNumber(best.value, DIGIT_COUNT)}, the ${ADJECTIVE_BY_MODE[best.mode]} `, createName(best.metric)],
+      best.estimated_members.length > 0 && ["Estimated for", createNameList(best.estimated_members),
+        ". These sites never scored this model, so the score includes their results on other models."],
       ["Model hash", createHash(best.model_hash)],
       best.best_retained_round === best.round
         ? ["Export", createElement("code", {}, `swarmledger export SITE_DIR --round ${best.round} --output best.safetensors`)]
@@ -38,6 +41,7 @@ export function createRoundDetails(data, roundNumber) {
   if (roundNumber > status.committed_round) return createNote(`This site's newest round is ${status.committed_round}.`);
   if (roundNumber < status.first_round) return createNote(`This site has not fetched round ${roundNumber} yet.`);
   if (!round) return createNote(`Loading round ${roundNumber}.`);
+  const revertingRound = new Map(data.reverted_by).get(roundNumber);
   const exclusionsByReason = Map.groupBy(round.excluded, ({ reason }) => reason);
   const commitText = commitSeconds === undefined ? "" : ` · committed in ${formatNumber(commitSeconds)} s`;
   return createFields([
@@ -45,6 +49,7 @@ export function createRoundDetails(data, roundNumber) {
     ["Model hash", createHash(round.model_hash)],
     ["Mode", round.mode],
     round.reverted_to !== null && ["Reverted", `to the model of round ${round.reverted_to}`],
+    revertingRound && ["Reverted by", createRoundLink(revertingRound, `round ${revertingRound}`), ". The study did not continue from this model."],
     ["Merged", `${round.merged.length} of ${round.merged.length + round.excluded.length} sites`],
     ["Score", formatMetrics(score ?? {})],
     ["Local metrics", formatMetrics(round.metrics)],

@@ -25,13 +25,16 @@ function getCategory(outcome) {
 }
 
 export function createLegend() {
-  return Object.entries(CATEGORIES).map(([category, { label, symbol }]) =>
+  return [...Object.entries(CATEGORIES), ["merged reverted", { label: "reverted", symbol: "" }]].map(([category, { label, symbol }]) =>
     createElement("span", {}, createElement("span", { class: `cell ${category}` }, symbol), label));
 }
 
 export function createGrid(data, filterText) {
-  const rounds = data.rounds.slice(-COLUMN_COUNT).map((round, index, { length }) =>
-    ({ ...round, columnClass: index < length - NARROW_COLUMN_COUNT ? "old" : "" }));
+  const revertingRounds = new Map(data.reverted_by);
+  const rounds = data.rounds.slice(-COLUMN_COUNT).map((round, index, { length }) => {
+    const revertedBy = revertingRounds.get(round.round);
+    return { ...round, revertedBy, columnClass: `${index < length - NARROW_COLUMN_COUNT ? "old" : ""} ${revertedBy ? "reverted" : ""}` };
+  });
   const sites = collectSites(rounds, data).filter(({ name }) => containsText(name, filterText.trim().normalize("NFC")));
   const shown = sites.slice(0, MAX_ROW_COUNT), omitted = sites.slice(MAX_ROW_COUNT);
   const table = createElement("table", { class: shown.length > MAX_SPACIOUS_ROW_COUNT ? "dense" : "" },
@@ -87,7 +90,7 @@ function createHeader(rounds, openRound) {
 }
 
 function createTotals(rounds, status) {
-  const cells = rounds.map(({ round, leader, merged, excluded, reverted_to: revertedTo, columnClass }) => {
+  const cells = rounds.map(({ round, leader, merged, excluded, reverted_to: revertedTo, revertedBy, columnClass }) => {
     const categories = [...merged.map(() => "merged"), ...excluded.map(({ reason }) => getCategory(reason))];
     const bars = Object.keys(CATEGORIES).filter((category) => categories.includes(category)).map((category) => {
       const bar = createElement("div", { class: category });
@@ -95,7 +98,8 @@ function createTotals(rounds, status) {
       return bar;
     });
     const summary = revertedTo === null ? `${merged.length} of ${categories.length} merged` : `reverted to round ${revertedTo}`;
-    return createElement("td", { class: columnClass, title: `round ${round}: ${summary}, led by ${leader}`, "data-round": round },
+    const title = `round ${round}: ${summary}, led by ${leader}${revertedBy ? `, reverted by round ${revertedBy}` : ""}`;
+    return createElement("td", { class: columnClass, title, "data-round": round },
       revertedTo === null ? createElement("div", { class: "stack" }, bars) : createElement("div", { class: "stack revert" }, "↺"));
   });
   return createElement("tr", {}, createElement("th", { class: "name note" }, `All ${status.members.length} sites`), cells,

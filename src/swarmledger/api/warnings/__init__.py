@@ -8,7 +8,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from swarmledger.api.warnings import ledger, members, models, site, training
+from swarmledger.api.warnings import ledger, members, models, scores, site, training
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.peer.view import PeerView
 
@@ -29,6 +29,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *ledger.check_unconfirmed_disks(view),
         *members.check_min_updates(view),
         *models.check_replicas(view),
+        *scores.check_score_drop(view.history),
         *training.check_divergences(view.history),
         *training.check_step_counts(view.history),
         *members.check_best_metric(view),

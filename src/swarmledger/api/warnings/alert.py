@@ -13,6 +13,7 @@ AlertCode = Literal[
     "under_replicated",
     "min_updates",
     "divergent_update",
+    "score_dropped",
     "unequal_steps",
     "best_metric_missing",
     "not_approved",

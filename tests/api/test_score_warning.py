@@ -1,0 +1,43 @@
+import pytest
+
+from swarmledger.api.warnings.scores import check_score_drop
+from tests.ledger.builders import Study
+
+
+def commit_scores(study, metric, values, site_count=3):
+    for value in values:
+        updates = [study.create_update(index, base_model_metrics={metric: value}) for index in range(site_count)]
+        study.commit_entry(study.create_entry(updates))
+    return [alert.message for alert in check_score_drop(study.history)]
+
+
+@pytest.mark.parametrize(
+    ("metric", "values", "has_warning"),
+    [
+        ("accuracy", [0.5, 0.9, 0.1], True),
+        ("val_auc", [0.5, 0.9, 0.55], True),
+        ("loss", [2.3, 0.3, 2.0], True),
+        ("accuracy", [0.5, 0.9, 0.1, 0.88], False),
+        ("accuracy", [0.5, 0.9, 0.8], False),
+        ("dice", [0.02, 0.03, 0.005], False),
+        ("loss", [2.3, 0.001, 0.01], False),
+        ("loss", [2.3, 0.9, 0.1], False),
+        ("unknown", [0.5, 0.9, 0.1], False),
+    ],
+)
+def test_only_a_collapse_in_a_known_direction_is_reported(metric, values, has_warning):
+    assert bool(commit_scores(Study(), metric, values)) == has_warning
+
+
+def test_warning_lasts_until_the_revert_that_it_advises():
+    study = Study(retention={"keep_last": 2, "keep_best": {"metric": "custom", "mode": "min"}})
+    (message,) = commit_scores(study, "custom", [5.0, 1.0, *[9.0] * 60])
+    assert "'custom' went from 1 for the model of round 1 to 9" in message and message.endswith("--round 1`")
+    study.commit_entry(study.create_revert(1))
+    assert check_score_drop(study.history) == ()
+
+
+def test_score_of_one_site_alone_is_no_collapse():
+    study = Study()
+    commit_scores(study, "auc", [0.5, 0.9])
+    assert commit_scores(study, "auc", [0.1], site_count=1) == []
