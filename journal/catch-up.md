@@ -64,3 +64,53 @@ timer now also runs a full collection every 30 s, with the imported modules froz
 ## Differences on a long, lossy path
 
 In the history check on 40 machines with `int8`, one of 683 recoveries took four rounds. After its first model, the site fetched the next round's difference, although two later rounds had committed meanwhile. Differences save bytes but no round trips. A catch-up now uses them only at its start, and goes to the newest model after any download has ended. That was not the cause: the same site missed the limit again ([history-checker.md](history-checker.md)).
+
+## One rule for unanswered requests
+
+Three reports had one cause. Isolating the holder that was asked for the manifest raised a catch-up from 0.06 to 2.3 s. A download of a model that the ledger had pruned waited a failure timeout. And on a 3 Mbit/s link, the backfill filled its window while the catch-up waited for a manifest. That probably also explains the miss on 40 machines, which has not been run again.
+
+An audit of every step found four different rules for a missing reply. All now use `compute_hedge_time`, which is the rule that the entries had.
+
+| Step | Before | Now |
+|---|---|---|
+| Entries, checkpoint | Hedged, but a fetch that spanned a partition became the estimate for the next one | One fetch at most doubles the estimate (no test isolates this) |
+| Older entries | One random peer, until the call failed after three failure timeouts | Hedged |
+| Latest round, delegated | Always the same reporter | Hedged, the leader first |
+| Manifest | One holder at a time, until the call failed | Hedged |
+| Chunks and differences | One duplicate, after twice the time that a full window takes. The window is at least 1 MiB, so that is 5.7 s at 3 Mbit/s | A transfer that receives nothing hedges after two round trips and 0.2 s, with any number of peers |
+| Holders | Neighbors only, for a failure timeout | All, after one heartbeat without progress |
+| Outdated target | Left after a failure timeout, or at once in the peer's start round | Left at once if it is pruned and has no manifest, and after one heartbeat if it is pruned or has no chunk |
+
+The scenarios of `tests/simulator/test_catch_up.py` isolate the steps: the first two peers that get one type of request never answer it, but keep sending heartbeats. The figures are virtual seconds from the start to the newest model, for two seeds, with a failure timeout of 5 s.
+
+| Unanswered request | Before | Now |
+|---|---|---|
+| Entries; checkpoint | 3.4, 3.4; 3.3, 3.25 | The same |
+| Manifest | Over 18, over 18 | 0.9, 0.85 |
+| Manifest, two groups | Over 18, over 18 | 0.55, 0.4 |
+| Chunks | Over 18, 0.85 | 0.9, 0.35 |
+| Chunks, two groups | Over 18, over 18 | 1.2, 1.2 |
+| Differences | Over 18, over 18 | 0.9, 0.7 |
+| Pruned model, from the commit that prunes it: manifest; chunks | 3.8; 3.8 | Under 0.05; 0.1 |
+
+The backfill now sends no request for chunks during a catch-up. That cannot recall requests that were sent, and 1 MiB of them takes 2.8 s at 3 Mbit/s. So its window also follows the latency of its replies. The two changes were measured only together, on real processes: six sites, `int8`, rounds of 1 s, and one 3 Mbit/s link that is down for seven rounds at a time. Both versions ran at the same time on one machine, at load averages of 50 to 85.
+
+| | Runs with a miss | Recoveries | Worst |
+|---|---|---|---|
+| c56d586 (a run ends at its first miss) | 6 of 6 | 25 | 6 rounds, 7.1 s |
+| Now | 0 of 6 | 54 | 2 rounds, 2.0 s |
+
+An earlier run of the old code on the idle machine had no miss in nine recoveries, so one passing run shows little.
+
+| Option that was not built | Why |
+|---|---|
+| Download without a manifest, as a gather does | It saves a round trip, but a resumed file needs the manifest, and a wrong chunk would be found only by the hash of the whole model |
+| Leave every outdated download that has no chunk | A peer whose round trip exceeds a round would never receive one |
+| Leave every pruned model at once | With `keep_last = 1`, a slow link would never finish a model. The holders keep a model while they serve it |
+| Drop the rule that only the first download may be an intermediate difference | A difference that takes nearly a round would be chased for many rounds. The rule is now one condition, in place of two that cleared a list |
+
+## The gather's owner
+
+The session, the downloader and the catch-up all wrote one `Download`, whose state was a combination of `None` fields. Now only its own methods write it, and it has a `DownloadState`. Its owner passes a `DownloadPlan`, which orders the steps and gets the chunks. `round/gather.py` has the plan of a merge, so `archive/` knows no difference.
+
+A second download class for the gather was rejected, because a commit passes a running gather to the catch-up, which would then need both types. A reply is decoded, verified and written as one `ChunkBatch` in one job, and the sync is a step of its own. So native batches change only `transfer/decoding.py` and `transfer/assembly.py`, and a vote on the difference changes the order of steps in `_MergePlan.run_steps`.
