@@ -1,4 +1,9 @@
+import os
+
 import pytest
+
+# As in a peer. Idle BLAS threads spin, and would take the cores from the parallel tests.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from swarmledger.storage.marker import remove_markers, remove_orphaned_markers
 from tests.support.cluster import Cluster

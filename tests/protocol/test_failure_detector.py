@@ -111,3 +111,13 @@ def test_drift_of_the_own_clock_is_no_link_delay(leader):
         leader.delays = dict.fromkeys(leader.links, 0.0005 * leader.now)
         leader.run_until(leader.now + 0.25)
     assert leader.detector.link_delay_seconds < 0.001
+
+
+@pytest.mark.parametrize(("stalled_indices", "offline_indices"), [([4], {4}), ([3, 4], {3, 4}), ([2, 3, 4], set())])
+def test_minority_with_stalled_disks_is_offline_until_they_respond(leader, stalled_indices, offline_indices):
+    leader.set_fields(stalled_indices, is_disk_stalled=True)
+    leader.run_until(2)
+    assert set(range(5)) - set(leader.online_indices) == offline_indices
+    leader.set_fields(stalled_indices, is_disk_stalled=False)
+    leader.run_until(4)
+    assert set(leader.online_indices) == set(range(5))
