@@ -147,6 +147,19 @@ def test_best_round_equals_the_log_and_survives_a_revert(create_cluster, page):
     page.locator("#grid .revert").click()
     expect(page.locator("#details")).to_contain_text("to the model of round 2")
     expect(page.locator("#details .hash")).to_have_text(best["model_hash"])
+    expect(page.locator("#charts .reverted[data-round='3']").first).to_be_visible()
+    page.locator("#grid td.reverted[data-round='3']").first.click()
+    expect(page.locator("#details")).to_contain_text("Reverted byround")
+
+
+def test_best_score_names_the_sites_that_it_estimates(create_cluster, page):
+    cluster = create_cluster(2, round_interval_seconds=0.5)
+    cluster.start_trainers()
+    cluster.wait_for_round(2)
+    for peer, round_number, auc in ((cluster[0], 1, 0.5), (cluster[1], 1, 0.5), (cluster[0], 2, 0.9)):
+        peer.request("PUT", f"/v1/rounds/{round_number}/evaluation", {"sample_count": 10, "metrics": {"auc": auc}})
+    page.goto(get_login_url(cluster[0]))
+    expect(page.locator("#best")).to_contain_text(f"Score0.7, the highest aucEstimated for{cluster[1].name}. ")
 
 
 def test_members_of_other_groups_are_not_shown_as_offline(create_cluster, page):

@@ -86,6 +86,15 @@ def test_best_score_names_its_estimates_and_takes_none_from_a_reverted_model():
     assert best["members_without_score"] == ["site-1", "site-2"]
 
 
+def test_site_that_reports_another_metric_stays_in_the_mean():
+    study = Study(2)
+    commit_round(study, 0.5, 0.25)
+    commit_round(study, 1.0, evaluations=(study.create_evaluation(1, 1, dice=0.5),))
+    scoreboard, expected = study.history.scoreboard, {"auc": 0.625, "dice": 0.5}
+    assert scoreboard.compute_scores(study.state.members)[1] == expected
+    assert scoreboard.compute_scores(study.state.members, 1, 1) == {1: expected}
+
+
 def test_evaluation_of_other_metrics_leaves_the_weight_of_base_model_metrics():
     study = Study(2)
     updates = [

@@ -34,6 +34,8 @@ _DECODED_MODEL_COUNT = 16
 
 SiteScores = dict[str, Report]
 """For each metric, the report of one site that has its value."""
+_SiteValues = dict[Key, tuple[int, float]]
+"""The weight and the value of one metric at each site."""
 
 
 class ScoreIndex(msgspec.Struct):
@@ -43,8 +45,8 @@ class ScoreIndex(msgspec.Struct):
     scored_rounds: list[int] = []
     """The ascending origin rounds that have a report."""
     site_indices: dict[Key, int] = {}
-    site_spans: dict[int, tuple[int, int]] = {}
-    """For each site index, the first and the last origin round that it scored."""
+    metric_spans: dict[tuple[int, str], tuple[int, int]] = {}
+    """For each site index and metric, the first and the last origin round that have a value."""
     metric_names: set[str] = set()
     reverts: dict[int, int] = {}
     """The target of each round that reverts."""
@@ -80,8 +82,9 @@ class Scoreboard:
             return
         row = dict(self._get_row(origin_round))
         for site_index, report in new_reports:
-            first_round, last_round = index.site_spans.get(site_index, (origin_round, origin_round))
-            index.site_spans[site_index] = min(first_round, origin_round), max(last_round, origin_round)
+            for name in report.metrics:
+                first_round, last_round = index.metric_spans.get((site_index, name), (origin_round, origin_round))
+                index.metric_spans[site_index, name] = min(first_round, origin_round), max(last_round, origin_round)
             index.metric_names.update(report.metrics)
             row[site_index] = compact_reports([*row[site_index], report]) if site_index in row else [report]
         self._rows.set_row(f"reports/{origin_round}", msgspec.msgpack.encode(row))
@@ -116,7 +119,7 @@ class Scoreboard:
             for site_index, reports in self._get_row(self.origin_rounds[round_number]).items()
         }
 
-    def get_values(self, round_number: int, metric: str, *, is_format_2: bool = False) -> dict[Key, tuple[int, float]]:
+    def get_values(self, round_number: int, metric: str, *, is_format_2: bool = False) -> _SiteValues:
         """Return the weight and the value of each site that reported `metric` for a round's model."""
         return {
             key: (report.weight, report.metrics[metric])
@@ -129,30 +132,29 @@ class Scoreboard:
     ) -> dict[int, dict[str, float]]:
         """Return the score of each scored model that a round of the inclusive range produced.
 
-        That is every metric's weighted mean over `member_keys`. A member that did not score a model counts with an
-        estimate: its previous report, or else its first one. All scores are thus over the same sites, and none is
-        high because a site with difficult data was absent. A report on a reverted model is never an estimate.
+        That is every metric's weighted mean over `member_keys`. A member without a value for a model counts with an
+        estimate: its previous value of that metric, or else its first one. All scores are thus over the same sites,
+        and none is high because a site with difficult data was absent. A reverted model gives no estimate.
         """
         rounds = self.index.scored_rounds
-        estimates, scores = self._find_estimates(member_keys, first_round), {}
+        estimates = self._find_estimates(member_keys, first_round)
+        scores: dict[int, dict[str, float]] = {}
         for round_number in rounds[bisect.bisect_left(rounds, first_round) : bisect.bisect_right(rounds, last_round)]:
-            all_scores = self.get_site_scores(round_number)
-            member_scores = {key: items for key, items in all_scores.items() if key in member_keys}
-            names = {name for items in member_scores.values() for name in items}
-            means = _average_scores((estimates | member_scores).values())
-            scores[round_number] = _average_scores(all_scores.values()) | {name: means[name] for name in names}
-            if self.find_reverting_round(round_number) is None:
-                estimates |= member_scores
+            scores[round_number] = {}
+            for name, site_values in self._get_metric_values(round_number).items():
+                member_values = {key: pair for key, pair in site_values.items() if key in member_keys}
+                counted_values = estimates.get(name, {}) | member_values
+                scores[round_number][name] = compute_mean((counted_values if member_values else site_values).values())
+                if self.find_reverting_round(round_number) is None:
+                    estimates[name] = counted_values
         return scores
 
     def find_estimated_keys(self, member_keys: Container[Key], origin_round: int, metric: str) -> set[Key]:
         """Return the members that count with an estimate in a model's result of `compute_scores`."""
-        if not any(key in member_keys for key in self.get_values(origin_round, metric)):
+        values = self.get_values(origin_round, metric)
+        if not any(key in member_keys for key in values):
             return set()
-        estimates = self._find_estimates(member_keys, origin_round)
-        return {key for key, scores in estimates.items() if metric in scores} - self.get_site_scores(
-            origin_round
-        ).keys()
+        return self._find_estimates(member_keys, origin_round).get(metric, {}).keys() - values.keys()
 
     def find_best_round(self, metric: str, mode: str, round_numbers: Iterable[int] | None = None) -> int | None:
         """Return the origin round of the best model of `round_numbers` that has `metric` and is not reverted."""
@@ -165,23 +167,32 @@ class Scoreboard:
         best = find_best_candidate(candidates, mode)
         return None if best is None else best.origin_round
 
-    def _find_estimates(self, member_keys: Container[Key], first_round: int) -> dict[Key, SiteScores]:
-        """Return each member's last scores before `first_round`, or else its first ones."""
-        index, estimates = self.index, dict[Key, SiteScores]()
-        keys_by_round: dict[int, list[Key]] = {}
+    def _get_metric_values(self, round_number: int) -> dict[str, _SiteValues]:
+        values: dict[str, _SiteValues] = {}
+        for key, scores in self.get_site_scores(round_number).items():
+            for name, report in scores.items():
+                values.setdefault(sys.intern(name), {})[key] = report.weight, report.metrics[name]
+        return values
+
+    def _find_estimates(self, member_keys: Container[Key], first_round: int) -> dict[str, _SiteValues]:
+        """Return each member's last value of each metric before `first_round`, or else its first one."""
+        index, site_keys = self.index, list(self.index.site_indices)
+        series_by_round: dict[int, list[tuple[Key, str]]] = {}
         previous_position = bisect.bisect_left(index.scored_rounds, first_round) - 1
-        for key, site_index in index.site_indices.items():
-            if key in member_keys:
-                first, last = index.site_spans[site_index]
+        for (site_index, name), (first, last) in index.metric_spans.items():
+            if site_keys[site_index] in member_keys:
                 start_round = first if first >= first_round else min(last, index.scored_rounds[previous_position])
-                keys_by_round.setdefault(start_round, []).append(key)
-        keys: list[Key] = []
+                series_by_round.setdefault(start_round, []).append((site_keys[site_index], name))
+        estimates: dict[str, _SiteValues] = {}
+        missing_series: list[tuple[Key, str]] = []
         for round_number in reversed(index.scored_rounds):
-            keys += keys_by_round.get(round_number, [])
-            if keys and self.find_reverting_round(round_number) is None:
-                scores = self.get_site_scores(round_number)
-                estimates |= {key: scores[key] for key in keys if key in scores}
-                keys = [key for key in keys if key not in scores]
+            missing_series += series_by_round.get(round_number, [])
+            if missing_series and self.find_reverting_round(round_number) is None:
+                values = self._get_metric_values(round_number)
+                for key, name in missing_series:
+                    if pair := values.get(name, {}).get(key):
+                        estimates.setdefault(name, {})[key] = pair
+                missing_series = [(key, name) for key, name in missing_series if key not in estimates.get(name, {})]
         return estimates
 
     def _is_scored(self, origin_round: int) -> bool:
@@ -209,12 +220,6 @@ def average_metrics(tables: Iterable[tuple[int, dict[str, float]]]) -> dict[str,
         for name, value in metrics.items():
             samples.setdefault(sys.intern(name), []).append((weight, value))
     return {name: compute_mean(pairs) for name, pairs in samples.items()}
-
-
-def _average_scores(site_scores: Iterable[SiteScores]) -> dict[str, float]:
-    return average_metrics(
-        (report.weight, {name: report.metrics[name]}) for scores in site_scores for name, report in scores.items()
-    )
 
 
 @functools.lru_cache(maxsize=_DECODED_MODEL_COUNT)
