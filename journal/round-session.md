@@ -94,3 +94,43 @@ One machine lost 39% of its processor time to its hypervisor, and those runs too
 `lossless` is bound by the link: 1.16 model sizes take 7.9 s, and the first 3 s run at two thirds of the rate, while the submission takes the processor.
 
 `int8` is bound by one core of the slowest machines. Their submission takes 3.5 s, and their gather 2 to 3 s. No part of the event loop's time is large: system calls, TLS records of 16 KiB, copies of the request body, the kernels and BLAKE3 each have 5 to 30%. These kernels have no TLS offload. The next step is a data path outside the interpreter's lock: one native call per batch that reads, decodes, hashes and writes, or a free-threaded Python.
+
+## One session for plain and masked rounds
+
+`SecureSession` overrode 16 of the session's 32 methods and wrote three of its private fields, and the masked reducer
+overrode the plain one likewise. Now the session gets an `Aggregation`, which never calls back: a change of the scale
+is a value that the session compares. `Merge` runs the stages for either `Reducer`. The site's own update moved to
+`OwnUpdate`, because a new scale and a new owner both restart its upload. The code got longer, by the two protocols.
+
+## Abandoned updates
+
+Scratch space was append-only until the commit. A site that restarted after each submission, in a round that needed its
+update, left its share at every owner each time. With a model of 4 MB, 45 restarts filled volumes of 28 MB, and the
+round could then never commit.
+
+| Option | Result |
+|---|---|
+| Refuse a site's further updates after a few | Not built: the round may need exactly that site. |
+| One scratch per site | Not built: the prepared pages would have to be divided before the shares are known. |
+| Release an update when its announcement ends | Not built: a site that is offline for a moment would upload again. |
+| Free extents, and keep each site's newest and its listed update | Chosen. After the same 45 restarts the scratch files had 0.8 MB, and the round committed. |
+
+The same kind of growth came from every new list: its partial sums, its merged chunks, and in a secure round a synced
+file. The sums and files of the last four plans are kept. A successor that decides a still older plan costs at most
+that round's training. A release can overtake a worker thread, so readers call `check_usable` after their last read.
+
+## Guards
+
+Six guards could be deleted together with only one failure. Each now has a scenario in `tests/simulator/test_guards.py`,
+which also runs without its guard and must then fail. Writing them found one hole: an owner checked that an object is
+not another site's update only before it waited for the chunks, so a request that came before the announcement was
+served. The pin before a vote stays. The gather pins the same model in practice, but only while the leader's directive
+names it, and we could not prove that this covers a directive that changes before the vote is written.
+
+## The collection timer stays
+
+We tried to remove the timer of `api/process_tuning.py` by listing the cyclic garbage of a real peer with the collector
+off: five peers, 23 secure rounds, one peer restarting every 3.5 s. It had 74,000 objects and no open file. Beside two
+cycles of the secure round itself, the cycles were those of libraries: msgspec's type lookups, aiohttp's refused
+requests, and failed connection attempts. The last two are tracebacks, which keep whatever their frames refer to. We
+cannot break those, and a stalled peer allocates too little to start a collection, so the timer stays.

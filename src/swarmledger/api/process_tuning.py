@@ -22,6 +22,7 @@ def tune_process(model_size: int) -> None:
 def start_periodic_collection() -> None:
     """CPython collects by object count, and so never frees a few cycles that hold large buffers or deleted files.
 
+    Libraries create such cycles from tracebacks, so the peer cannot avoid them (journal/round-session.md).
     Freezing the imported modules keeps each collection short.
     """
     loop = asyncio.get_running_loop()

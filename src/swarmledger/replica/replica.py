@@ -1,7 +1,7 @@
 """One peer's part in the protocol, without I/O: messages and results in, actions out, and `now` as an argument.
 
 The replica is level-triggered. A handler only records what it learned. `advance` then compares what is known with what
-should be true, and emits the actions that close the gap. Each piece of state has one writer:
+should be true, and emits the actions that close the gap. Each piece of state has one owner:
 
 | State | Owner |
 |---|---|
@@ -12,6 +12,9 @@ should be true, and emits the actions that close the gap. Each piece of state ha
 | Promises and votes | `Voter` |
 | Records on their way into the ledger, and a fork | `Replication` |
 | The ledger | `commit_checkpoint` and `commit_record` |
+
+peer/entry_backfill.py is the only other writer. After a checkpoint, it adds the skipped entries to the ledger through
+`History.adopt_history`, and reports a fork among them through `Replication.record_fork`.
 """
 
 from collections.abc import Callable, Mapping

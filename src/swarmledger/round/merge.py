@@ -116,7 +116,7 @@ class Merge:
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        # On a busy machine, each job waits for the scheduler and for one iteration of the event loop.
+        # A job takes many chunks, because on a busy machine each job waits for a core and for the event loop.
         max_batch_count = max(1, 4 * tuning.WORK_BATCH_BYTES // (len(inputs) * self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
@@ -130,12 +130,12 @@ class Merge:
                     chunks.check_usable()
                 output.store_chunk(index, result)
 
-        # The job of a cancelled stage may have stored chunks since.
+        # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
         while await self._inputs.changed.wait_until(list_ready_indices):
             batch = list_ready_indices(max_batch_count)
             try:
-                # Every member waits for these chunks, so they do not queue behind this peer's gather.
+                # Use a blocking thread, because the compute thread may have a queue of this peer's gather.
                 await self._runtime.run_blocking(functools.partial(compute_and_store, batch))
             except CorruptModelError as error:
                 if error.model_hash in self._store.held:

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 from swarmledger.ledger.signing import Key
 from swarmledger.transfer.bandwidth import BandwidthEstimator, RateMeter
 
+_UNMEASURED_FRACTION = 0.1
+
 
 class Upload:
     """Reports its mean rate to `bandwidth`. The rate counts from the signature, so that a slow trainer is left out."""
@@ -33,7 +35,7 @@ class Upload:
     def set_owners(self, owners: Mapping[int, Key]) -> None:
         self._unsent = {item for item in owners.items() if item[1] != self._key} - self._sent
         if self._meter is not None:
-            # The wait for a failed owner says nothing about this link.
+            # Restart the measurement, because it includes the wait for the replaced owner.
             self.start_measurement()
 
     def record_sent_chunks(self, indices: list[int], recipient: Key, byte_count: int, now: float) -> None:
@@ -42,8 +44,8 @@ class Upload:
         self._last_sent_at = now
         if self._meter is not None:
             self._meter.record_delivery(byte_count, now)
-        # The last tenth measures the slowest owner and not this link.
-        if self.remaining_fraction <= 0.1:
+        # End the measurement early, because the rate of the last chunks is that of the slowest owner.
+        if self.remaining_fraction <= _UNMEASURED_FRACTION:
             self.finish_measurement()
 
     def estimate_remaining_seconds(self, update_bytes: float, now: float) -> float:

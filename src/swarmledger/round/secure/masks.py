@@ -27,13 +27,13 @@ class PairMasks:
     def __init__(self, keyring: Keyring, scratch: Scratch, ring: RoundRing) -> None:
         self._masks = keyring.list_pair_masks()
         self._chunks = ChunkSet(scratch)
-        # The site's codes follow in the same scratch.
+        # Prepare two payloads, because the site's codes follow the masks in the same scratch.
         self._prepare_space = functools.partial(scratch.prepare_space, 2 * ring.payload_bytes)
         self._chunk_count = ring.chunk_count
         self._get_size = ring.codec.get_payload_size
 
     async def precompute_masks(self, runtime: Runtime) -> None:
-        """Go backwards, so as not to repeat the work of a running upload."""
+        """Compute the masks from the last chunk to the first, because a running upload computes the first ones."""
         await runtime.run_blocking(self._prepare_space)
         batch_size = max(1, WORK_BATCH_BYTES // max(1, self._get_size(0)))
         for end in range(self._chunk_count, 0, -batch_size):

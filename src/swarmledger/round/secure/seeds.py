@@ -102,7 +102,7 @@ class SeedExchange:
         releases: dict[Key, dict[Key, ShareVector]] = {key: {} for key in self._list_sites(decided)}
 
         async def collect_release(holder: Key) -> None:
-            """Ask again, because a holder may get further shares."""
+            """Poll `holder` for its release, because it may receive further shares."""
             while True:
                 with contextlib.suppress(RpcError):
                     for site, shares in (await self._fetch_release(holder, decided)).items():

@@ -1,0 +1,42 @@
+# A member whose disk hangs
+
+## The problem
+
+`fsfreeze` on the leader's volume held a secure round for 12 failure timeouts. The process kept sending heartbeats, so
+every wait that ends when a member goes offline went on: for the leader's own decision, and for each holder to save its
+masked sums. Only the timers for a stalled round ended it. The simulator had slow jobs, but none that never completes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A timeout on the write of the masked sums | Not built. It covers one wait of several: promises, decisions, votes and spilled chunks hang too. |
+| Treat any job that takes a failure timeout as a stall | Not built. Verifying a large model takes longer on a healthy disk. |
+| Probe the disk periodically | Not built. It would find a hang while the sites train, for an fsync per peer every few seconds, also with 1,000 peers on one machine. |
+| A slow job starts a probe, and an overdue probe is reported in the status | Chosen. The failure detector suspects such a member, so every rule for an offline member applies, and no wait has a special case. |
+
+The probe is one byte and an fsync. It also queues for a worker thread, so it finds a pool that hung jobs have filled.
+A write that hangs on the event loop stops the heartbeats, which was always handled like a pause.
+
+Like a late member, a stalled one is suspected only while the others keep a quorum without it and are the majority. So
+a machine whose disk is slow for all its peers excludes nobody.
+
+A probe can queue behind the peer's own model file: 6 s for 763 MB at 125 MiB/s. While a peer uploads, gathers or
+catches up, the probe therefore gets the model's size at 50 MiB/s in addition. That rate is a guess with a margin, and
+a large model's hang in those phases is found later by that time.
+
+## Results
+
+Simulator, five members, rounds of 4 s, a failure timeout of 5 s. The fault starts 0.2 s after a commit. The figures
+are virtual seconds until the next commit, which takes 3.8 s without a fault.
+
+| Round; member | Crash | Hang, without the probe | Hang |
+|---|--:|--:|--:|
+| Plain; leader | 3.6 | 5.3 | 5.3 |
+| Plain; other | 3.6 | 3.8 | 3.8 |
+| Secure; leader | 3.8 | 65.8 | 9.4 |
+| Secure; other | 3.8 | 24.6 | 9.6 |
+
+A crash during training is noticed before the round needs the member, and a hang only at the first write. So a hang
+costs about one failure timeout more, once. With five real peers, rounds of 2 s and the leader's ext4 volume frozen,
+the next commit came after 1.3 s in a plain study and 4.4 s in a secure one (one run each).
