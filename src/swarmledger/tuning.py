@@ -79,6 +79,8 @@ ROUND_STALL_TIMEOUTS = 4
 # A decided masked sum waits for its offline holders for one round interval, which is the cost of discarding it, but
 # no longer than a reboot takes.
 MAX_SUM_WAIT_SECONDS = 300.0
+# A trainer without a lease counts as lost after it has missed this many merges. One miss may be a slow round.
+MISSED_MERGE_COUNT = 2
 # A recovered peer must be current within this many rounds, so one deadline in that many may be extended.
 CATCH_UP_ROUND_COUNT = 3
 # A peer whose download of one model takes more round intervals falls behind again, so no deadline waits for it.

@@ -44,6 +44,7 @@ class FakePeer:
         self.evaluations = {}
         self.changes = {}
         self.queries = []
+        self.trainer_requests = []
         self.download_faults = []
         self.upload_faults = []
         self.changed = threading.Condition()
@@ -136,6 +137,10 @@ class _Handler(BaseHTTPRequestHandler):
             return self.send_refusal(410, "pruned")
         body = model[:-1] + bytes([model[-1] ^ 1]) if fault == "corrupt" else model
         self.send_body(200, body, {"X-Model-Hash": hash_bytes(model)}, -3 if fault == "truncate" else None)
+
+    def do_POST(self):
+        self.server.peer.trainer_requests.append(self.path.rpartition("/")[2])
+        self.send_json({})
 
     def do_PUT(self):
         peer, url = self.server.peer, urlsplit(self.path)

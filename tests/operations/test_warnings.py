@@ -39,8 +39,8 @@ def test_stopped_trainer_is_reported_at_every_site_and_logged(cluster):
     observer, silent = cluster[0], cluster[1]
     cluster.stop_trainers([silent])
     wait_for_warning(silent, "trainer_stopped", silent.name, "start it")
-    wait_for_warning(silent, "excluded", silent.name, "deadline_missed")
-    wait_for_warning(observer, "excluded", silent.name, "deadline_missed")
+    wait_for_warning(silent, "excluded", silent.name, "trainer_lost")
+    wait_for_warning(observer, "excluded", silent.name, "trainer_lost")
     assert run_command("status", observer.path, "--check", check=False).returncode == 1
     wait_until(lambda: f"WARNING the trainer of {silent.name} has" in silent.log_path.read_text(encoding="utf-8"))
     cluster.start_trainers([silent])

@@ -6,7 +6,7 @@ from swarmledger.ledger.entry import compute_merge_id
 from swarmledger.planning.list_policy import PlainListPolicy
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import MergeProgress, compute_plan_id
+from swarmledger.protocol.messages import MergeProgress, TrainerState, compute_plan_id
 from tests.ledger.builders import Study
 
 UPDATE_BYTES = 800_000_000
@@ -24,6 +24,8 @@ STATUS = {
     "can_store_model": True,
     "is_catching_up": False,
     "is_link_too_slow": False,
+    "is_disk_stalled": False,
+    "trainer_state": TrainerState.TRAINING,
 }
 PROGRESS = {
     "submit_seconds": 1.2,

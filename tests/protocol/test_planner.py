@@ -246,7 +246,7 @@ def test_deadline_is_extended_only_for_a_peer_that_needs_it_to_catch_up(seconds_
     assert (plan.extended_deadline, len(plan.updates)) == ((5, 0) if is_extended else (None, 2))
     leader.set_fields([2], is_catching_up=False)
     assert len(leader.run_until(6).updates) == 2
-    assert leader.planner.was_deadline_extended == is_extended
+    assert len(leader.planner.awaited_keys) == is_extended
 
 
 @pytest.mark.parametrize(

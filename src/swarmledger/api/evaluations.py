@@ -21,7 +21,9 @@ class _EvaluationBody(msgspec.Struct, forbid_unknown_fields=True):
 async def put_evaluation(request: web.Request) -> web.Response:
     peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
     body = await read_json_body(request, _EvaluationBody, "invalid_evaluation")
-    return create_json_response(await submit_evaluation(peer, round_number, body.sample_count, body.metrics))
+    result = await submit_evaluation(peer, round_number, body.sample_count, body.metrics)
+    await peer.trainer.record_evaluation()
+    return create_json_response(result)
 
 
 async def get_evaluations(request: web.Request) -> web.Response:

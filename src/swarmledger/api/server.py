@@ -11,7 +11,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from swarmledger import tuning
-from swarmledger.api import dashboard, evaluations, governance, monitoring, rounds
+from swarmledger.api import dashboard, evaluations, governance, monitoring, rounds, trainer
 from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
 from swarmledger.api.dashboard_scores import ScoreCache
 from swarmledger.api.handling import PEER, create_json_response
@@ -84,7 +84,7 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
         *evaluations.READ_ROUTES,
         *governance.READ_ROUTES,
     ]
-    full_routes = [*rounds.FULL_ROUTES, *evaluations.FULL_ROUTES, *governance.FULL_ROUTES]
+    full_routes = [*rounds.FULL_ROUTES, *evaluations.FULL_ROUTES, *trainer.FULL_ROUTES, *governance.FULL_ROUTES]
     public_handlers = {route.handler for route in public_routes}
     full_handlers = {route.handler for route in full_routes}
 

@@ -20,6 +20,7 @@ _MODULE_BY_COMMAND = {
     "status": "peer",
     "dashboard": "peer",
     "confirm-disk": "peer",
+    "end-training": "peer",
     "doctor": "doctor",
     "log": "records",
     "export": "records",

@@ -1,4 +1,4 @@
-"""`run`, `status`, `dashboard` and `confirm-disk`."""
+"""`run`, `status`, `dashboard`, `confirm-disk` and `end-training`."""
 
 import secrets
 from pathlib import Path
@@ -13,7 +13,7 @@ from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_bytes, format_list
 
-_STATUS_FIELDS = ("name", "state", "voting", "committed_round", "model_round", "last_merged_round", "leader")
+_STATUS_FIELDS = ("name", "state", "voting", "trainer", "committed_round", "model_round", "last_merged_round", "leader")
 
 
 @click.command("run")
@@ -71,6 +71,19 @@ def confirm_disk_command(site_directory: Path, as_json: bool) -> None:
     except PeerUnreachableError:
         _confirm_stopped_peer(site_directory)
     print_result({"is_confirmed": True}, as_json, "The disk is confirmed until the next reboot.")
+
+
+@click.command("end-training")
+@site_argument
+@json_option
+def end_training_command(site_directory: Path, as_json: bool) -> None:
+    """State that this site submits no more updates.
+
+    Rounds with close_early then do not wait for the site, and nobody warns about its trainer. The site still votes
+    and can report scores. The statement holds through restarts of the peer, until a trainer starts at the site.
+    """
+    result = ApiConnection.from_site(site_directory).request_json("POST", "/v1/trainer/end")
+    print_result(result, as_json, "The rounds no longer wait for this site, until a trainer starts here.")
 
 
 def _confirm_stopped_peer(site_directory: Path) -> None:

@@ -4,6 +4,7 @@ A task is created only from a status that was read after its model's download, s
 base model is the newest committed one. All state of a training loop lives in the `iter_tasks` generator.
 """
 
+import contextlib
 import os
 from collections.abc import Generator
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any, Self, SupportsIndex
 
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
 from swarmledger.client.model import Model, download_model
+from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
@@ -120,21 +122,41 @@ class Client:
         status = self.get_status()
         if not self._can_train(status) or self.get_outcome(status["committed_round"] + 1) is not None:
             return None
+        if not self.dry_run:
+            announce_training(self._connection)
         model = self._download_base_model(status, wait_seconds=0)
         return self._create_task(model, self.get_status())
 
     def iter_tasks(self) -> Generator[Task, None, None]:
         """Yield one task per open round until the study finishes or this site leaves it. Waits through outages."""
         previous_task = None
-        while (task := self._wait_for_task(previous_task)) is not None:
-            is_first_task, previous_task = previous_task is None, task
-            try:
-                yield task
-            except GeneratorExit:
-                # `next(client.iter_tasks())` closes the generator too, and is no training loop.
-                if not is_first_task:
-                    self.warn_about_early_stop(task)
-                raise
+        with contextlib.closing(TrainerLease(self._connection)) as lease:
+            while (task := self._wait_for_task(previous_task, lease)) is not None:
+                is_first_task = previous_task is None
+                previous_task = task
+                try:
+                    yield task
+                except GeneratorExit:
+                    # `next(client.iter_tasks())` closes the generator too, and is no training loop.
+                    if not is_first_task:
+                        self.warn_about_early_stop(task)
+                    else:
+                        lease.release()
+                    raise
+
+    def end_training(self) -> None:
+        """State that this site submits no more updates, until a trainer starts here again. Call it after the last one.
+
+        Rounds with `close_early` then do not wait for the site, and nobody warns about its trainer. An outage of the
+        peer is logged, and not raised.
+        """
+        self._has_warned = True
+        if self.dry_run:
+            return
+        try:
+            self._connection.request_json("POST", "/v1/trainer/end")
+        except SwarmLedgerError as error:
+            logger.warning("the end of training was not reported: %s; run `swarmledger end-training SITE_DIR`", error)
 
     def warn_about_early_stop(self, task: Task) -> None:
         """Log once what it means for the study that `task` is this script's last one."""
@@ -144,12 +166,12 @@ class Client:
         logger.warning(
             "this script stops training in round %d, but the study %s. Later models lack this site's data, and the "
             "other sites stall if fewer than min_updates of them are left. Train until the study ends the loop, "
-            "or end the study with `swarmledger study finish`.",
+            "end the study with `swarmledger study finish`, or end this site's part with Client.end_training.",
             task.round,
             "has no max_rounds" if task.max_rounds is None else f"runs until round {task.max_rounds}",
         )
 
-    def _wait_for_task(self, previous_task: Task | None) -> Task | None:
+    def _wait_for_task(self, previous_task: Task | None, lease: TrainerLease) -> Task | None:
         backoff = Backoff()
         model = None
         while not self._is_closed:
@@ -157,6 +179,8 @@ class Client:
                 status = self.get_status()
                 if status["state"] in TERMINAL_STATES:
                     break
+                if not self.dry_run:
+                    lease.renew()
                 if status["state"] == "forked":
                     raise SwarmLedgerError(status["warnings"][0])
                 if previous_task is not None and status["committed_round"] < previous_task.round:

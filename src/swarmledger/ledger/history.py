@@ -3,7 +3,7 @@
 import bisect
 import collections
 import functools
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Self
 
 import msgspec
@@ -19,7 +19,7 @@ from swarmledger.ledger.retention import RetainedModels, RetentionSnapshot
 from swarmledger.ledger.rows import RowStore
 from swarmledger.ledger.scores import Scoreboard, ScoreIndex
 from swarmledger.ledger.settings import Retention, StudySettings
-from swarmledger.ledger.signing import Key
+from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.ledger.state import (
     Checkpoint,
     StudyState,
@@ -74,6 +74,7 @@ class History:
     ) -> None:
         """Forget everything but `state`."""
         self.state = self._previous_state = state
+        self.last_entry: Entry | None = None
         self.first_round = state.round + 1 if state.round else 0
         self.rows = rows or RowStore()
         self.model_hashes = [b""] * state.round + [state.model_hash]
@@ -125,6 +126,7 @@ class History:
         """Advance an empty history to `entry`, the last one that `snapshot` includes."""
         self._previous_state = restore_state(snapshot.checkpoint, entry.decisions)
         self.state = apply_entry(self._previous_state, entry)
+        self.last_entry = entry
         for name in _PLAIN_FIELDS:
             setattr(self, name, getattr(snapshot, name))
         self.rows.saved_round, self.scoreboard.index = entry.round, snapshot.scores
@@ -149,6 +151,7 @@ class History:
         next_state = next_state or apply_entry(self.state, entry)
         previous = self._previous_state = apply_decisions(self.state, entry)
         self.state = next_state
+        self.last_entry = entry
         self.model_hashes.append(entry.model_hash)
         self.scoreboard.add_entry(entry)
         self._record_updates(entry, previous.members)
@@ -186,6 +189,10 @@ class History:
         if key in self.state.members:
             return self.state.members.get_member(key).name
         return self.departures[key].name if key in self.departures else None
+
+    def list_names(self, keys: Iterable[Key]) -> list[str]:
+        """A learner has no name in the ledger yet, so it is listed by its fingerprint."""
+        return [self.find_name(key) or format_fingerprint(key) for key in keys]
 
     def is_recorded(self, evaluation: Evaluation) -> bool:
         """Return whether an entry has `evaluation`, or newer ones with all of its metrics."""

@@ -73,6 +73,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
         "excluded_updates": [_describe_update(update, members) for update in entry.excluded_updates],
+        "deadline_extended_for": history.list_names(entry.awaited_keys),
         "changes": [
             {
                 "proposal_id": compute_proposal_id(history.state.study_id, proposal).hex(),

@@ -15,6 +15,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, validate_decision, validate_entry
 from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
+from swarmledger.peer.commit_log import log_commit
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import (
     AcceptedValue,
@@ -157,7 +158,7 @@ class Driver:
             for record, state in action.records:
                 dropped = self._replica.commit_record(record, state, get_time())
                 if isinstance(record, CommittedEntry):
-                    _log_commit(record.entry)
+                    log_commit(self._replica.history, record.entry)
                     self._on_commit(record.entry, dropped)
                 else:
                     claim_count = len(record.decision.incarnation_claims)
@@ -240,8 +241,3 @@ class Driver:
             if fork is not None or (own and (not remote or own[0].value == remote[0].value)):
                 return fork
         return None
-
-
-def _log_commit(entry: Entry) -> None:
-    counts = len(entry.updates), len(entry.updates) + len(entry.excluded)
-    logger.info("round %d committed: %d of %d updates, model %s", entry.round, *counts, entry.model_hash[:6].hex())

@@ -23,6 +23,7 @@ from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.gossip import Gossip
 from swarmledger.peer.stepper import Stepper
+from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.failure_detector import LinkActivity
 from swarmledger.protocol.messages import (
     DataProgress,
@@ -32,6 +33,7 @@ from swarmledger.protocol.messages import (
     ProposalSyncRequest,
     ReplicaRequest,
     Request,
+    TrainerState,
 )
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
@@ -181,6 +183,7 @@ class Peer:
             self._index_history,
         )
         self._disk_watchdog = DiskWatchdog(disk, runtime, tasks)
+        self.trainer = TrainerTracker(signer.key, history, stored.database, runtime)
         self._maintained_round = history.state.round
 
     @property
@@ -285,6 +288,11 @@ class Peer:
         if quorum.is_current and self.key in state.members and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)
 
+    def get_trainer_state(self) -> TrainerState:
+        state = self.trainer.state
+        is_refused = state is not TrainerState.ENDED and self.config.find_unmet_requirement(self.history.state)
+        return TrainerState.REFUSED if is_refused else state
+
     def create_status(self) -> DataStatus:
         session, catch_up, replica = self.data.session, self.data.catch_up, self.replica
         has_recent_commit = self.now - replica.clock.opened_at < replica.detector.timeout_seconds
@@ -297,6 +305,7 @@ class Peer:
             model_hashes=self.store.list_current_hashes(),
             can_store_model=self.maintenance.can_store_model,
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
+            trainer_state=self.get_trainer_state(),
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             is_disk_stalled=self._disk_watchdog.is_stalled,

@@ -29,6 +29,7 @@ _MAX_CONCURRENT_SUBMISSIONS = 3
 
 async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[bytes]) -> bytes:
     """Return the SHA-256 of `body` once the update is taken for merging, or raise RequestError."""
+    await peer.trainer.record_training()
     started_at = peer.now
     max_byte_count = HEADER_PREFIX_BYTES + MAX_HEADER_BYTES + peer.layout.data_size
     _check_size(request.content_length or 0, max_byte_count)

@@ -1,7 +1,7 @@
 """What the API may know about a peer."""
 
 import dataclasses
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.consensus.acceptor import is_trusted_voter
@@ -56,6 +56,8 @@ class PeerView:
     link_rate: float | None
     download_seconds: float | None
     last_submitted_round: int | None
+    has_missed_merges: bool
+    unmet_requirement: str | None
     layout: ModelLayout
     update_bytes: int
     """The expected size of an encoded update."""
@@ -85,6 +87,10 @@ class PeerView:
     def get_name(self, key: Key) -> str:
         members = self.state.members
         return members.get_member(key).name if key in members else key[:4].hex()
+
+    def list_names(self, keys: Iterable[Key]) -> list[str]:
+        """This site comes first, so that a shortened list includes it."""
+        return [self.get_name(key) for key in sorted(keys, key=lambda key: key != self.key)]
 
     def get_online_members(self) -> dict[Key, Observation]:
         """Return the online members of the open round, this peer included."""
@@ -125,6 +131,8 @@ def create_view(peer: Peer) -> PeerView:
         link_rate=peer.data.bandwidth.link_rate,
         download_seconds=peer.data.catch_up.download_seconds,
         last_submitted_round=next(reversed(peer.data.submitted_hashes), None),
+        has_missed_merges=peer.trainer.has_missed_merges,
+        unmet_requirement=peer.config.find_unmet_requirement(peer.history.state),
         layout=peer.layout,
         update_bytes=peer.data.session.update_bytes,
         model_round=peer.store.newest_round if peer.store.newest_round >= 0 else None,

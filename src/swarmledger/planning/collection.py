@@ -42,8 +42,18 @@ class UpdateCollector:
         """The recovering peers for which the deadline was extended."""
 
     @property
-    def was_deadline_extended(self) -> bool:
-        return self._extended_until is not None
+    def awaited_keys(self) -> tuple[Key, ...]:
+        return tuple(sorted(self._awaited_keys))
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the round cannot merge, and is so far past its deadline that this will not change by itself."""
+        draft = self._draft
+        if draft.phase is not Phase.COLLECTING or self._can_merge(len(self.selection.updates)):
+            return False
+        training_seconds = self._state.settings.round_interval_seconds if self._table.training else 0
+        margin_seconds = max(training_seconds, self._detector.timeout_seconds)
+        return self._state.is_training and draft.now > draft.deadline + margin_seconds
 
     @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
@@ -86,7 +96,7 @@ class UpdateCollector:
         grace_seconds = get_grace_seconds(self._state.settings)
         is_past_deadline = draft.now >= draft.deadline
         is_submitting = bool(table.submitting) and draft.now < draft.deadline + grace_seconds
-        is_complete = self._state.settings.close_early and not table.expected
+        is_complete = self._state.settings.close_early and not table.training
         if not self._can_merge(len(self.selection.updates)):
             self._offer_base_model(is_closed=is_past_deadline and not is_submitting, is_complete=is_complete)
             self._last_stalled_at = draft.now if is_past_deadline else -math.inf

@@ -9,7 +9,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, check_update_header
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import MergeResult, Status
+from swarmledger.protocol.messages import MergeResult, Status, TrainerState
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +26,8 @@ class MemberTable:
         self.storing: set[Key] = set()
         self.expected: set[Key] = set()
         """The members that can still announce an update."""
+        self.training: set[Key] = set()
+        """Those of `expected` whose trainers work on one."""
         self.submitting: set[Key] = set()
         self.recovering: set[Key] = set()
         """The members and learners that are downloading a committed model."""
@@ -38,10 +40,12 @@ class MemberTable:
     def record_changes(self, now: float) -> bool:
         """Return whether an update or a candidate has appeared or disappeared."""
         keys, self._version = self._detector.list_changed_keys(self._version), self._detector.version
+        key_sets = self.candidates, self.storing, self.expected, self.training, self.submitting, self.recovering
         is_changed = False
         for key in keys:
-            previous, observation = (self.announced.get(key), key in self.candidates), self._detector.online.get(key)
-            for key_set in (self.candidates, self.storing, self.expected, self.submitting, self.recovering):
+            previous = self.announced.get(key), key in self.candidates
+            observation = self._detector.online.get(key)
+            for key_set in key_sets:
                 key_set.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
@@ -62,10 +66,12 @@ class MemberTable:
             self.announced[key] = status.update
         if is_current and status.merge_result:
             self.results[key] = status.merge_result
+        is_expected = key not in self.announced and status.can_store_model and not status.is_link_too_slow
         for key_set, is_included in (
             (self.candidates, can_own_chunks(status, self._state.round)),
             (self.storing, status.can_store_model),
-            (self.expected, key not in self.announced and status.can_store_model and not status.is_link_too_slow),
+            (self.expected, is_expected),
+            (self.training, is_expected and status.trainer_state is TrainerState.TRAINING),
             (self.submitting, key not in self.announced and is_current and status.is_receiving_update),
         ):
             if is_included:

@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, compute_merge_id
+from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
 from swarmledger.protocol.messages import ModelId, compute_plan_id
@@ -43,6 +44,8 @@ class RoundPlan(NamedTuple):
     scale: bytes = b""
     masked_list: MaskedList | None = None
     """With secure aggregation, the list to propose as a decision."""
+    stall: NoMergeReport | None = None
+    """Set only in the phase COLLECTING, while the round is overdue and has no list that it could merge."""
 
 
 class PlanDraft:
@@ -138,6 +141,9 @@ class PlanDraft:
     def propose_masked_list(self, masked_list: MaskedList | None) -> None:
         self.plan = self.plan._replace(masked_list=masked_list)
 
+    def report_stall(self, report: NoMergeReport | None) -> None:
+        self.plan = self.plan._replace(stall=report)
+
     def extend_deadline(self) -> None:
         self.plan = self.plan._replace(extended_deadline=self.now)
 
@@ -146,6 +152,6 @@ class PlanDraft:
 
     def _set_list(self, phase: Phase, updates: tuple[UpdateHeader, ...], scale: bytes) -> None:
         self.phase = phase
-        self.plan = self.plan._replace(updates=updates, scale=scale)
+        self.plan = self.plan._replace(updates=updates, scale=scale, stall=None)
         self.merge_id = compute_merge_id(self.state.entry_hash, updates, scale) if updates else b""
         self.progressed_at = self.now

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.no_merge import Exclusions, explain_no_merge
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.list_policy import ListPolicy
@@ -24,10 +25,16 @@ from swarmledger.planning.plan import Phase, PlanDraft, RoundPlan
 from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Directive, ModelId
+from swarmledger.protocol.messages import Directive, ModelId, TrainerState
 
 # The only holder of a result may be too slow to serve it, and the commit needs a majority's results anyway.
 _MIN_RESULT_COUNT = 2
+_REASON_BY_TRAINER_STATE = {
+    TrainerState.TRAINING: ExclusionReason.DEADLINE_MISSED,
+    TrainerState.ENDED: ExclusionReason.TRAINING_ENDED,
+    TrainerState.LOST: ExclusionReason.TRAINER_LOST,
+    TrainerState.REFUSED: ExclusionReason.UPDATE_REFUSED,
+}
 
 
 class Planner:
@@ -52,6 +59,7 @@ class Planner:
         )
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
         self._next_review_at = -math.inf
+        self._next_report_at = -math.inf
         self._frozen_until = -math.inf
         """Until then the list stays as it is."""
 
@@ -64,8 +72,9 @@ class Planner:
         return self._draft.phase
 
     @property
-    def was_deadline_extended(self) -> bool:
-        return self._collector.was_deadline_extended
+    def awaited_keys(self) -> tuple[Key, ...]:
+        """The recovering peers for which the deadline was extended."""
+        return self._collector.awaited_keys
 
     @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
@@ -99,8 +108,15 @@ class Planner:
             self._review_members()
         if self.phase is Phase.COLLECTING and now >= self._frozen_until and self._collector.collect_updates():
             self._slow_members.review_seal()
+        self._report_stall()
         draft.propose_masked_list(self._build_masked_list())
         return self.plan
+
+    def list_exclusions(self) -> Exclusions:
+        """Return the index and the reason of every member whose update is not in the list."""
+        listed_keys = {update.signer for update in self.plan.updates}
+        keys = enumerate(self._state.members.keys)
+        return tuple((index, self.get_exclusion_reason(key)) for index, key in keys if key not in listed_keys)
 
     def get_exclusion_reason(self, key: Key) -> ExclusionReason:
         collector = self._collector
@@ -122,8 +138,9 @@ class Planner:
             return ExclusionReason.CATCHING_UP
         if (self.plan.updates or self.plan.commits_base_model) and (reason := collector.get_shortfall_reason(key)):
             return reason
-        is_missed = self.plan.updates or key not in self._table.announced
-        return ExclusionReason.DEADLINE_MISSED if is_missed else ExclusionReason.NO_MERGE
+        if key not in self._table.announced:
+            return _REASON_BY_TRAINER_STATE[observation.status.trainer_state]
+        return ExclusionReason.DEADLINE_MISSED if self.plan.updates else ExclusionReason.NO_MERGE
 
     def compute_next_weights(self, next_members: MemberSet) -> bytes:
         return self._slow_members.compute_next_weights(next_members)
@@ -147,6 +164,17 @@ class Planner:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
             self._frozen_until = self._draft.now + self._detector.heartbeat_seconds
         self._stalls.check_merge(sum(progress.processed_chunk_count for progress in progresses.values()))
+
+    def _report_stall(self) -> None:
+        """Renew the report once per heartbeat interval at most, because each one is sent to every member."""
+        draft = self._draft
+        if not self._collector.is_stalled:
+            draft.report_stall(None)
+        elif draft.now >= self._next_report_at:
+            self._next_report_at = draft.now + self._detector.heartbeat_seconds
+            inputs = self._collector.outlier_inputs
+            updates = [update for key, update in inputs.items() if key in self._table.announced]
+            draft.report_stall(explain_no_merge(self._state, updates, self.list_exclusions()))
 
     def _build_masked_list(self) -> MaskedList | None:
         if self.phase is not Phase.SEALED or not self._policy.is_decision_due(self._draft, self._table):

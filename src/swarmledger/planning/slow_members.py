@@ -68,7 +68,7 @@ class SlowMemberHandler:
         """The merge starts with the last submission, whose uplink would otherwise also carry merged chunks."""
         self._replace_failed_owners(self._collector.mergeable, [])
         draft = self._draft
-        if self._table.expected and self._table.expected <= self._table.submitting:
+        if self._table.training and self._table.training <= self._table.submitting:
             slack_seconds = 0 if self._state.settings.close_early else max(0, draft.deadline - draft.now)
             self._move_chunks({index: seconds - slack_seconds for index, seconds in self._predict_delays().items()})
 

@@ -154,7 +154,6 @@ class EntryBuilder:
         """A revert merges nothing, and ignores the announced updates."""
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
         own_key, online, next_members = self._detector.key, self._detector.online, changes.configuration.members
-        merged_keys = {update.signer for update in planner.plan.updates}
         evaluations = [item for item in pending.evaluations.values() if item.round <= state.round]
         waiting_changes = [item.change for key, item in pending.proposals.items() if key not in changes.proposals]
         weights = planner.compute_next_weights(next_members)
@@ -176,9 +175,8 @@ class EntryBuilder:
             proposed_at_milliseconds=int(self._environment.get_wall_time() * 1000),
             updates=planner.plan.updates,
             excluded=tuple(
-                (index, ExclusionReason.NO_MERGE if is_revert else planner.get_exclusion_reason(key))
-                for index, key in enumerate(state.members.keys)
-                if key not in merged_keys
+                (index, ExclusionReason.NO_MERGE if is_revert else reason)
+                for index, reason in planner.list_exclusions()
             ),
             model_hash=model.model_hash,
             manifest_hash=model.manifest_hash,
@@ -187,7 +185,8 @@ class EntryBuilder:
             incarnation_claims=changes.claims,
             next_leader=choose_next_leader(next_members, own_key, is_dialable_owner, is_dialable_voter, is_voting),
             owner_weights=weights,
-            was_deadline_extended=planner.was_deadline_extended,
+            was_deadline_extended=bool(planner.awaited_keys),
+            awaited_keys=planner.awaited_keys,
             excluded_updates=() if is_revert else planner.excluded_updates,
             decisions=state.decisions,
             evaluations=tuple(evaluations[:MAX_ENTRY_EVALUATION_COUNT]),

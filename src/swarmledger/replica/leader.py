@@ -157,6 +157,7 @@ class Leader:
             entry=entry,
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
+            stall=None if value else plan.stall,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:

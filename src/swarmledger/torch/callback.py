@@ -175,6 +175,8 @@ class SwarmCallback:
                     self._synchronize_model()
             if not self.should_stop:
                 self._stop_training()
+        if not self._is_closed:
+            self._run_session(StudySession.end_training)
         self.close()
 
     def close(self) -> None:
@@ -182,6 +184,8 @@ class SwarmCallback:
         if self._is_closed:
             return
         self._is_closed = self.should_stop = True
+        if self._session is not None:
+            self._session.close()
         for schedule in reversed(self._schedules):
             schedule.release()
         if self._proximal_term is not None:

@@ -92,6 +92,15 @@ class StudySession:
         assert self.task is not None
         self._client.warn_about_early_stop(self.task)
 
+    def end_training(self) -> None:
+        """Tell the peer that the rounds need not wait for this site, unless the study has ended for it anyway."""
+        if self.task is not None:
+            self._client.end_training()
+
+    def close(self) -> None:
+        """Close the trainer's lease, because the process may live on, as in a notebook."""
+        self._tasks.close()
+
     def _is_revert(self, round_number: int) -> bool:
         backoff = Backoff()
         while True:

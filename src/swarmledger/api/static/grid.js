@@ -16,6 +16,7 @@ const CATEGORIES = {
 const CATEGORY_BY_OUTCOME = {
   merged: "merged", offline: "offline", catching_up: "behind", disk_full: "behind", paused: "idle", no_merge: "idle",
   deadline_missed: "late", upload_incomplete: "late", upload_too_slow: "late", sum_unrecoverable: "idle",
+  trainer_lost: "late", training_ended: "idle",
 };
 // Letters match whatever their case and accents.
 const COLLATOR = new Intl.Collator("en", { usage: "search", sensitivity: "base" });

@@ -8,7 +8,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from swarmledger.api.warnings import ledger, members, models, scores, site, training
+from swarmledger.api.warnings import exclusions, ledger, members, models, no_merge, scores, site, training
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.peer.view import PeerView
 
@@ -27,7 +27,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
     return [
         *members.check_quorum(view, unreachable),
         *ledger.check_unconfirmed_disks(view),
-        *members.check_min_updates(view),
+        *no_merge.check_merges(view),
         *models.check_replicas(view),
         *scores.check_score_drop(view.history),
         *training.check_divergences(view.history),
@@ -39,7 +39,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *site.check_link_rate(view),
         *members.check_connections(view, unreachable),
         *members.check_reports(view),
-        *members.check_exclusions(view, unreachable),
+        *exclusions.check_exclusions(view, unreachable),
         *members.check_clocks(view),
         *site.check_proposals(view),
     ]

@@ -3,35 +3,20 @@
 With several groups a peer gets heartbeats only from its neighbors. The ledger's exclusions cover the other members.
 """
 
-import collections
 import statistics
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.api.warnings.exclusions import SLOW_LINK_REMEDY
 from swarmledger.api.warnings.site import DISK_REMEDY, get_required_link_rate, suggest_compression
-from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.text import format_duration, format_list, format_rate
 
 MAX_CLOCK_OFFSET_SECONDS = 120
-# Half of the recent merges, so that a site that misses every second round is reported too.
-_MIN_EXCLUSION_COUNT = 3
 _MIN_FAILED_DIAL_COUNT = 3
 _THIN_MARGIN_FRACTION = 0.2
 _SUCCESSOR_REMEDY = "start a successor study with `swarmledger genesis --continue-from`"
-_SLOW_LINK_REMEDY = "the link needs more than {rate}, or the study a longer round_interval_seconds"
-_REMEDY_BY_REASON = {
-    ExclusionReason.OFFLINE: "the leaders got no heartbeat from the peer; run `swarmledger doctor` at the site",
-    ExclusionReason.DEADLINE_MISSED: "no update arrived in time; check that the trainer runs and obeys seconds_left",
-    ExclusionReason.UPLOAD_INCOMPLETE: "the upload was interrupted; check the site's connection and its peer's log",
-    ExclusionReason.UPLOAD_TOO_SLOW: _SLOW_LINK_REMEDY,
-    ExclusionReason.CATCHING_UP: f"the peer lacked the newest model; {_SLOW_LINK_REMEDY}",
-    ExclusionReason.DISK_FULL: DISK_REMEDY,
-    ExclusionReason.TOO_FEW_UPDATES: "secure aggregation needs 3 updates in the site's group; start its other trainers",
-    ExclusionReason.REPEATED_UPDATE: "its trainer repeats earlier weights; derive the random seed from the round",
-    ExclusionReason.OUTLIER: "its updates are far from the others'; check the site's trainer and data",
-}
 
 
 def find_unreachable_neighbors(view: PeerView) -> list[Key]:
@@ -45,14 +30,14 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     members, margin = view.state.members, view.quorum_margin
     online = view.get_online_members()
     lost = [key for key, observation in online.items() if observation.status.voter.has_lost_state]
-    absent_names = _list_names(view, [*unreachable, *_find_untrusted(view)])
+    absent_names = view.list_names([*unreachable, *_find_untrusted(view)])
     scope = "" if members.group_count == 1 else " among this site's neighbors"
     absent_text = f" (offline or not voting{scope}: {format_list(absent_names)})" if absent_names else ""
     is_margin_low = margin <= _THIN_MARGIN_FRACTION * (len(members) - members.majority)
     if len(lost) >= members.majority:
         yield Alert(
             "lost_majority",
-            f"a majority of the members has lost its state ({format_list(_list_names(view, lost))}), so no further "
+            f"a majority of the members has lost its state ({format_list(view.list_names(lost))}), so no further "
             f"round can commit safely; {_SUCCESSOR_REMEDY}",
         )
     elif view.state_name == "no_quorum":
@@ -70,27 +55,6 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
             f"thin quorum: rounds stall if {failure_text}{absent_text}; postpone maintenance, and restart or replace "
             "the absent members",
         )
-
-
-def check_min_updates(view: PeerView) -> Iterator[Alert]:
-    members, settings = view.state.members, view.state.settings
-    remedy = "lower it with `swarmledger study set SITE_DIR min_updates=N`"
-    is_overdue = view.now - view.deadline > max(settings.round_interval_seconds, view.timeout_seconds)
-    if view.state.min_updates > len(members):
-        yield Alert(
-            "min_updates",
-            f"min_updates is {settings.min_updates}, but the study has {len(members)} members, so no round can merge; "
-            f"add members or {remedy}",
-        )
-    elif view.state_name == "ready" and is_overdue and members.group_count == 1:
-        submitted = set(view.submitters)
-        if 0 < len(submitted) < view.state.min_updates:
-            names = _list_names(view, (key for key in members.keys if key not in submitted))
-            yield Alert(
-                "min_updates",
-                f"round {view.state.round + 1} is overdue with {len(submitted)} updates, and min_updates is "
-                f"{view.state.min_updates}; start the trainers of {format_list(names)}, or {remedy}",
-            )
 
 
 def check_best_metric(view: PeerView) -> Iterator[Alert]:
@@ -117,7 +81,7 @@ def check_connections(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]
             yield Alert("incompatible", message, [name])
         elif key in unreachable:
             offline_keys.append(key)
-    if names := _list_names(view, offline_keys):
+    if names := view.list_names(offline_keys):
         cause = _describe_dial_failure(view, offline_keys[0]) if len(names) == 1 else "no connection and no relay"
         yield Alert(
             "unreachable",
@@ -130,42 +94,18 @@ def check_connections(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]
 def check_reports(view: PeerView) -> Iterator[Alert]:
     """Repeat what the members report about themselves in their heartbeats."""
     others = {key: observation.status for key, observation in view.get_online_members().items() if key != view.key}
-    if names := _list_names(view, _find_untrusted(view)):
+    if names := view.list_names(_find_untrusted(view)):
         yield Alert(
             "not_voting",
             f"not voting after a reboot, a restore, a move or a lost disk: {format_list(names)}; keep the peers "
             "running, and voting resumes once the members have recorded the directory",
             names,
         )
-    if names := _list_names(view, (key for key, status in others.items() if not status.can_store_model)):
+    if names := view.list_names((key for key, status in others.items() if not status.can_store_model)):
         yield Alert("disk_full", f"the disk is full at {format_list(names)}; {DISK_REMEDY}", names)
-    if names := _list_names(view, (key for key, status in others.items() if status.is_link_too_slow)):
-        remedy = _SLOW_LINK_REMEDY.format(rate=format_rate(get_required_link_rate(view))) + suggest_compression(view)
+    if names := view.list_names((key for key, status in others.items() if status.is_link_too_slow)):
+        remedy = SLOW_LINK_REMEDY.format(rate=format_rate(get_required_link_rate(view))) + suggest_compression(view)
         yield Alert("slow_link", f"the link is too slow to catch up at {format_list(names)}; {remedy}", names)
-
-
-def check_exclusions(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
-    """The warning ends once a site is merged twice in a row."""
-    recent = list(view.history.recent_exclusions)
-    if view.state.configuration.is_paused:
-        return
-    counts = collections.Counter(key for excluded in recent for key in excluded)
-    keys_by_reason = collections.defaultdict(list)
-    for key, reason in {key: reason for excluded in recent[-2:] for key, reason in excluded.items()}.items():
-        if counts[key] >= _MIN_EXCLUSION_COUNT and key in view.state.members and key not in unreachable:
-            keys_by_reason[reason].append(key)
-    for reason, keys in sorted(keys_by_reason.items()):
-        names, count = _list_names(view, keys), min(counts[key] for key in keys)
-        subject = (
-            f"{names[0]} was excluded from" if len(names) == 1 else f"{format_list(names)} were excluded from at least"
-        )
-        remedy = _REMEDY_BY_REASON.get(reason, "check the peer's log")
-        yield Alert(
-            "excluded",
-            f"{subject} {count} of the last {len(recent)} merges ({reason.name.lower()}): "
-            + remedy.format(rate=format_rate(get_required_link_rate(view))),
-            names,
-        )
 
 
 def check_clocks(view: PeerView) -> Iterator[Alert]:
@@ -188,7 +128,7 @@ def check_clocks(view: PeerView) -> Iterator[Alert]:
             "clock",
             f"the wall clock differs from the other members' at {format_list(descriptions)}; rounds are unaffected, "
             "but timestamps in logs and entries are wrong, so synchronize it with NTP",
-            _list_names(view, offsets),
+            view.list_names(offsets),
         )
 
 
@@ -210,8 +150,3 @@ def _describe_dial_failure(view: PeerView, key: Key) -> str:
         return "it only dials out, and has not connected"
     dial = view.dials.get(address)
     return f"{address}: {dial.error if dial and dial.error else 'no answer'}"
-
-
-def _list_names(view: PeerView, keys: Iterable[Key]) -> list[str]:
-    """This site comes first, so that a shortened list includes it."""
-    return [view.get_name(key) for key in sorted(keys, key=lambda key: key != view.key)]

@@ -3,17 +3,18 @@
 import statistics
 from collections.abc import Iterator
 
+from swarmledger import tuning
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_change
 from swarmledger.merge.codecs import describe_savings
 from swarmledger.peer.view import PeerView
+from swarmledger.protocol.messages import TrainerState
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.text import format_bytes, format_change, format_duration, format_rate
 
 DISK_REMEDY = "free disk space, or propose a retention policy with `swarmledger study set`"
-_MISSED_ROUND_COUNT = 2
+END_TRAINING_REMEDY = "if the site has finished training, run `swarmledger end-training SITE_DIR` there"
 
 
 def get_required_link_rate(view: PeerView) -> float:
@@ -47,14 +48,17 @@ def check_admission(view: PeerView) -> Iterator[Alert]:
 
 
 def check_trainer(view: PeerView) -> Iterator[Alert]:
-    if view.state_name != "ready" or view.status.update is not None or view.status.is_receiving_update:
+    status = view.status
+    if status.trainer_state is TrainerState.REFUSED and view.key in view.state.members:
+        yield Alert("requirement_unmet", f"{view.name} refuses its trainer's updates: {view.unmet_requirement}")
+    if view.state_name != "ready" or status.update is not None or status.is_receiving_update:
         return
-    recent = list(view.history.recent_exclusions)[-_MISSED_ROUND_COUNT:]
-    missed_count = sum(excluded.get(view.key) is ExclusionReason.DEADLINE_MISSED for excluded in recent)
-    last_submitted_round = view.last_submitted_round or 0
+    if status.trainer_state in (TrainerState.ENDED, TrainerState.REFUSED):
+        return
+    count = tuning.MISSED_MERGE_COUNT
     overdue_seconds = view.now - view.deadline
-    if missed_count == _MISSED_ROUND_COUNT and last_submitted_round <= view.state.round - _MISSED_ROUND_COUNT:
-        cause = f"submitted no update in time for the last {_MISSED_ROUND_COUNT} rounds"
+    if view.has_missed_merges and (view.last_submitted_round or 0) <= view.state.round - count:
+        cause = f"submitted no update in time for the last {count} rounds"
     elif overdue_seconds > max(view.state.settings.round_interval_seconds, view.timeout_seconds):
         cause = f"submitted no update for round {view.state.round + 1}, due {format_duration(overdue_seconds)} ago"
     else:
@@ -62,7 +66,7 @@ def check_trainer(view: PeerView) -> Iterator[Alert]:
     yield Alert(
         "trainer_stopped",
         f"the trainer of {view.name} has {cause}; start it, or check its log and that it stops training "
-        "within seconds_left",
+        f"within seconds_left, or {END_TRAINING_REMEDY}",
     )
 
 

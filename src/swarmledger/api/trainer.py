@@ -1,0 +1,62 @@
+"""The endpoints with which a trainer tells its peer whether the rounds should wait for it."""
+
+import asyncio
+import socket
+
+from aiohttp import web
+
+from swarmledger.api.handling import PEER, create_json_response
+from swarmledger.peer.peer import Peer
+
+# The trainer's kernel answers these probes also while its process is busy. Nine missed ones close the lease.
+_KEEPALIVE_SECONDS = 10
+
+
+async def start_training(request: web.Request) -> web.Response:
+    peer = request.app[PEER]
+    await peer.trainer.record_training()
+    return _create_state_response(peer)
+
+
+async def end_training(request: web.Request) -> web.Response:
+    peer = request.app[PEER]
+    await peer.trainer.end_training()
+    return _create_state_response(peer)
+
+
+async def release_leases(request: web.Request) -> web.Response:
+    peer = request.app[PEER]
+    peer.trainer.release_leases()
+    return _create_state_response(peer)
+
+
+async def hold_lease(request: web.Request) -> web.StreamResponse:
+    """The response never ends. aiohttp cancels this handler when the connection closes."""
+    peer = request.app[PEER]
+    response = web.StreamResponse()
+    _enable_keepalive(request)
+    with peer.trainer.hold_lease():
+        await peer.trainer.record_training()
+        await response.prepare(request)
+        await asyncio.Future()
+    return response
+
+
+def _enable_keepalive(request: web.Request) -> None:
+    if (stream := request.get_extra_info("socket")) is not None:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            stream.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_SECONDS)
+
+
+def _create_state_response(peer: Peer) -> web.Response:
+    peer.stepper.wake()
+    return create_json_response({"trainer": peer.get_trainer_state().name.lower()})
+
+
+FULL_ROUTES = [
+    web.post("/v1/trainer/start", start_training),
+    web.post("/v1/trainer/end", end_training),
+    web.post("/v1/trainer/lease", hold_lease),
+    web.post("/v1/trainer/release", release_leases),
+]

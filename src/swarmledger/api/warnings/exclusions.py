@@ -1,0 +1,81 @@
+"""The remedy for each exclusion reason, and the warning about sites that the merges keep excluding."""
+
+import collections
+from collections.abc import Iterator
+
+from swarmledger.api.warnings.alert import Alert
+from swarmledger.api.warnings.site import DISK_REMEDY, END_TRAINING_REMEDY, get_required_link_rate
+from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.signing import Key
+from swarmledger.peer.view import PeerView
+from swarmledger.text import format_list, format_rate
+
+SLOW_LINK_REMEDY = "the link needs more than {rate}, or the study a longer round_interval_seconds"
+# Half of the recent merges, so that a site that misses every second round is reported too.
+_MIN_EXCLUSION_COUNT = 3
+# Only its own site can restart a trainer, and that site keeps the warning `trainer_stopped`.
+_LOST_TRAINER_ROUND_COUNT = 20
+_REMEDY_BY_REASON = {
+    ExclusionReason.OFFLINE: "the leaders got no heartbeat from the peer; run `swarmledger doctor` at the site",
+    ExclusionReason.DEADLINE_MISSED: "no update arrived in time; check that the trainer runs and obeys seconds_left",
+    ExclusionReason.TRAINER_LOST: f"the trainer has stopped; start it, or {END_TRAINING_REMEDY}",
+    ExclusionReason.TRAINING_ENDED: "the site has ended its training or only evaluates; start a trainer there",
+    ExclusionReason.UPDATE_REFUSED: (
+        "the study does not meet require_secure_aggregation or require_min_updates in the site's peer.toml; "
+        "`swarmledger status` there names the setting to change"
+    ),
+    ExclusionReason.UPLOAD_INCOMPLETE: "the upload was interrupted; check the site's connection and its peer's log",
+    ExclusionReason.UPLOAD_TOO_SLOW: SLOW_LINK_REMEDY,
+    ExclusionReason.CATCHING_UP: f"the peer lacked the newest model; {SLOW_LINK_REMEDY}",
+    ExclusionReason.DISK_FULL: DISK_REMEDY,
+    ExclusionReason.TOO_FEW_UPDATES: (
+        "secure aggregation needs {group_count} changed updates in the site's group; start its other trainers"
+    ),
+    ExclusionReason.REPEATED_UPDATE: (
+        "the trainer repeats earlier weights; derive its random seed from the round, or change the learning rate"
+    ),
+    ExclusionReason.SUM_UNRECOVERABLE: (
+        "too many members failed before the masks were removed; keep the peers running, and the next round merges"
+    ),
+    ExclusionReason.OUTLIER: (
+        "the update or its sample_count is far from the others'; check the site's trainer and data, or if they are "
+        "right, raise max_distance_ratio or max_sample_count_ratio with `swarmledger study set`"
+    ),
+}
+
+
+def describe_remedy(view: PeerView, reason: ExclusionReason) -> str:
+    return _REMEDY_BY_REASON.get(reason, "check the peer's log").format(
+        rate=format_rate(get_required_link_rate(view)), group_count=view.state.contribution_rule.min_group_updates
+    )
+
+
+def check_exclusions(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
+    """The warning ends once a site is merged twice in a row, or has declared the end of its training."""
+    if view.state.configuration.is_paused:
+        return
+    recent = list(view.history.recent_exclusions)
+    counts = collections.Counter(
+        key for excluded in recent for key, reason in excluded.items() if reason is not ExclusionReason.TRAINING_ENDED
+    )
+    keys_by_reason = collections.defaultdict(list)
+    for key, reason in {key: reason for excluded in recent[-2:] for key, reason in excluded.items()}.items():
+        is_reported = key in view.state.members and key not in unreachable and not _is_accepted(view, key, reason)
+        if counts[key] >= _MIN_EXCLUSION_COUNT and is_reported:
+            keys_by_reason[reason].append(key)
+    for reason, keys in sorted(keys_by_reason.items()):
+        names = view.list_names(keys)
+        count = min(counts[key] for key in keys)
+        subject = (
+            f"{names[0]} was excluded from" if len(names) == 1 else f"{format_list(names)} were excluded from at least"
+        )
+        message = f"{subject} {count} of the last {len(recent)} merges ({reason.name.lower()}): "
+        yield Alert("excluded", message + describe_remedy(view, reason), names)
+
+
+def _is_accepted(view: PeerView, key: Key, reason: ExclusionReason) -> bool:
+    """Return whether the study goes on without the site, so that its exclusion needs no warning."""
+    if reason is ExclusionReason.TRAINER_LOST:
+        first_round = view.history.absences.get(key, {}).get(reason, view.state.round)
+        return view.state.round - first_round >= _LOST_TRAINER_ROUND_COUNT
+    return reason is ExclusionReason.TRAINING_ENDED

@@ -1,0 +1,42 @@
+"""Tells the peer that this trainer is alive. A failure here only makes the peer guess, so it never stops training."""
+
+import contextlib
+import selectors
+
+from swarmledger.client.http import ApiConnection
+from swarmledger.errors import SwarmLedgerError
+
+
+def announce_training(connection: ApiConnection) -> None:
+    """Make the rounds wait for this site, although no lease may follow."""
+    with contextlib.suppress(SwarmLedgerError):
+        connection.request_json("POST", "/v1/trainer/start")
+
+
+class TrainerLease:
+    """An open request, whose end the peer takes for the end of this process. It needs no thread."""
+
+    def __init__(self, connection: ApiConnection) -> None:
+        self._connection = connection
+        self._scope = contextlib.ExitStack()
+        self._selector: selectors.BaseSelector | None = None
+
+    def renew(self) -> None:
+        """Open the request unless it is open. The peer sends no body, so a readable socket means that it has closed."""
+        if self._selector is not None and not self._selector.select(0):
+            return
+        self.close()
+        with contextlib.suppress(SwarmLedgerError):
+            response = self._scope.enter_context(self._connection.open_response("POST", "/v1/trainer/lease"))
+            self._selector = self._scope.enter_context(selectors.DefaultSelector())
+            self._selector.register(response, selectors.EVENT_READ)
+
+    def release(self) -> None:
+        """Let the request close without the peer taking that for the end of training."""
+        if self._selector is not None:
+            with contextlib.suppress(SwarmLedgerError):
+                self._connection.request_json("POST", "/v1/trainer/release")
+
+    def close(self) -> None:
+        self._selector = None
+        self._scope.close()

@@ -1,0 +1,108 @@
+"""Whether this site's trainer will submit an update, so that a round with `close_early` waits only for those that will.
+
+A *lease* is a connection that a trainer keeps open, and that the kernel closes when the trainer's process dies.
+
+| Evidence, first match | State |
+|---|---|
+| The site has declared the end of its training, and has not trained since | ENDED |
+| A lease is open, however long the trainer takes | TRAINING |
+| The last lease has closed, or the site has missed `MISSED_MERGE_COUNT` merges without a sign of training | LOST |
+| Otherwise | TRAINING |
+
+The state affects only when a round closes. Every update that arrives in time is merged.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+from swarmledger import tuning
+from swarmledger.errors import RequestError
+from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import TrainerState
+from swarmledger.runtime.threads import Runtime
+from swarmledger.storage.database import Database
+
+MAX_LEASE_COUNT = 16
+_ENDED_NAME = "has_training_ended"
+_MISSED_REASONS = ExclusionReason.DEADLINE_MISSED, ExclusionReason.TRAINER_LOST
+
+
+class TrainerTracker:
+    """Only the declaration is stored. After a restart the rounds wait for any other trainer again."""
+
+    def __init__(self, key: Key, history: History, database: Database, runtime: Runtime) -> None:
+        self._key = key
+        self._history = history
+        self._database = database
+        self._runtime = runtime
+        self._has_ended = bool(database.read_value(_ENDED_NAME, bool))
+        self._write_lock = asyncio.Lock()
+        self._lease_count = 0
+        self._release_count = 0
+        self._is_lease_lost = False
+        """Whether a lease has closed after the last sign of training."""
+        self._active_round = 0
+        """The round that was open at the last sign of training, or 0 without one."""
+
+    @property
+    def state(self) -> TrainerState:
+        if self._has_ended:
+            return TrainerState.ENDED
+        is_idle = self._history.state.round + 1 - self._active_round >= tuning.MISSED_MERGE_COUNT
+        if not self._lease_count and (self._is_lease_lost or (is_idle and self.has_missed_merges)):
+            return TrainerState.LOST
+        return TrainerState.TRAINING
+
+    @property
+    def has_missed_merges(self) -> bool:
+        recent = self._history.recent_exclusions
+        count = tuning.MISSED_MERGE_COUNT
+        return len(recent) >= count and all(
+            recent[index].get(self._key) in _MISSED_REASONS for index in range(-count, 0)
+        )
+
+    async def record_training(self) -> None:
+        """Call when a trainer takes a task or sends an update, even one that is refused."""
+        self._active_round = self._history.state.round + 1
+        self._is_lease_lost = False
+        await self._set_ended(False)
+
+    async def record_evaluation(self) -> None:
+        """A site that reports scores, but has never trained, only evaluates."""
+        has_trained = self._active_round or self._key in self._history.last_merged_rounds
+        if self.state is TrainerState.LOST and self._history.is_complete and not has_trained:
+            await self.end_training()
+
+    async def end_training(self) -> None:
+        await self._set_ended(True)
+
+    @contextlib.contextmanager
+    def hold_lease(self) -> Iterator[None]:
+        """The trainer counts as lost after the block, unless `release_leases` was called during it."""
+        if self._lease_count >= MAX_LEASE_COUNT:
+            raise RequestError("too_many_requests", f"{self._lease_count} trainers hold a lease, which is the limit")
+        release_count = self._release_count
+        self._lease_count += 1
+        try:
+            yield
+        finally:
+            self._lease_count -= 1
+            self._is_lease_lost |= release_count == self._release_count
+
+    def release_leases(self) -> None:
+        """Let the open leases close without a loss, for a trainer that runs one process per round."""
+        self._release_count += 1
+
+    async def _set_ended(self, has_ended: bool) -> None:
+        if has_ended != self._has_ended:
+            self._has_ended = has_ended
+            # A client that disconnects must not let an older write overtake a newer one.
+            await asyncio.shield(self._store_declaration())
+
+    async def _store_declaration(self) -> None:
+        async with self._write_lock:
+            values = {_ENDED_NAME: self._has_ended or None}
+            await self._runtime.run_blocking(lambda: self._database.write(values))
