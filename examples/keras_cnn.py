@@ -91,12 +91,16 @@ def train_site(arguments):
             model.optimizer.learning_rate = LEARNING_RATE * (1 + math.cos(math.pi * (task.progress or 0))) / 2
             model.fit(scans, labels, batch_size=16, epochs=10**9, callbacks=[limit], verbose=0)
             task.submit(
-                export_weights(model), len(labels), step_count=limit.step_count, base_model_metrics=base_model_metrics
+                export_weights(model),
+                len(labels),
+                step_count=limit.step_count,
+                base_model_metrics=base_model_metrics,
+                evaluation_sample_count=len(validation_labels),
             )
         final_model = client.get_model()
         load_weights(model, final_model.weights)
         metrics = compute_metrics()
-        client.submit_evaluation(final_model.round, metrics, sample_count=len(labels))
+        client.submit_evaluation(final_model.round, metrics, sample_count=len(validation_labels))
     print(f"final model: AUC {metrics['auc']:.3f}")
     if arguments.output:
         save_file(export_weights(model), arguments.output)

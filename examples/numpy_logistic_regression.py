@@ -53,6 +53,7 @@ def train_site(site_directory, dry_run):
                 step_count=step_count,
                 metrics=compute_metrics(weights, *validation_set),
                 base_model_metrics=base_model_metrics,
+                evaluation_sample_count=500,
             )
             print(f"round {task.round}: base accuracy {base_model_metrics['accuracy']:.3f}, update {outcome.state}")
             if dry_run:
@@ -60,7 +61,7 @@ def train_site(site_directory, dry_run):
         model, site_name = client.get_model(), client.get_status()["name"]
         # No update follows the final model, so its score is reported separately.
         final_metrics = compute_metrics(model.weights, *load_dataset(site_name, "validation", 500))
-        client.submit_evaluation(model.round, final_metrics, sample_count=200)
+        client.submit_evaluation(model.round, final_metrics, sample_count=500)
         test_metrics = compute_metrics(model.weights, *load_dataset("any site", "test", 2000))
         print(f"final model of round {model.round}: accuracy {test_metrics['accuracy']:.3f}")
 

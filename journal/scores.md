@@ -28,17 +28,61 @@ also need storage outside the ledger. They travel with the proposals, as a third
 Putting them into the member's declaration needed the least code, but a site that lost its disk could supersede its own
 acknowledged evaluations, and a removal would drop them. A set of separately signed records has neither fault.
 
+## Lost metrics
+
+Release 0.2.0 kept one evaluation per site and model, and each request copied the earlier metrics into the next record.
+Two concurrent requests both copied the old record, and a copy took the new request's sample count.
+
+| Option | Why not, or why |
+|---|---|
+| Copy under the signing lock | Fixes the race only. A restored disk still copies from an old record, and one count serves all metrics. |
+| One signed record per metric | Correct, but up to 32 signatures for a request. |
+| Never copy: each metric takes the newest record that names it | Chosen. The result is a function of the set of records. |
+
+The order of two values of the *same* metric still follows the site's clock if its disk was lost in between and the peer
+has not caught up. A read of a majority before each write would close that, at a second round trip. Not built.
+
+A wrong guess: estimates were left per site, as a site's whole previous report. A dashboard test then showed 0.9 for an
+expected 0.7, because a site that had reported only another metric dropped out of the mean. They are per metric now.
+
+## When to prune
+
+Any score can arrive at any time, so every rule is a timeout.
+
+| Option | Why not, or why |
+|---|---|
+| Wait until every member has scored the model | One absent or voting-only member stops pruning: 115 GB a day with the reference model. |
+| Wait until each member has scored a later model | The same for an absent site, and it fails for scores out of order. |
+| A fixed delay for all models | Costs disk space also when every score is there. |
+| Every member, for 20 merges, or 100 while it reports earlier models | Chosen. 20 merges cover the reported VPN outage of 2.5 hours. The 100 bound what one slow evaluator can occupy. |
+
+A partly scored model may neither lose nor win, because the missing site can turn either result. A reverted model with
+leaked validation data could also displace the best valid model *before* its revert. So models that a revert within
+`keep_last` could undo displace nothing, which costs at most `count` models. A revert to an older model can still find
+the best of the remaining rounds pruned.
+
+Entries of format 2 replay by the old rule, and a reverted model that it kept stays. The stored 0.2.0 study in
+`tests/storage/format-2-study` checks that.
+
+## Audits
+
+A bundle omitted sites that joined after the model's round, because its entries did not name their keys. Adding only the
+entries that change the members would keep it small, but those of format 1 have no hash chain. The bundle now simply
+continues to the last needed entry, which also proves a revert. It cannot prove that no later revert exists.
+
 ## Cost
 
-The reports of every round stay in memory, encoded, because `keep_best` can be turned on later. With 40 sites, one
-metric and 2,000 rounds:
+`keep_best` compared all pairs of models for each entry, and decoded two rows for each comparison. It now keeps each
+model's number of defeats, updates it only for a model that changes, and stores it in the snapshot. CPU time with 10
+sites and 3 metrics, three alternating runs on a loaded machine:
 
-| Item | Cost |
-|---|---|
-| Memory | 28 bytes per report |
-| Adding an entry | 37 µs |
-| All displayed scores | 0.16 s |
-| The best round | 0.14 s |
+| Item | 0.2.0 | 0.3.0 |
+|---|--:|--:|
+| An entry, `keep_best.count = 100` | 200 entries did not finish in 60 s | 1.8 to 2.0 ms |
+| An entry, no retention | 0.10 to 0.13 ms | 0.13 to 0.15 ms |
+| All displayed scores of 2,000 rounds | 0.10 to 0.13 s | 0.08 to 0.09 s |
+| Stored bytes per report | 41 | 52 |
 
-By extrapolation that is 59 MB for a year of 10-minute rounds, but 1.5 GB with 1,000 sites that all report. The reports
-are one mapping from round to bytes, which has to move to the database for that size.
+`score_dropped` is computed on the event loop, where the exact best round would take time in proportion to the rounds.
+It compares with a geometric sample of the earlier models and with those that `keep_best` ranks first. Its thresholds
+are a judgment, and were not fitted to real training curves.
