@@ -80,7 +80,7 @@ def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes
     all_indices, owned_indices = range(layout.chunk_count), range(0, layout.chunk_count, SITE_COUNT)
     summary = codec.summarize([codec.measure_chunk(i, update[i], base[i], 100).measurement for i in all_indices])
     updates = codec.weigh_updates(dict.fromkeys(groups, UpdateProfile(100, 1.0, summary)), groups)
-    scale = ScaleFitter(codec.code_bits, groups, {}).predict_scale(updates)
+    scale = ScaleFitter(codec.code_bits, groups, {}).select_scale(None, updates, is_final=True)
 
     def encode_chunk(index: int) -> bytearray:
         return codec.measure_chunk(index, update[index], base[index], 100, scale).payload

@@ -116,7 +116,7 @@ class RingStudy:
     def __init__(self, member_count, group_count=1):
         self.groups = {f"site-{index}": index % group_count for index in range(member_count)}
         self.scale_counts = []
-        self._known_counts, self._previous_profiles = {}, {}
+        self._known_counts, self._previous_profiles, self._previous_scale = {}, {}, None
 
     def run_round(self, base, updates, sample_counts, site_indices, seed=bytes(32)):
         """The updates are announced in their order. Return the round and its final scale."""
@@ -127,7 +127,8 @@ class RingStudy:
         ring_round = RingRound(base, updates, sample_counts, names=names, seed=seed, code_bits=code_bits)
         ring_round.groups = {name: self.groups[name] for name in names}
         fitter, codec = ScaleFitter(code_bits, self.groups, self._known_counts), ring_round.codec
-        scales = [fitter.predict_scale(codec.weigh_updates(self._previous_profiles, self.groups))]
+        previous_updates = codec.weigh_updates(self._previous_profiles, self.groups)
+        scales = [self._previous_scale and fitter.predict_scale(previous_updates, self._previous_scale)]
         for count in range(1, len(names) + 1):
             announced = codec.weigh_updates({name: ring_round.profiles[name] for name in names[:count]}, self.groups)
             scales.append(fitter.select_scale(scales[-1], announced, False))
@@ -135,5 +136,5 @@ class RingStudy:
         check_range(scales[-1], announced)
         self.scale_counts.append(len({encode_scale(scale) for scale in scales if scale}))
         self._known_counts = scales[-1].sample_counts | dict(zip(names, sample_counts, strict=True))
-        self._previous_profiles = ring_round.profiles
+        self._previous_profiles, self._previous_scale = ring_round.profiles, scales[-1]
         return ring_round, scales[-1]

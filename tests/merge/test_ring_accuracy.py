@@ -112,6 +112,17 @@ def test_a_jump_of_the_steps_replaces_the_scale_once(sample_counts, is_smallest_
     assert run_rounds(sample_counts, [1, 100, 100, 0.1, 0.1], is_smallest_first)[1:] == [2, 1, 2, 1]
 
 
+def test_the_embedding_rows_of_an_absent_site_keep_their_room():
+    generator, study, sample_counts = np.random.default_rng(0), RingStudy(40), DOMINANT_COUNTS
+    base = {"embedding": np.zeros((40, 1024), "f4")}
+    for indices in (range(39, -1, -1), range(40), range(39), range(40)):
+        rows = [np.eye(40, dtype="f4")[:, index, None] * generator.standard_normal(1024, "f4") for index in indices]
+        study.run_round(
+            base, [{"embedding": item} for item in rows], [sample_counts[index] for index in indices], indices
+        )
+    assert study.scale_counts[1:] == [1, 1, 1]
+
+
 @pytest.mark.parametrize(
     ("sample_counts", "group_count", "expected_bits"),
     [

@@ -49,11 +49,13 @@ class RoundRing:
         members = state.members
         self._members = members
         self._groups = {member.name: members.get_group_index(member.key) for member in members}
+        self._previous_scale: RingScale | None = None
         self._previous_profiles: dict[str, UpdateProfile] = {}
         known_counts: dict[str, int] = {}
         if (previous := state.previous_masked_list) is not None and not has_format_2_scale(previous):
             self._previous_profiles = self._list_profiles(previous.updates)
-            recorded_counts = decode_scale(previous.scale).sample_counts
+            self._previous_scale = decode_scale(previous.scale)
+            recorded_counts = self._previous_scale.sample_counts
             known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
             known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
         code_bits = choose_code_bits(known_counts, self._groups)
@@ -77,7 +79,10 @@ class RoundRing:
 
     def predict_scale(self) -> bytes:
         """Return the scale that suits the last decided list, so that the sites can upload before all have trained."""
-        scale = self._fitter.predict_scale(self.codec.weigh_updates(self._previous_profiles, self._groups))
+        if self._previous_scale is None:
+            return b""
+        previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups)
+        scale = self._fitter.predict_scale(previous_updates, self._previous_scale)
         return encode_scale(scale) if scale else b""
 
     def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:

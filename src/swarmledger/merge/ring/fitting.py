@@ -10,6 +10,7 @@ import collections
 import statistics
 from collections.abc import Mapping
 
+import msgspec
 import numpy as np
 
 from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, MAX_GROUP_SIZE, NARROW_CODE_BITS, get_max_code_sum
@@ -59,11 +60,19 @@ class ScaleFitter:
         self._groups = groups
         self._known_counts = known_counts
 
-    def predict_scale(self, previous_updates: WeightedUpdates) -> RingScale | None:
-        """Return the scale that the round starts with, or None if the previous list gives no estimate."""
+    def predict_scale(self, previous_updates: WeightedUpdates, previous_scale: RingScale) -> RingScale | None:
+        """Return the scale that the round starts with, or None if the previous list gives no estimate.
+
+        An unchanged segment of a changed matrix keeps its step, because it may be the embedding rows of an absent site.
+        """
         if not _has_change(previous_updates):
             return None
-        return self._fit_scale(previous_updates, self._estimate_growth(previous_updates), is_replacement=False)
+        scale = self._fit_scale(previous_updates, self._estimate_growth(previous_updates), is_replacement=False)
+        layout = previous_updates.layout
+        peaks = previous_updates.peaks.sum(axis=0)
+        is_kept = (peaks == 0) & (layout.sum_by_matrix(peaks) > 0)[layout.segment_matrices]
+        steps = np.maximum(scale.steps, is_kept * previous_scale.steps)
+        return msgspec.structs.replace(scale, steps=steps.tolist())
 
     def select_scale(self, scale: RingScale | None, updates: WeightedUpdates, is_final: bool) -> RingScale | None:
         """Return `scale` if it suits the announced `updates`, or else a new one. `is_final` means that no more come.
