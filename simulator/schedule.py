@@ -81,6 +81,10 @@ class Schedule:
     checkpoint_round_count: int | None = None
     """A value of CHECKPOINT_ROUND_COUNT that a short study reaches. A reply then has only one entry."""
     has_evaluators: bool = False
+    idle_round_count: int = 0
+    """In how many of the first rounds some trainers change no weight."""
+    repeating_round_count: int = 0
+    """In how many of the first rounds most updates depend only on the site and the base model."""
 
 
 def create_schedule(seed: int) -> Schedule:
@@ -144,7 +148,7 @@ def create_schedule(seed: int) -> Schedule:
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )
-    return _add_evaluators(_add_saturated_link(schedule))
+    return _add_weak_contributions(_add_evaluators(_add_saturated_link(schedule)))
 
 
 def _add_evaluators(schedule: Schedule) -> Schedule:
@@ -155,6 +159,20 @@ def _add_evaluators(schedule: Schedule) -> Schedule:
     keep_best = {"metric": "accuracy", "count": generator.choice((1, 1, 2)), "mode": generator.choice(("max", "min"))}
     retention = schedule.settings["retention"] or {"keep_last": generator.choice((1, 1, 2)), "keep_best": keep_best}
     return dataclasses.replace(schedule, settings=schedule.settings | {"retention": retention}, has_evaluators=True)
+
+
+def _add_weak_contributions(schedule: Schedule) -> Schedule:
+    """Give some schedules idle trainers, or repeating trainers and a revert.
+
+    Those with a lasting fault are left out, because `min_updates` may then need the faulty member's update.
+    """
+    generator = random.Random(f"{schedule.seed}/contributions")
+    if schedule.lasting_fault or schedule.outlier_round_count or schedule.settings["round_interval_seconds"] > 10:
+        return schedule
+    if schedule.settings.get("secure_aggregation") and generator.random() < 0.4:
+        changes = (*(change for change in schedule.changes if change.kind != "revert"), PlannedChange("revert", 0))
+        return dataclasses.replace(schedule, changes=changes, repeating_round_count=5)
+    return dataclasses.replace(schedule, idle_round_count=3) if generator.random() < 0.25 else schedule
 
 
 def _add_saturated_link(schedule: Schedule) -> Schedule:

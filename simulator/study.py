@@ -76,7 +76,7 @@ class Study:
         if site.process is not None and site.peer is not None:
             if site.trainer_task is not None:
                 site.trainer_task.cancel()
-            trainer = Trainer(site, site.peer, self.checker, self.stragglers, self.schedule.outlier_round_count)
+            trainer = Trainer(site, site.peer, self.checker, self.stragglers, self.schedule)
             site.trainer_task = self.loop.start_task(site.process, trainer.run_rounds())
 
     def retire_site(self, site: Site) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import hashlib
+import random
 from collections.abc import AsyncIterator
 
 import safetensors.numpy
@@ -13,6 +14,7 @@ from simulator.checker import Checker, Submission
 from simulator.disk import is_injected_error
 from simulator.loop import Violation
 from simulator.reference import Tensors, train_model
+from simulator.schedule import Schedule
 from simulator.site import Site
 from swarmledger.errors import RequestError
 from swarmledger.peer import queries
@@ -24,17 +26,19 @@ from swarmledger.storage.models import CorruptModelError
 _MAX_TRAINING_SECONDS = 3.0
 _OUTLIER_PROBABILITY = 0.2
 _OUTLIER_STEP = 1e4
+_IDLE_PROBABILITY = 0.4
+_REPEAT_PROBABILITY = 0.9
 
 
 class Trainer:
     def __init__(
-        self, site: Site, peer: Peer, checker: Checker, stragglers: list[Site], outlier_round_count: int
+        self, site: Site, peer: Peer, checker: Checker, stragglers: list[Site], schedule: Schedule
     ) -> None:
         self._site = site
         self._peer = peer
         self._checker = checker
         self._stragglers = stragglers
-        self._outlier_round_count = outlier_round_count
+        self._schedule = schedule
         self._generator = site.generator
 
     @property
@@ -59,13 +63,12 @@ class Trainer:
         content = await download_model(self._site, self._peer, self._checker, base_round)
         base_model_hash, base = hashlib.sha256(content).digest(), safetensors.numpy.load(content)
         await asyncio.sleep(self._draw_training_seconds())
-        tensors, generator = train_model(base, self._generator), self._generator
-        if base_round < self._outlier_round_count and generator.random() < _OUTLIER_PROBABILITY:
-            tensors["weights"] += _OUTLIER_STEP
+        generator = self._generator
+        tensors, sample_count = self._train_update(base_round, base_model_hash, base)
         request = UpdateRequest(
             base_round + 1,
             base_model_hash,
-            generator.randint(1, 1000),
+            sample_count,
             base_model_metrics={"accuracy": generator.random()},
         )
         update_hash = await self._submit_update(request, tensors)
@@ -86,6 +89,19 @@ class Trainer:
                 UpdateRequest(request.round + 1, base_model_hash, 1), train_model(base, generator)
             )
 
+    def _train_update(self, base_round: int, base_model_hash: bytes, base: Tensors) -> tuple[Tensors, int]:
+        """Return the tensors and the sample count."""
+        generator = self._generator
+        if base_round < self._schedule.repeating_round_count and generator.random() < _REPEAT_PROBABILITY:
+            generator = random.Random(self._site.key + base_model_hash)
+        tensors = train_model(base, generator)
+        if base_round < self._schedule.outlier_round_count and generator.random() < _OUTLIER_PROBABILITY:
+            tensors["weights"] += _OUTLIER_STEP
+        if base_round < self._schedule.idle_round_count and generator.random() < _IDLE_PROBABILITY:
+            # The vector stands for BatchNorm statistics, which change without a training step.
+            tensors = generator.choice((base, base | {"bias": tensors["bias"]}))
+        return tensors, generator.randint(1, 1000)
+
     async def _get_base_round(self) -> int:
         """The client trains whenever the status is `ready`, even while the latest round is unconfirmed."""
         try:
@@ -105,7 +121,10 @@ class Trainer:
 
     async def _submit_update(self, request: UpdateRequest, tensors: Tensors) -> bytes:
         """Return the hash by which an entry lists the update."""
-        content = safetensors.numpy.save(tensors)
+        # Idle and repeating trainers submit equal tensors, which the checker must tell apart by the hash of the file.
+        needs_label = self._schedule.idle_round_count or self._schedule.repeating_round_count
+        label = {"request": f"{self._site.name} {request.round} {request.sample_count}"} if needs_label else None
+        content = safetensors.numpy.save(tensors, label)
 
         async def send_body() -> AsyncIterator[bytes]:
             split_offset = self._generator.randrange(len(content))
