@@ -1,0 +1,102 @@
+"""A site that trains with differential privacy (DP-SGD, from Opacus), whatever the other sites do.
+
+python examples/opacus_private_training.py --write-initial-model initial.safetensors
+python examples/opacus_private_training.py SITE_DIR [--epsilon 8] [--delta 1e-5] [--max-steps 200]
+
+The budget covers all updates of the study together, for one scan added or removed. The trainer ends when it is spent.
+It reports no metrics, because they would be computed from the scans without noise. Its sample count is public.
+"""
+
+import argparse
+from pathlib import Path
+
+import torch
+from opacus import PrivacyEngine
+from opacus.accountants.utils import get_noise_multiplier
+from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+
+from swarmledger.demo.scans import create_site_profile, generate_dataset
+from swarmledger.torch import SwarmCallback, save_model
+
+SCAN_COUNT = 2000
+BATCH_SIZE = 100
+
+
+def create_model():
+    """BatchNorm would mix the scans of a batch, and its statistics would leave the site without noise."""
+    return nn.Sequential(
+        nn.Conv2d(1, 8, kernel_size=5),
+        nn.GroupNorm(2, 8),
+        nn.ReLU(),
+        nn.AdaptiveMaxPool2d(1),
+        nn.Flatten(),
+        nn.Linear(8, 1),
+    )
+
+
+def load_dataset(site_name, split):
+    """Generate synthetic scans. A real trainer reads its site's data here."""
+    dataset = generate_dataset(create_site_profile(site_name), split, SCAN_COUNT)
+    return TensorDataset(torch.from_numpy(dataset.scans)[:, None], torch.from_numpy(dataset.labels))
+
+
+def train_site(arguments):
+    # The file has one byte for each step that was ever taken, so that a restart does not renew the budget.
+    step_log_path = arguments.site_directory / "private_steps.log"
+    step_log_path.touch()
+    step_count = step_log_path.stat().st_size
+    if step_count >= arguments.max_steps:
+        raise SystemExit(f"the privacy budget of {arguments.max_steps} steps is spent; see {step_log_path}")
+    dataset = load_dataset(arguments.site_directory.resolve().name, "train")
+    loader = DataLoader(dataset, batch_size=BATCH_SIZE)
+    noise_multiplier = get_noise_multiplier(
+        target_epsilon=arguments.epsilon,
+        target_delta=arguments.delta,
+        sample_rate=1 / len(loader),
+        steps=arguments.max_steps,
+        accountant="rdp",
+    )
+    # A member that knows the seed can subtract the noise, so the seed comes from the operating system.
+    torch.seed()
+    model = create_model()
+    model, optimizer, loader = PrivacyEngine(accountant="rdp").make_private(
+        module=model,
+        optimizer=torch.optim.Adam(model.parameters(), lr=0.03),
+        data_loader=loader,
+        noise_multiplier=noise_multiplier,
+        max_grad_norm=1.0,
+    )
+    callback = SwarmCallback(model, arguments.site_directory, sample_count=len(dataset), sync_frequency=len(loader))
+    callback.on_train_begin()
+    with step_log_path.open("ab", buffering=0) as step_log:
+        while not callback.should_stop and step_count < arguments.max_steps:
+            scans, labels = next(iter(loader))
+            step_count += step_log.write(b".")
+            optimizer.zero_grad()
+            nn.functional.binary_cross_entropy_with_logits(model(scans)[:, 0], labels).backward()
+            optimizer.step()
+            callback.on_batch_end()
+    callback.on_train_end()
+    print(f"took {step_count} of {arguments.max_steps} steps with a noise multiplier of {noise_multiplier:.3f}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    mode = parser.add_mutually_exclusive_group(required=True)
+    mode.add_argument("site_directory", nargs="?", type=Path)
+    mode.add_argument("--write-initial-model", metavar="FILE", help="write the untrained model and exit")
+    parser.add_argument("--epsilon", type=float, default=8.0, help="the budget of the whole study (default: 8)")
+    parser.add_argument("--delta", type=float, default=1e-5, help="below 1 / the number of scans (default: 1e-5)")
+    parser.add_argument("--max-steps", type=int, default=200, help="the steps that spend the budget (default: 200)")
+    arguments = parser.parse_args()
+    torch.set_num_threads(1)
+    if arguments.write_initial_model:
+        torch.manual_seed(0)
+        save_model(create_model(), arguments.write_initial_model)
+    else:
+        train_site(arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,44 @@
+"""The example of a site's own differential privacy, on real peers with secure aggregation."""
+
+import runpy
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from safetensors.numpy import load_file
+
+from swarmledger.demo.model import compute_auc
+from tests.client.test_examples import EXAMPLES_DIRECTORY, run_example  # noqa: F401
+
+NAME = "opacus_private_training.py"
+
+
+@pytest.mark.slow
+def test_model_learns_within_the_budget_and_a_restart_does_not_renew_it(create_cluster, run_example, tmp_path):  # noqa: F811
+    accountants = pytest.importorskip("opacus.accountants")
+    safetensors_torch = pytest.importorskip("safetensors.torch")
+    run_example(NAME, "--write-initial-model", "initial.safetensors")
+    settings = {"secure_aggregation": True, "close_early": True, "round_interval_seconds": 120}
+    cluster = create_cluster(3, weights=load_file(tmp_path / "initial.safetensors"), **settings)
+    with ThreadPoolExecutor(3) as executor:
+        outputs = list(executor.map(lambda peer: run_example(NAME, peer.path), cluster))
+    cluster.wait_for_round(10)
+    updates = [update for entry in cluster.assert_agreement() for update in entry["updates"]]
+    assert [update["step_count"] for update in updates] == [20] * 30
+    assert not any(update["metrics"] or update["base_model_metrics"] for update in updates)
+
+    # Another accountant than the example's confirms the budget for the steps in the ledger.
+    accountant = accountants.PRVAccountant()
+    accountant.history = [(float(outputs[0].split()[-1]), 100 / 2000, 200)]
+    assert 6 < accountant.get_epsilon(delta=1e-5) <= 8
+
+    example = runpy.run_path(str(EXAMPLES_DIRECTORY / NAME))
+    model = example["create_model"]()
+    model.load_state_dict(safetensors_torch.load(cluster[0].get_model(10)))
+    scans, labels = example["load_dataset"](cluster[0].name, "validation").tensors
+    auc = compute_auc(model(scans)[:, 0].detach().numpy(), labels.numpy())
+    assert auc > 0.75
+
+    with pytest.raises(subprocess.CalledProcessError):
+        run_example(NAME, cluster[0].path)
+    assert not cluster[0].has_update(11)
