@@ -28,7 +28,8 @@ def merge_coordinate(rule_name, groups, base, dtype):
     inputs = [item for group in groups for item in group]
     total = sum(sample_count for _, sample_count, _ in inputs)
     if dtype not in FLOAT_DTYPES:
-        return max(value for value, _, _ in inputs)
+        changed_values = [value for value, _, _ in inputs if value != base]
+        return max(changed_values) if 2 * len(changed_values) > len(inputs) else base
     if rule_name == "median":
         cumulative = 0
         for value, sample_count, _ in sorted(inputs, key=lambda item: (item[0], math.copysign(1, item[0]))):

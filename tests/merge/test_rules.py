@@ -47,9 +47,26 @@ def test_mean_adds_within_groups_first():
 
 
 @pytest.mark.parametrize("rule_name", RULE_NAMES)
-def test_integers_and_booleans_take_the_maximum(rule_name):
-    assert merge_rows(rule_name, [[-5, 2**63 - 1], [-7, 0]], [1, 9], "I64").tolist() == [-5, 2**63 - 1]
-    assert merge_rows(rule_name, [[0, 1, 0], [0, 0, 1]], [1, 9], "BOOL").tolist() == [False, True, True]
+@pytest.mark.parametrize(
+    ("dtype", "base", "rows", "expected"),
+    [
+        ("I64", [0, 1, 2, 3], [[0, 1, 2, 3], [0, 1, 2, 3], [3, 2, 1, 0]], [0, 1, 2, 3]),
+        ("I32", [0, 1, 2, 3], [[3, 2, 1, 0], [3, 2, 1, 0], [0, 1, 2, 3]], [3, 2, 1, 0]),
+        ("U8", [7], [[7], [255]], [7]),
+        ("I64", [0, 0], [[-5, 2**63 - 1], [-7, 1]], [-5, 2**63 - 1]),
+        ("BOOL", [0, 0, 1, 1], [[1, 1, 0, 0], [0, 1, 1, 0], [0, 0, 1, 1]], [False, True, True, False]),
+    ],
+)
+def test_integers_and_booleans_change_only_with_most_updates(rule_name, dtype, base, rows, expected):
+    assert merge_rows(rule_name, rows, [1000] * len(rows), dtype, base).tolist() == expected
+
+
+@pytest.mark.parametrize("rule_name", RULE_NAMES)
+def test_counter_takes_the_maximum_also_if_one_site_advances_it(rule_name):
+    base = {"a": np.zeros(1, "u8"), "b": np.zeros(130, "i8"), "counter": np.array(4), "d": np.zeros(1, "i8")}
+    advanced = {name: np.asarray(values + 5) for name, values in base.items()}
+    merged = merge_models(create_rule(rule_name, 1.0), [[(base, 9, 0.0), (advanced, 1, 0.0), (base, 9, 0.0)]], base)
+    assert np.frombuffer(merged, "i8").tolist() == [0] * 131 + [9, 0]
 
 
 def test_median_is_the_lower_weighted_median():
@@ -100,9 +117,9 @@ def test_inputs_may_share_one_buffer(rule_name):
 
     layout, rule = create_layout({"w": buffer}), create_rule(rule_name, 1.0)
     partial = rule.reduce_group(layout, 0, generate_inputs(), bytes(4))
-    assert np.frombuffer(rule.combine_groups(layout, 0, [partial], 3), "f4") == 2
+    assert np.frombuffer(rule.combine_groups(layout, 0, [partial], 3, bytes(4)), "f4") == 2
     with pytest.raises(SchemaError, match="bytes, expected"):
-        rule.combine_groups(layout, 0, [partial + b"\0"], 3)
+        rule.combine_groups(layout, 0, [partial + b"\0"], 3, bytes(4))
 
 
 @pytest.mark.parametrize("scales_weights", [True, False])

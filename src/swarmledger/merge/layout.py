@@ -48,12 +48,21 @@ class Segment(NamedTuple):
     byte_count: int
 
 
+def is_counter(spec: TensorSpec) -> bool:
+    """Return whether `spec` has the dtype and the shape of BatchNorm's `num_batches_tracked`."""
+    return spec.dtype == "I64" and not spec.shape
+
+
 class ChunkLayout(ABC):
     """The dtypes of each chunk, which is all that merge rules and delta coding need."""
 
     @abstractmethod
     def get_segments(self, index: int) -> list[Segment]:
         """Return the non-empty runs of one dtype that make up a chunk."""
+
+    @abstractmethod
+    def find_counters(self, index: int) -> list[int]:
+        """Return the indices of the counters among the elements of a chunk's I64 segment."""
 
     def check_chunk_size(self, index: int, data: Buffer) -> None:
         _, offset, byte_count = self.get_segments(index)[-1]
@@ -105,6 +114,10 @@ class ModelLayout(ChunkLayout):
                 segments.append(Segment(dtype, begin, end - begin))
                 begin = end
         return segments
+
+    def find_counters(self, index: int) -> list[int]:
+        begins = [(spec, begin) for spec, begin, _ in self.iterate_tensor_ranges(index) if spec.dtype == "I64"]
+        return [(begin - begins[0][1]) // NUMPY_DTYPES["I64"].itemsize for spec, begin in begins if is_counter(spec)]
 
     def iterate_tensor_ranges(self, index: int) -> Iterator[tuple[TensorSpec, int, int]]:
         """Yield (tensor, begin, end) for each tensor with bytes in a chunk. Offsets are from the start of the chunk."""

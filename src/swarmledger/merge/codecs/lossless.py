@@ -44,7 +44,7 @@ class ExactArithmetic:
         return sums
 
     def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
-        merged = self._rule.combine_groups(self._layout, index, partials, total_sample_count)
+        merged = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
         return encode_delta(self._layout, index, merged, base)
 
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:

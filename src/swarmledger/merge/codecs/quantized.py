@@ -54,6 +54,9 @@ class _ExactLayout(ChunkLayout):
     def get_segments(self, index: int) -> list[Segment]:
         return self.parts[index].exact_segments
 
+    def find_counters(self, index: int) -> list[int]:
+        return self._layout.find_counters(index)
+
     def extract_exact_part(self, index: int, chunk: Buffer) -> Buffer:
         self._layout.check_chunk_size(index, chunk)
         parts, view = self.parts[index], memoryview(chunk)

@@ -23,11 +23,7 @@ class ClippedMeanRule(MeanRule):
     def compute_scale(self, distance: float) -> float | None:
         return None if distance <= self.clip_distance else self.clip_distance / distance
 
-    def _load_input(
-        self, layout: ChunkLayout, index: int, merge_input: MergeInput, base: Buffer | None
-    ) -> list[NDArray[Any]]:
-        if base is None:
-            raise ValueError("merge rule clipped_mean needs the base chunk, but base is None")
+    def _load_input(self, layout: ChunkLayout, index: int, merge_input: MergeInput, base: Buffer) -> list[NDArray[Any]]:
         segments = layout.view_chunk(index, merge_input.data)
         if (scale := self.compute_scale(merge_input.distance)) is None:
             return segments

@@ -16,14 +16,14 @@ class MergeInput(NamedTuple):
 
 
 class MergeRule(Protocol):
-    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer | None) -> bytes:
+    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer) -> bytes:
         """Return one group's partial result for chunk `index`.
 
         `inputs` is non-empty and consumed in order. An input's buffer is not read after the next input is requested.
-        `base` is the same chunk of the previous model, which only `clipped_mean` requires.
+        `base` is the same chunk of the previous model.
         """
 
     def combine_groups(
-        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int
+        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int, base: Buffer
     ) -> bytes:
         """Return the merged chunk, given the partial results of all non-empty groups in group order."""

@@ -2,9 +2,9 @@
 
 Floats: starting from +0.0, add `float64(sample_count) * float64(value)` in input order, add the groups' sums in group
 order, divide by the total sample count and round once. Each step is a separate element-wise IEEE 754 operation, so
-NumPy can neither fuse nor reorder them. Integers and booleans: the element-wise maximum.
+NumPy can neither fuse nor reorder them. Integers and booleans follow `integers.py`.
 
-A partial result holds, segment by segment, float64 sums for floats and maxima in the segment's dtype otherwise.
+A partial result holds the arrays of each segment's accumulator.
 """
 
 from collections.abc import Iterable
@@ -14,49 +14,64 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge.layout import ChunkLayout
+from swarmledger.merge.rules.integers import IntegerTally, create_tallies
 from swarmledger.merge.rules.interface import MergeInput
-from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.schema import Buffer, SchemaError
+
+
+class _FloatSum:
+    """The updates of one float segment so far. It has the interface of `IntegerTally`."""
+
+    def __init__(self, base: NDArray[Any]) -> None:
+        self._dtype = base.dtype
+        self._sums = np.zeros(len(base))
+        self._term = np.empty(len(base))
+        self.arrays = [self._sums]
+
+    def add_update(self, values: NDArray[Any], sample_count: int) -> None:
+        np.copyto(self._term, values)
+        self._term *= float(sample_count)
+        self._sums += self._term
+
+    def add_partial(self, arrays: list[NDArray[Any]]) -> None:
+        self._sums += arrays[0]
+
+    def compute_result(self, total_sample_count: int) -> NDArray[Any]:
+        return round_once(np.divide(self._sums, total_sample_count, out=self._sums), self._dtype)
 
 
 class MeanRule:
-    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer | None) -> bytes:
-        accumulators = _create_accumulators(layout, index)
-        terms = [np.empty_like(accumulator) for accumulator in accumulators]
+    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer) -> bytes:
+        accumulators = _create_accumulators(layout, index, base)
         for merge_input in inputs:
-            segments = self._load_input(layout, index, merge_input, base)
-            for accumulator, term, values in zip(accumulators, terms, segments, strict=True):
-                if values.dtype in FLOAT_DTYPES:
-                    np.copyto(term, values)
-                    values = np.multiply(term, float(merge_input.sample_count), out=term)
-                _accumulate_values(accumulator, values)
-        return b"".join(accumulator.data for accumulator in accumulators)
+            for accumulator, values in zip(
+                accumulators, self._load_input(layout, index, merge_input, base), strict=True
+            ):
+                accumulator.add_update(values, merge_input.sample_count)
+        return b"".join(array.data for accumulator in accumulators for array in accumulator.arrays)
 
     def combine_groups(
-        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int
+        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int, base: Buffer
     ) -> bytes:
-        accumulators = _create_accumulators(layout, index)
-        expected_size = sum(accumulator.nbytes for accumulator in accumulators)
+        accumulators = _create_accumulators(layout, index, base)
+        expected_size = sum(array.nbytes for accumulator in accumulators for array in accumulator.arrays)
         for partial in partials:
             if len(partial) != expected_size:
                 raise SchemaError(f"partial result of chunk {index} has {len(partial)} bytes, expected {expected_size}")
             offset = 0
             for accumulator in accumulators:
-                _accumulate_values(accumulator, np.frombuffer(partial, accumulator.dtype, accumulator.size, offset))
-                offset += accumulator.nbytes
-        merged = []
-        for segment, values in zip(layout.get_segments(index), accumulators, strict=True):
-            if values.dtype in FLOAT_DTYPES:
-                values = round_once(np.divide(values, total_sample_count, out=values), NUMPY_DTYPES[segment.dtype])
-            merged.append(values.tobytes())
-        return b"".join(merged)
+                arrays = []
+                for array in accumulator.arrays:
+                    arrays.append(np.frombuffer(partial, array.dtype, array.size, offset))
+                    offset += array.nbytes
+                accumulator.add_partial(arrays)
+        return b"".join(accumulator.compute_result(total_sample_count).tobytes() for accumulator in accumulators)
 
     def compute_scale(self, distance: float) -> float | None:
         """Return the factor for the step of an update at `distance`, or None if the update is merged as it is."""
         return None
 
-    def _load_input(
-        self, layout: ChunkLayout, index: int, merge_input: MergeInput, base: Buffer | None
-    ) -> list[NDArray[Any]]:
+    def _load_input(self, layout: ChunkLayout, index: int, merge_input: MergeInput, base: Buffer) -> list[NDArray[Any]]:
         """Return the values to merge, one array per segment."""
         return layout.view_chunk(index, merge_input.data)
 
@@ -77,17 +92,7 @@ def round_once(values: NDArray[np.float64], dtype: np.dtype) -> NDArray[Any]:
     return narrowed.astype(dtype)
 
 
-def _create_accumulators(layout: ChunkLayout, index: int) -> list[NDArray[Any]]:
-    """Return each segment's identity element: +0.0 for a sum, the dtype's minimum for a maximum."""
-    accumulators = []
-    for segment in layout.get_segments(index):
-        dtype = NUMPY_DTYPES[segment.dtype]
-        identity = np.iinfo(dtype).min if dtype.kind == "i" else 0
-        accumulator_dtype = np.float64 if dtype in FLOAT_DTYPES else dtype
-        accumulators.append(np.full(segment.byte_count // dtype.itemsize, identity, accumulator_dtype))
-    return accumulators
-
-
-def _accumulate_values(accumulator: NDArray[Any], values: NDArray[Any]) -> None:
-    operation = np.add if accumulator.dtype == np.float64 else np.maximum
-    operation(accumulator, values, out=accumulator)
+def _create_accumulators(layout: ChunkLayout, index: int, base: Buffer) -> list[_FloatSum | IntegerTally]:
+    tallies = create_tallies(layout, index, base)
+    segments = enumerate(layout.view_chunk(index, base))
+    return [tallies.get(segment_index) or _FloatSum(values) for segment_index, values in segments]

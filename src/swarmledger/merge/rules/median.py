@@ -1,7 +1,7 @@
 """The lower weighted median, per coordinate.
 
 Floats: the smallest value whose cumulative sample count is at least half of the total, with -0.0 below +0.0. The
-result is the bit pattern of one input. Integers and booleans: the element-wise maximum.
+result is the bit pattern of one input. Integers and booleans follow `integers.py`.
 
 A median of group medians is not the median, so there is exactly one partial result: the merged chunk.
 """
@@ -13,24 +13,34 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge.layout import ChunkLayout
+from swarmledger.merge.rules.integers import create_tallies
 from swarmledger.merge.rules.interface import MergeInput
-from swarmledger.merge.schema import FLOAT_DTYPES, Buffer
+from swarmledger.merge.schema import Buffer
 
 # Bounds the temporary arrays, which take 16 bytes per coordinate and input.
 _BLOCK_COORDINATE_COUNT = 1024
 
 
 class MedianRule:
-    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer | None) -> bytes:
+    def reduce_group(self, layout: ChunkLayout, index: int, inputs: Iterable[MergeInput], base: Buffer) -> bytes:
         chunks, sample_counts = [], []
         for merge_input in inputs:
             chunks.append(layout.view_chunk(index, bytes(merge_input.data)))
             sample_counts.append(merge_input.sample_count)
         weights = np.array(sample_counts, np.int64)
-        return b"".join(_merge_segment(np.stack(segments), weights).tobytes() for segments in zip(*chunks, strict=True))
+        tallies = create_tallies(layout, index, base)
+        merged = []
+        for segment_index, segments in enumerate(zip(*chunks, strict=True)):
+            if tally := tallies.get(segment_index):
+                for values, sample_count in zip(segments, sample_counts, strict=True):
+                    tally.add_update(values, sample_count)
+                merged.append(tally.compute_result(sum(sample_counts)))
+            else:
+                merged.append(_merge_segment(np.stack(segments), weights))
+        return b"".join(values.tobytes() for values in merged)
 
     def combine_groups(
-        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int
+        self, layout: ChunkLayout, index: int, partials: Iterable[Buffer], total_sample_count: int, base: Buffer
     ) -> bytes:
         chunks = [bytes(partial) for partial in partials]
         if len(chunks) != 1:
@@ -41,8 +51,6 @@ class MedianRule:
 
 def _merge_segment(values: NDArray[Any], weights: NDArray[np.int64]) -> NDArray[Any]:
     """Merge `values`, which has one row per input."""
-    if values.dtype not in FLOAT_DTYPES:
-        return np.asarray(values.max(axis=0))
     bits = values.view(f"<i{values.itemsize}")
     block_starts = range(0, bits.shape[1], _BLOCK_COORDINATE_COUNT)
     return np.concatenate(
