@@ -36,7 +36,13 @@ def count_dimensions(entry: Mapping[str, Any], name: str, shape: Sequence[int]) 
     """Return the number of dimensions that decides whether a tensor is rounded as a matrix."""
     if entry.get("format_version", 2) < 3:  # An entry of an earlier format does not report it.
         return len(shape)
-    return 1 if re.split(r"[._/]", name)[-1] in ("var", "variance") else sum(length > 1 for length in shape)
+    ndim = sum(length > 1 for length in shape)
+    return min(ndim, 1) if re.split(r"[._/]", name)[-1] in ("var", "variance") else ndim
+
+
+def needs_vote(entry: Mapping[str, Any], dtype: np.dtype, ndim: int) -> bool:
+    """Return whether an integer or boolean tensor changes only with most updates. A counter does not."""
+    return entry.get("format_version", 2) >= 3 and not (dtype == np.int64 and ndim == 0)
 
 
 def sort_tensor_names(model: Mapping[str, Array]) -> list[str]:
@@ -54,7 +60,12 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     if entry.get("secure_aggregation"):
         raise ValueError("the entry has secure_aggregation, whose merge is in reference_ring.py")
     if base.dtype.kind in "iub":
-        return np.asarray(np.max(list(updates), axis=0))
+        values = np.stack(list(updates))
+        if not needs_vote(entry, base.dtype, ndim):
+            return np.asarray(values.max(axis=0))
+        is_changed = values != base
+        maxima = np.where(is_changed, values, values.min(axis=0)).max(axis=0)
+        return np.where(2 * is_changed.sum(axis=0) > len(values), maxima, base)
     rule_name = entry.get("merge", "mean")  # Version 0.1 reports no settings with an entry.
     if rule_name == "median":
         return select_median(np.stack(list(updates)), [fields["sample_count"] for fields in entry["updates"]])

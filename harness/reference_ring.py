@@ -12,15 +12,25 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from harness.reference_merge import Array, add_difference, count_dimensions, merge_model, quantize, sort_tensor_names
+from harness.reference_merge import (
+    Array,
+    add_difference,
+    count_dimensions,
+    merge_model,
+    needs_vote,
+    quantize,
+    sort_tensor_names,
+)
 
 WIDE_CODE_UNIT = 2**41
+VOTE_UNIT = 2**80
 
 
 class Run(NamedTuple):
     """The flat elements `start` to `stop` of a tensor. `position` is as in `merge_slice`, for element `start`.
 
     `segment` indexes the scale's `steps` for a matrix, and `vector` its `vector_steps` for another float tensor.
+    For integers and booleans, `has_votes` is the result of `needs_vote`.
     """
 
     start: int
@@ -28,6 +38,7 @@ class Run(NamedTuple):
     position: int
     segment: int | None
     vector: int | None
+    has_votes: bool
 
 
 def reproduce_model(
@@ -82,8 +93,9 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
         segment_count = max(1, run_count // span) if is_rotated else 0
         segments = [first_segment + i * segment_count // run_count if is_rotated else None for i in range(run_count)]
         vector = vector_count if is_float and not is_rotated else None
+        has_votes = needs_vote(entry, tensor.dtype, count_dimensions(entry, name, tensor.shape))
         runs[name] = [
-            Run(start, stop, position + start, segment, vector)
+            Run(start, stop, position + start, segment, vector, has_votes)
             for (start, stop), segment in zip(itertools.pairwise(bounds), segments, strict=True)
         ]
         offset, first_segment = offset + tensor.nbytes, first_segment + segment_count
@@ -94,7 +106,8 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
 def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base: Array, values: Array) -> Array:
     """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers."""
     if base.dtype.kind in "iub":
-        return np.asarray(values.astype(object) + 0)
+        integers = values.astype(object) + 0
+        return np.where(values != base, integers + VOTE_UNIT, 0) if run.has_votes else np.asarray(integers)
     if not base.size:
         return np.zeros(0, np.int64)
     scale, weight = entry["ring_scale"], _get_weight(entry, member_name)
@@ -120,6 +133,10 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     """Return the merged elements of one run, given the sum of the listed sites' codes."""
     if not base.size:
         return base
+    if base.dtype.kind in "iub" and run.has_votes:
+        votes = (sums + VOTE_UNIT // 2) // VOTE_UNIT
+        means = -((votes * VOTE_UNIT - sums) // np.maximum(votes, 1))
+        return np.where(2 * votes > len(entry["updates"]), means.astype(base.dtype), base)
     if base.dtype.kind in "iub":
         return (-(-sums // len(entry["updates"]))).astype(base.dtype)
     scale, total_sample_count = entry["ring_scale"], sum(fields["sample_count"] for fields in entry["updates"])

@@ -16,6 +16,7 @@ import msgspec
 import safetensors.numpy
 
 from harness.reference_ring import reproduce_model
+from simulator.contributions import ContributionChecker, Term
 from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
 from simulator.reference import Tensors, compute_distance
@@ -23,7 +24,7 @@ from simulator.site import Site
 from simulator.unmasking import UnmaskingChecker
 from swarmledger.consensus.acceptor import VoterState
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.entry import Ballot, CommittedEntry, Decision, Entry, ExclusionReason, Position
+from swarmledger.ledger.entry import Ballot, CommittedEntry, Decision, Entry, ExclusionReason, Position, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, Revert
 from swarmledger.ledger.history import History
@@ -67,6 +68,7 @@ class Checker:
         self._start_rounds: dict[Site, int] = {}
         self._chosen_hashes: dict[Position, bytes] = {}
         self._median_distance = 0.0
+        self._contributions = ContributionChecker(self.counters)
         self._unmasking = UnmaskingChecker(self.counters)
 
     @property
@@ -159,6 +161,8 @@ class Checker:
     def _record_decision(self, decision: Decision) -> None:
         self._check_choice(decision.position, hash_value(decision))
         if decision.position == self.state.position:
+            if decision.masked_list:
+                self._check_contributions(decision.masked_list.updates)
             self.history.append_decision(decision)
             self._unmasking.record_decision(decision)
             self.counters["decisions"] += 1
@@ -169,6 +173,8 @@ class Checker:
             self._record_decision(decision)
         self._check_choice(entry.position, hash_value(entry))
         self._check_selection(entry)
+        if entry.updates and not self.state.masked_list:
+            self._check_contributions(entry.updates)
         self.models.append(self._recompute_merge(entry))
         next_keys = self._compute_next_members(entry)
         self._check_durability(entry, next_keys)
@@ -207,13 +213,27 @@ class Checker:
         if merged := sorted(update.distance for update in entry.updates):
             self._median_distance = merged[(len(merged) - 1) // 2] or self._median_distance
 
+    def _get_submission(self, update: UpdateHeader) -> Submission:
+        round_number = self.state.round + 1
+        submission = self.submissions.get(update.update_hash)
+        sample_count = update.reported_sample_count or update.sample_count
+        expected = update.signer, round_number, self.state.model_hash, sample_count
+        if submission is None or submission[:4] != expected or update.signer not in self.member_keys[-1]:
+            raise Violation("merge", f"round {round_number} lists a refused, stale or non-member update")
+        if update.sample_count != sample_count:
+            self.counters["reweighted updates"] += 1
+            if ExclusionReason.REPEATED_UPDATE not in dict(self.entries[self.state.round].excluded).values():
+                raise Violation("merge", f"round {round_number} changes a sample count without repeated updates")
+        return submission
+
+    def _check_contributions(self, updates: tuple[UpdateHeader, ...]) -> None:
+        terms = {update.signer: Term(self._get_submission(update).tensors, update.sample_count) for update in updates}
+        self._contributions.check_list(self.state, self.models[-1], terms)
+
     def _recompute_merge(self, entry: Entry) -> Tensors:
         state, base, updates = self.state, self.models[-1], []
         for update in entry.updates:
-            submission = self.submissions.get(update.update_hash)
-            expected = update.signer, entry.round, state.model_hash, update.sample_count
-            if submission is None or submission[:4] != expected or update.signer not in self.member_keys[-1]:
-                raise Violation("merge", f"entry {entry.round} lists a refused, stale or non-member update")
+            submission = self._get_submission(update)
             distance = compute_distance(submission.tensors, base)
             if state.settings.secure_aggregation:
                 distance += -distance % 2.0 ** (math.frexp(distance)[1] - 8)

@@ -67,12 +67,17 @@ class ContributionChecker:
         repeated_keys = {
             key
             for key in new.contributors & earlier.contributors
-            if all(np.array_equal(values, earlier.terms[key].tensors[name]) for name, values in new.terms[key].tensors.items())
+            if all(
+                np.array_equal(values, earlier.terms[key].tensors[name])
+                for name, values in new.terms[key].tensors.items()
+            )
         }
         for factor in {new.weights[key] / earlier.weights[key] for key in repeated_keys}:
             self._counters["differences of sums with repeated updates"] += 1
             cancelled_keys = {
-                key for key in repeated_keys if math.isclose(new.weights[key], factor * earlier.weights[key], rel_tol=0.02)
+                key
+                for key in repeated_keys
+                if math.isclose(new.weights[key], factor * earlier.weights[key], rel_tol=0.02)
             }
             if 0 < (count := len((new.contributors | earlier.contributors) - cancelled_keys)) < required_count:
                 message = f"round {state.round + 1} reveals a difference of {count} of {required_count}"

@@ -14,7 +14,7 @@ import click
 import msgspec
 
 from swarmledger.consensus.proposer import Proposer, VoterReport
-from swarmledger.ledger import ranking
+from swarmledger.ledger import contributions, ranking
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.keep_best import BestModels
@@ -168,6 +168,19 @@ def plant_worst_model_kept() -> None:
         return find_winner(first, second, "min" if mode == "max" else "max")
 
 
+def plant_statistics_counted() -> None:
+    """An update that changes only BatchNorm statistics counts toward `min_updates`."""
+
+    @_wrap_function(contributions, "find_contributors")
+    def ignore_matrices(_: Any, updates: Any, settings: Any) -> Any:
+        return {update.signer for update in updates if update.distance}
+
+
+def plant_earlier_sums_forgotten() -> None:
+    """A site declares no earlier sum from the same base model."""
+    _wrap_function(submission, "list_earlier_sums")(lambda *arguments: [])
+
+
 PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "vote_before_fsync": plant_vote_before_fsync,
     "model_without_fsync": plant_model_without_fsync,
@@ -178,6 +191,8 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "rolled_back_disk_trusted": plant_rolled_back_disk_trusted,
     "rebooted_disk_trusted": plant_rebooted_disk_trusted,
     "accepted_entry_ignored": plant_accepted_entry_ignored,
+    "statistics_counted": plant_statistics_counted,
+    "earlier_sums_forgotten": plant_earlier_sums_forgotten,
     "sealed_list_unmasked": plant_sealed_list_unmasked,
     "evaluation_replaces_metrics": plant_evaluation_replaces_metrics,
     "prune_before_scores": plant_prune_before_scores,

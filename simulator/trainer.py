@@ -31,9 +31,7 @@ _REPEAT_PROBABILITY = 0.9
 
 
 class Trainer:
-    def __init__(
-        self, site: Site, peer: Peer, checker: Checker, stragglers: list[Site], schedule: Schedule
-    ) -> None:
+    def __init__(self, site: Site, peer: Peer, checker: Checker, stragglers: list[Site], schedule: Schedule) -> None:
         self._site = site
         self._peer = peer
         self._checker = checker

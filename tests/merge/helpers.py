@@ -33,7 +33,7 @@ def split_chunks(layout, arrays):
 def merge_models(rule, groups, base=None):
     """Merge `groups`, each a list of (arrays, sample_count, distance), chunk by chunk. Return the data section."""
     layout = create_layout(groups[0][0][0])
-    base_chunks = split_chunks(layout, base) if base else [None] * layout.chunk_count
+    base_chunks = split_chunks(layout, base or groups[0][0][0])
     chunked = [[(split_chunks(layout, arrays), *fields) for arrays, *fields in group] for group in groups]
     total_sample_count = sum(sample_count for group in groups for _, sample_count, _ in group)
     merged = []
@@ -44,7 +44,7 @@ def merge_models(rule, groups, base=None):
             )
             for group in chunked
         ]
-        merged.append(rule.combine_groups(layout, index, iter(partials), total_sample_count))
+        merged.append(rule.combine_groups(layout, index, iter(partials), total_sample_count, base_chunk))
     return b"".join(merged)
 
 

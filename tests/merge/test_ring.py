@@ -197,14 +197,27 @@ def test_dither_keeps_frozen_matrices_and_rare_changes_of_16_bit_matrices(dtype_
     assert np.mean(model["w"] == changed) > 0.99 and np.mean((model["w"] == changed)[changed != base["w"]]) > 0.9
 
 
-def test_integers_take_the_mean_rounded_up_and_booleans_the_disjunction():
-    def create_model(counter, flags):
-        extremes = {"max": np.array(2**64 - 1, "u8"), "min": np.array([-(2**63), 2**63 - 1])}
-        return {"counter": np.array([counter, -counter]), "flags": np.array(flags, bool)} | extremes
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"])
+def test_integers_change_with_most_updates_to_the_mean_of_the_changed_values(dtype):
+    low, high = np.iinfo(dtype).min, np.iinfo(dtype).max
+    rows = [
+        [1, 1, 1, 1, 1],
+        [1, 10, 10, low, high],
+        [1, 1, 20, low, high],
+        [9, 13, 31, 1, high],
+        [1, 12, 21, low, high],
+    ]
+    base, *updates, expected = ({"values": np.array(row, dtype)} for row in rows)
+    assert get_bytes(RingRound(base, updates, [1, 1000, 1]).merge_updates()) == get_bytes(expected)
 
-    updates = [create_model(10, [0, 1, 0]), create_model(20, [0, 0, 0]), create_model(31, [0, 0, 1])]
-    model = RingRound(create_model(0, [1, 0, 1]), updates, [1, 1000, 1]).merge_updates()
-    assert get_bytes(model) == get_bytes(create_model(21, [0, 1, 1]) | {"counter": np.array([21, -20])})
+
+def test_booleans_take_the_majority_and_a_counter_the_mean_of_all_updates():
+    def create_model(counter, flags):
+        return {"counter": np.array(counter), "flags": np.array(flags, bool)}
+
+    updates = [create_model(10, [1, 1, 0, 0]), create_model(0, [0, 1, 1, 0]), create_model(0, [0, 0, 1, 1])]
+    model = RingRound(create_model(0, [0, 0, 1, 1]), updates, [1, 1000, 1]).merge_updates()
+    assert get_bytes(model) == get_bytes(create_model(4, [0, 1, 1, 0]))
 
 
 def test_a_payload_has_two_bytes_per_parameter():

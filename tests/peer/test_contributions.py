@@ -98,6 +98,36 @@ def test_exact_repetition_of_a_whole_sum_is_merged(create_cluster):
     assert [update["sample_count"] for update in repeated["updates"]] == [100] * 3
 
 
+@pytest.mark.parametrize("settings", [{}, {"compression": "int8"}, {"merge": "median"}, {"secure_aggregation": True}])
+def test_one_site_cannot_change_an_index_or_a_mask_and_counters_advance(create_cluster, settings):
+    base = WEIGHTS | {"index": np.arange(4), "mask": np.array([True, False]), "num_batches_tracked": np.array(0)}
+    changes = {"index": np.array([3, 2, 1, 0]), "mask": np.array([False, True])}
+    cluster = create_cluster(3, weights=base, min_updates=3, **SETTINGS, **settings)
+    for round_number, changing_count, expected in ((1, 1, base), (2, 2, changes)):
+        model = load_model(cluster[0], round_number - 1)
+        updates = []
+        for index, (peer, sample_count) in enumerate(zip(cluster, [5, 1000, 1000], strict=True)):
+            integers = {name: (changes if index < changing_count else base)[name] for name in changes}
+            updates.append(compute_update(model, peer.name, round_number) | integers)
+            submit_weights(peer, round_number, updates[-1], sample_count)
+        cluster.wait_for_round(round_number)
+        merged = load_model(cluster[0], round_number)
+        assert all(merged[name].tolist() == expected[name].tolist() for name in changes)
+        assert merged["num_batches_tracked"] == round_number
+        reference = reproduce_model(cluster[0].get_entry(round_number), model, updates)
+        assert safetensors.numpy.save(reference) == safetensors.numpy.save(merged)
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_small_change_of_a_matrix_counts_beside_a_large_change_of_statistics(create_cluster, is_secure):
+    base = {"weight": np.zeros((4, 4), np.float32), "running_var": np.ones(4, np.float32)}
+    cluster = create_cluster(3, weights=base, min_updates=3, secure_aggregation=is_secure, **SETTINGS)
+    for peer, variance in zip(cluster, [1e2, 1e3, 1e4], strict=True):
+        submit_weights(peer, 1, compute_update(base, peer.name, 1) | {"running_var": np.full(4, variance, np.float32)})
+    cluster.wait_for_round(1)
+    assert len(cluster[0].get_entry(1)["updates"]) == 3
+
+
 @pytest.mark.parametrize("is_secure", [False, True])
 def test_site_that_counts_voxels_is_excluded_in_its_first_round(create_cluster, is_secure):
     cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=is_secure, **SETTINGS)

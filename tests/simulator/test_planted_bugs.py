@@ -19,6 +19,8 @@ BROKEN_INVARIANTS = {
     "rolled_back_disk_trusted": "lost_vote",
     "rebooted_disk_trusted": "lost_vote",
     "accepted_entry_ignored": "agreement",
+    "statistics_counted": "contributions",
+    "earlier_sums_forgotten": "contributions",
     "sealed_list_unmasked": "unmasking",
     "evaluation_replaces_metrics": "lost_evaluation",
     "prune_before_scores": "retention",

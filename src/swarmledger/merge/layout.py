@@ -49,8 +49,8 @@ class Segment(NamedTuple):
 
 
 def is_counter(spec: TensorSpec) -> bool:
-    """Return whether `spec` has the dtype and the shape of BatchNorm's `num_batches_tracked`."""
-    return spec.dtype == "I64" and not spec.shape
+    """Return whether `spec` is a single int64, like BatchNorm's `num_batches_tracked`."""
+    return spec.dtype == "I64" and math.prod(spec.shape) == 1
 
 
 class ChunkLayout(ABC):

@@ -72,13 +72,19 @@ get_exact_layout = functools.lru_cache(maxsize=4)(_ExactLayout)
 
 
 def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, base: Buffer, total: float) -> float:
-    """Return the part of a chunk's `total` squared distance that is due to its matrices. Rounding error counts as 0."""
+    """Return the part of a chunk's `total` squared distance that is due to its matrices."""
     exact_layout = get_exact_layout(layout)
     if not exact_layout.parts[index].runs:
         return 0.0
     exact, exact_base = (exact_layout.extract_exact_part(index, data) for data in (chunk, base))
     remainder = total - compute_squared_distance(exact_layout, index, exact, exact_base) if exact else total
-    return remainder if remainder > 1e-9 * total else 0.0
+    if not exact or remainder > 1e-6 * total:
+        return remainder
+    # The subtraction cannot tell a small change of the matrices from none, which the contribution rule must.
+    matrices = bytearray(chunk)
+    for part in exact_layout.parts[index].exact_slices:
+        matrices[part] = memoryview(base)[part]
+    return compute_squared_distance(layout, index, matrices, base)
 
 
 class QuantizedCodec:

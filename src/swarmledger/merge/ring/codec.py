@@ -94,7 +94,7 @@ class RingCodec:
             peaks.append(self._measure_peak(codes[run.code_range], kernel_input, energies[run_index], factor))
         differences = self._subtract_vectors(index, chunk, base)
         vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
-        payload = self._pack_payload(index, chunk, codes, differences, sample_count, scale) if scale else None
+        payload = self._pack_payload(index, chunk, base, codes, differences, sample_count, scale) if scale else None
         return MeasuredChunk(Measurement(energies, peaks, vector_peaks), squared_distance, payload)
 
     def summarize(self, measurements: Sequence[Measurement]) -> bytes:
@@ -132,7 +132,7 @@ class RingCodec:
         codes = self._allocate_codes(index)
         for run in self._ring_layout.matrix_runs[index]:
             self._encode_run(codes[run.code_range], _dither_run(run, chunk, base), weight / scale.steps[run.segment])
-        return self._pack_payload(index, chunk, codes, self._subtract_vectors(index, chunk, base), weight, scale)
+        return self._pack_payload(index, chunk, base, codes, self._subtract_vectors(index, chunk, base), weight, scale)
 
     def combine_sums(
         self,
@@ -215,6 +215,7 @@ class RingCodec:
         self,
         index: int,
         chunk: Buffer,
+        base: Buffer,
         codes: NDArray[np.int32],
         vector_differences: Mapping[int, NDArray[np.float64]],
         weight: float,
@@ -223,7 +224,9 @@ class RingCodec:
         wide_codes = np.zeros(self._ring_layout.count_wide_lanes(index) + 1, np.int64)
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is None:
-                wide_codes[run.lane_range] = vectors.encode_integers(_view_vector(run, chunk))
+                wide_codes[run.lane_range] = vectors.encode_integers(
+                    _view_vector(run, chunk), _view_vector(run, base), is_counter=run.is_counter
+                )
             else:
                 factor = weight / scale.vector_steps[run.vector]
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge import native
-from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.layout import ModelLayout, is_counter
 from swarmledger.merge.quantization import is_quantized
 from swarmledger.merge.ring.vectors import count_wide_lanes
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, TensorSpec, compute_tensor_size
@@ -38,6 +38,7 @@ class VectorRun(NamedTuple):
     byte_range: slice
     lane_range: slice
     vector: int | None
+    is_counter: bool
 
 
 class RingLayout:
@@ -98,7 +99,7 @@ class RingLayout:
         for index, byte_range in byte_ranges.items():
             first_lane = self.count_wide_lanes(index)
             lane_range = slice(first_lane, first_lane + count_wide_lanes(dtype, _count_elements(spec, byte_range)))
-            self.vector_runs[index].append(VectorRun(dtype, byte_range, lane_range, vector))
+            self.vector_runs[index].append(VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec)))
         self.vector_count += vector is not None
 
 

@@ -1,8 +1,8 @@
 """The wide codes of the tensors that are not rotated: float vectors and scalars, integers and booleans.
 
 A float's code is its dithered, weighted difference in fixed point, truncated toward zero. Neither step changes the sign
-of a value, so a variance that is non-negative at every site stays so. An integer's code is its value, in two lanes if
-it has 64 bits. A sum does not reveal a maximum, so integers merge to their mean, rounded up, which for booleans is OR.
+of a value, so a variance that is non-negative at every site stays so. Integers and booleans follow the vote of
+`rules/integers.py`. A sum does not reveal a maximum, so they take the mean of the changed values, rounded up.
 """
 
 import hashlib
@@ -24,10 +24,12 @@ _DITHER_WIDTH = 1 - 2.0**-16
 # A float takes two lanes, because the variances in one tensor can differ by a factor of 10^10.
 _HIGH_LANE_UNIT = float(MAX_WIDE_CODE + 1)
 MAX_FLOAT_CODE = MAX_WIDE_CODE * _HIGH_LANE_UNIT
+# The sum of 1,280 integers of up to 16 bits is below half of this, so their lane also has room for the votes.
+_VOTE_UNIT = 2**30
 
 
 def count_wide_lanes(dtype: np.dtype, element_count: int) -> int:
-    return element_count * (2 if dtype in FLOAT_DTYPES or dtype.itemsize == 8 else 1)
+    return element_count * (2 if dtype in FLOAT_DTYPES else {1: 1, 2: 1, 4: 2, 8: 3}[dtype.itemsize])
 
 
 def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise_bits: int) -> NDArray[np.float64]:
@@ -63,15 +65,26 @@ def merge_floats(sums: NDArray[np.int64], base: NDArray[Any], factor: float) -> 
     return np.where(differences == 0, base, round_once(merged, base.dtype))
 
 
-def encode_integers(values: NDArray[Any]) -> NDArray[np.int64]:
-    if values.itemsize == 8:
-        return np.concatenate([values >> 32, values & 0xFFFFFFFF]).astype(np.int64)
-    return values.astype(np.int64)
+def encode_integers(values: NDArray[Any], base: NDArray[Any], *, is_counter: bool) -> NDArray[np.int64]:
+    """Return a vote for each changed element, and its value. An unchanged element is 0 in all of its lanes."""
+    votes = ((values != base) | is_counter).astype(np.int64)
+    if values.itemsize <= 2:
+        return np.asarray(votes * (values.astype(np.int64) + _VOTE_UNIT))
+    parts = [values >> 32, values & 0xFFFFFFFF] if values.itemsize == 8 else [values]
+    return np.concatenate([votes, *(votes * part.astype(np.int64) for part in parts)])
 
 
 def merge_integers(sums: NDArray[np.int64], base: NDArray[Any], update_count: int) -> NDArray[Any]:
+    lane_sums = sums.reshape(-1, len(base))
+    votes = lane_sums[0]
+    value_sums = lane_sums[-1]
+    if base.itemsize <= 2:
+        votes = (sums + _VOTE_UNIT // 2) // _VOTE_UNIT
+        value_sums = sums - votes * _VOTE_UNIT
+    divisors = np.maximum(votes, 1)
     high_means = np.zeros(len(base), np.int64)
     if base.itemsize == 8:
-        high_means, remainders = np.divmod(sums[: len(base)], update_count)
-        sums = (remainders << 32) + sums[len(base) :]
-    return np.asarray((high_means << 32) - (-sums // update_count)).astype(base.dtype)
+        high_means, remainders = np.divmod(lane_sums[1], divisors)
+        value_sums = (remainders << 32) + value_sums
+    means = ((high_means << 32) - (-value_sums // divisors)).astype(base.dtype)
+    return np.where(2 * votes > update_count, means, base)
