@@ -63,10 +63,10 @@ def test_integers_and_booleans_change_only_with_most_updates(rule_name, dtype, b
 
 @pytest.mark.parametrize("rule_name", RULE_NAMES)
 def test_counter_takes_the_maximum_also_if_one_site_advances_it(rule_name):
-    base = {"a": np.zeros(1, "u8"), "b": np.zeros(130, "i8"), "counter": np.array(4), "d": np.zeros(1, "i8")}
+    base = {"a": np.zeros(1, "u8"), "b": np.zeros(130, "i8"), "counter": np.array(4), "d": np.zeros(2, "i8")}
     advanced = {name: np.asarray(values + 5) for name, values in base.items()}
     merged = merge_models(create_rule(rule_name, 1.0), [[(base, 9, 0.0), (advanced, 1, 0.0), (base, 9, 0.0)]], base)
-    assert np.frombuffer(merged, "i8").tolist() == [0] * 131 + [9, 0]
+    assert np.frombuffer(merged, "i8").tolist() == [0] * 131 + [9, 0, 0]
 
 
 def test_median_is_the_lower_weighted_median():
