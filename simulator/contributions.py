@@ -47,7 +47,7 @@ class ContributionChecker:
         if not settings.secure_aggregation:
             return
         min_group_updates = max(3, min(min_updates, member_count // state.members.group_count // 2 + 2))
-        groups = collections.defaultdict(dict[bytes, Term])
+        groups: dict[int, dict[bytes, Term]] = collections.defaultdict(dict)
         for key, term in terms.items():
             groups[state.members.get_group_index(key)][key] = term
         sums = [total, *(_create_sum(state, base, group) for group in groups.values() if len(groups) > 1)]
