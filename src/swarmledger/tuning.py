@@ -109,6 +109,13 @@ SLICE_BYTES = 64 * KIB
 # Half of the limit of a link's TLS keys, which leaves time to replace the link.
 RENEWAL_BYTES = 128 * 1024 * MIB
 
+# A call to a failed member, and the probe of a hung disk, end before the leader gives up on the round's progress.
+assert DISK_PROBE_DELAY_TIMEOUTS + DISK_PROBE_TIMEOUTS < STALL_TIMEOUTS < ROUND_STALL_TIMEOUTS
+# A delayed leader resigns before the members suspect it, so that its successor need not depose it.
+assert DELAYED_LEADER_TIMEOUTS < LATE_TIMEOUTS
+# The shortest failure timeout spans two heartbeats, and ends before a handshake does.
+assert 2 * MAX_HEARTBEAT_SECONDS <= MIN_FAILURE_TIMEOUT_SECONDS < HANDSHAKE_TIMEOUT_SECONDS
+
 # Transfers.
 
 # A smaller model mostly fills socket buffers, so its upload says nothing about the link, and it needs no probe.
@@ -148,6 +155,15 @@ SCHEDULER_TICK_SECONDS = 0.1
 # A failed transfer is retried after a delay that doubles within this range.
 RETRY_SECONDS_RANGE = 0.025, 1.0
 
+# The smallest window holds the requests that keep one source busy.
+assert MIN_SOURCE_REQUEST_COUNT * EFFICIENT_REQUEST_BYTES <= MIN_WINDOW_BYTES < MAX_WINDOW_BYTES
+assert SLICE_BYTES <= MIN_BACKFILL_WINDOW_BYTES <= MIN_WINDOW_BYTES
+assert PACING_GAIN_RANGE[0] < 1 < PACING_GAIN_RANGE[1]
+# A probe has several samples, and a sample is longer than the bursts that the pacer allows.
+assert QUEUE_SECONDS < RATE_SAMPLE_SECONDS < PROBE_SECONDS / 2
+# A failed transfer is retried before its source could count as offline.
+assert RETRY_SECONDS_RANGE[0] < RETRY_SECONDS_RANGE[1] < MIN_FAILURE_TIMEOUT_SECONDS
+
 # The round's memory and threads.
 
 # For this site's encoded update, and again for an owner's inputs. The rest goes to temporary files.
@@ -162,6 +178,8 @@ INLINE_WORK_BYTES = 128 * KIB
 BLOCKING_THREAD_COUNT = 8
 # For how many rounds a trainer can ask what became of its update.
 REMEMBERED_ROUND_COUNT = 1024
+
+assert INLINE_WORK_BYTES < WORK_BATCH_BYTES < SCRATCH_MEMORY_BYTES
 
 # The ledger.
 
@@ -193,3 +211,7 @@ MAX_BACKFILL_DOWNLOAD_COUNT = 16
 # The scrub verifies one model per interval. The rate keeps its reads negligible, and the range limits the interval.
 SCRUB_BYTES_PER_SECOND = 1e5
 SCRUB_INTERVAL_RANGE_SECONDS = 5.0, 300.0
+
+# A deadline waits only for a download that can still end within the rounds of a catch-up.
+assert MAX_AWAITED_DOWNLOAD_INTERVALS < CATCH_UP_ROUND_COUNT
+assert SCRUB_INTERVAL_RANGE_SECONDS[0] < SCRUB_INTERVAL_RANGE_SECONDS[1]

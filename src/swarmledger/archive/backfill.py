@@ -9,8 +9,8 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ModelId
-from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Job
 from swarmledger.storage.database import Database
 from swarmledger.tuning import BACKFILL_BYTES, FREE_SPACE_MARGIN_BYTES, MAX_BACKFILL_DOWNLOAD_COUNT
 
@@ -27,17 +27,15 @@ class Backfill:
         store: ModelStore,
         replicas: ModelCopyTracker,
         download_model: DownloadModel,
-        runtime: Runtime,
-        tasks: Tasks,
+        context: TaskContext,
     ) -> None:
         self._history = history
         self._database = database
         self._store = store
         self._replicas = replicas
         self._download_model = download_model
-        self._runtime = runtime
-        self._tasks = tasks
-        self._job = Job(tasks, lambda: None)
+        self._context = context
+        self._job = Job(context.tasks)
         file_size = store.files.layout.file_size
         self._download_count = min(BACKFILL_BYTES // file_size + 1, MAX_BACKFILL_DOWNLOAD_COUNT)
         # A round takes up to three models: the merged one, this site's update, and the inputs of its chunks.
@@ -50,7 +48,7 @@ class Backfill:
                 self._job.start(self._run_workers(iter(rounds)))
 
     async def _run_workers(self, rounds: Iterator[int]) -> None:
-        workers = (self._tasks.start_task(self._download_models(rounds)) for _ in range(self._download_count))
+        workers = (self._context.tasks.start_task(self._download_models(rounds)) for _ in range(self._download_count))
         await asyncio.gather(*workers)
 
     async def _download_models(self, rounds: Iterator[int]) -> None:
@@ -58,14 +56,14 @@ class Backfill:
             if not (self._is_needed(round_number) and self._replicas.list_holders(round_number)):
                 continue
             try:
-                if await self._runtime.run_blocking(self._store.files.get_free_bytes) < self._required_bytes:
+                if await self._context.runtime.run_blocking(self._store.files.get_free_bytes) < self._required_bytes:
                     return
-                model = await self._runtime.run_blocking(functools.partial(self._read_model_id, round_number))
+                model = await self._context.runtime.run_blocking(functools.partial(self._read_model_id, round_number))
                 if self._is_needed(round_number):
                     get_holders = functools.partial(self._replicas.list_holders, round_number)
                     await self._download_model(round_number, model, get_holders)
             except TRANSIENT_ERRORS as error:
-                self._tasks.on_transient_error(error)
+                self._context.tasks.on_transient_error(error)
 
     def _is_needed(self, round_number: int) -> bool:
         return self._store.missing.get(round_number) not in (None, self._history.state.model_hash)

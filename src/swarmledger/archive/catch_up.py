@@ -1,7 +1,5 @@
 """Fetches the newest committed model while rounds keep closing. journal/catch-up.md has the reason for each rule."""
 
-from collections.abc import Callable
-
 from swarmledger import tuning
 from swarmledger.archive.download import Download, DownloadState
 from swarmledger.archive.downloader import Downloader
@@ -9,7 +7,8 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.protocol.messages import ModelId
-from swarmledger.runtime.tasks import RETRY_SECONDS, Tasks
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import RETRY_SECONDS
 
 
 class CatchUp:
@@ -20,8 +19,7 @@ class CatchUp:
         history: History,
         store: ModelStore,
         downloader: Downloader,
-        tasks: Tasks,
-        get_timeout_seconds: Callable[[], float],
+        context: TaskContext,
     ) -> None:
         self.download: Download | None = None
         self.download_seconds: float | None = None
@@ -30,8 +28,7 @@ class CatchUp:
         self._store = store
         self._chunk_count = store.files.layout.chunk_count
         self._downloader = downloader
-        self._get_time = tasks.loop.time
-        self._get_timeout_seconds = get_timeout_seconds
+        self._context = context
         self._recent_models: dict[int, ModelId] = {}
         """The models of the last two rounds."""
         self._retry_at = 0.0
@@ -40,7 +37,7 @@ class CatchUp:
     @property
     def is_progressing(self) -> bool:
         download = self.download
-        return download is not None and download.idle_seconds <= self._get_timeout_seconds()
+        return download is not None and download.idle_seconds <= self._context.get_timeout_seconds()
 
     @property
     def is_link_too_slow(self) -> bool:
@@ -73,14 +70,14 @@ class CatchUp:
         is_current = state.model_hash in self._store.held
         if (download := self.download) is not None and not download.is_running:
             if download.state is DownloadState.FAILED and download.target == self._get_newest_model():
-                self._retry_at = self._get_time() + RETRY_SECONDS
+                self._retry_at = self._context.get_time() + RETRY_SECONDS
             self.download = download = None
             self._discarded_chunk_count = 0
         if download is not None:
             self._measure_download(download)
             if is_current or (is_far_behind and not download.received_chunk_count):
                 download.cancel()
-        if is_current or is_far_behind or self._get_time() < self._retry_at:
+        if is_current or is_far_behind or self._context.get_time() < self._retry_at:
             return
         if download is None or self._should_switch(download):
             self._discarded_chunk_count += download.received_chunk_count if download else 0
@@ -120,7 +117,7 @@ class CatchUp:
         is_retained = download.target is not None and download.target.model_hash in self._history.retained
         if not is_retained and download.state is DownloadState.FETCHING_MANIFEST:
             return True
-        timeout_seconds = self._get_timeout_seconds()
+        timeout_seconds = self._context.get_timeout_seconds()
         if is_retained and download.received_chunk_count:
             return download.idle_seconds > timeout_seconds
         return download.idle_seconds > timeout_seconds / tuning.HEARTBEATS_PER_TIMEOUT
@@ -128,7 +125,7 @@ class CatchUp:
     def _measure_download(self, download: Download) -> None:
         """The first chunks share the link with those of a cancelled download, so an earlier rate is the better one."""
         has_enough_samples = self.download_seconds is None or 10 * download.received_chunk_count >= self._chunk_count
-        if has_enough_samples and (rate := download.meter.get_rate(self._get_time())):
+        if has_enough_samples and (rate := download.meter.get_rate(self._context.get_time())):
             self.download_seconds = self._chunk_count / rate
 
     def _replace_download(self, download: Download) -> None:

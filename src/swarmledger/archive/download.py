@@ -15,8 +15,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
-from swarmledger.runtime.tasks import Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transfer.assembly import ModelAssembly
 from swarmledger.transfer.bandwidth import RateMeter
@@ -58,9 +57,7 @@ class DownloadServices(NamedTuple):
     store: ModelStore
     scheduler: TransferScheduler
     decoder: ChunkDecoder
-    tasks: Tasks
-    runtime: Runtime
-    on_change: Callable[[], None]
+    context: TaskContext
 
 
 class Download:
@@ -92,7 +89,7 @@ class Download:
         self.max_idle_seconds = 0.0
         """The longest wait for the holders of `target` so far."""
         self._services = services
-        self._get_time = services.tasks.loop.time
+        self._get_time = services.context.get_time
         self._find_holders = find_holders
         self._manifest = b""
         self._sources: Mapping[int, Key] = {}
@@ -100,9 +97,9 @@ class Download:
         self._assembly: ModelAssembly | None = None
         fetch_batch = functools.partial(plan.fetch_batch, self)
         self._transfer = Transfer(priority, plan.chunk_bytes, fetch_batch, self.list_holders)
-        self._task: asyncio.Task[None] | None = services.tasks.start_task(self._run_plan(plan, file_lock))
+        self._task: asyncio.Task[None] | None = services.context.tasks.start_task(self._run_plan(plan, file_lock))
         self._task.add_done_callback(self._finish_task)
-        self.ended: asyncio.Future[None] = services.tasks.loop.create_future()
+        self.ended: asyncio.Future[None] = services.context.tasks.loop.create_future()
 
     @property
     def is_running(self) -> bool:
@@ -171,8 +168,8 @@ class Download:
         self._manifest = manifest
         content, did_exist = await services.store.open_partial(self.file_name)
         if did_exist and manifest:
-            self.digests = await services.runtime.run_blocking(lambda: content.rewrite_valid_chunks(manifest))
-        self._assembly = assembly = ModelAssembly(content, self.digests, services.tasks, services.runtime)
+            self.digests = await services.context.runtime.run_blocking(lambda: content.rewrite_valid_chunks(manifest))
+        self._assembly = assembly = ModelAssembly(content, self.digests, services.context)
         self.state = DownloadState.FETCHING_CHUNKS
         try:
             self.assign_sources(self._sources)
@@ -187,7 +184,7 @@ class Download:
         self.result = result
         self.state = DownloadState.STORING
         log_phase(self.round_number, "gathered")
-        services.on_change()
+        services.context.on_change()
         return model
 
     async def add_batch(self, batch: ChunkBatch) -> int:

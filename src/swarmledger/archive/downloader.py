@@ -31,7 +31,10 @@ class _ModelPlan:
         if self._target.model_hash not in services.store.held:
             download.begin_manifest()
             manifest = await call_any_source(
-                self._fetch_manifest, download.list_holders, services.scheduler.reply_seconds, services.runtime.random
+                self._fetch_manifest,
+                download.list_holders,
+                services.scheduler.reply_seconds,
+                services.context.runtime.random,
             )
             await download.store_model(await download.assemble_model(manifest))
 
@@ -59,12 +62,10 @@ class Downloader:
         services: DownloadServices,
         client: DataClient,
         find_holders: Callable[[Download], Sequence[Key]],
-        get_timeout_seconds: Callable[[], float],
     ) -> None:
         self._services = services
         self._client = client
         self._find_holders = find_holders
-        self._get_timeout_seconds = get_timeout_seconds
         self._running: dict[str, Download] = {}
         self._file_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
 
@@ -109,7 +110,7 @@ class Downloader:
     ) -> None:
         """Fetch a committed model at the lowest priority. Return when the download has ended or stalled."""
         own_download = None
-        timeout_seconds = self._get_timeout_seconds()
+        timeout_seconds = self._services.context.get_timeout_seconds()
         if (download := self._running.get(target.model_hash.hex())) is None:
             download = own_download = self.start_model_download(round_number, target, Priority.BACKFILL, get_holders)
             download.mark_committed()
@@ -124,4 +125,4 @@ class Downloader:
         if self._running.get(download.file_name) is download:
             del self._running[download.file_name]
         self._services.store.active_partials.remove(download.file_name)
-        self._services.on_change()
+        self._services.context.on_change()

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.history import History
-from swarmledger.runtime.tasks import Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Job
 from swarmledger.storage.database import Database
 from swarmledger.storage.history import is_snapshot_due, prepare_snapshot
 from swarmledger.storage.models import LOST_MODELS_NAME
@@ -26,9 +26,7 @@ class DiskMaintenance:
         history: History,
         store: ModelStore,
         database: Database,
-        runtime: Runtime,
-        tasks: Tasks,
-        get_timeout_seconds: Callable[[], float],
+        context: TaskContext,
         is_space_reserved: Callable[[], bool],
     ) -> None:
         self.free_bytes = store.files.get_free_bytes()
@@ -36,16 +34,16 @@ class DiskMaintenance:
         self._history = history
         self._store = store
         self._database = database
-        self._runtime = runtime
-        self._get_time = tasks.loop.time
-        self._get_timeout_seconds = get_timeout_seconds
+        self._context = context
         self._is_space_reserved = is_space_reserved
         self._required_bytes = store.files.layout.file_size + FREE_SPACE_MARGIN_BYTES
         self._full_until = 0.0
-        self._prune_job, self._sweep_job, self._scrub_job, self._restore_job, self._record_job = (
-            Job(tasks, lambda: None) for _ in range(5)
-        )
-        self._snapshot_job = Job(tasks, lambda: None)
+        self._prune_job = Job(context.tasks)
+        self._sweep_job = Job(context.tasks)
+        self._scrub_job = Job(context.tasks)
+        self._restore_job = Job(context.tasks)
+        self._record_job = Job(context.tasks)
+        self._snapshot_job = Job(context.tasks)
         min_seconds, max_seconds = SCRUB_INTERVAL_RANGE_SECONDS
         self._scrub_seconds = min(min_seconds + store.files.layout.file_size / SCRUB_BYTES_PER_SECOND, max_seconds)
         self._scrub_queue: list[bytes] = []
@@ -54,16 +52,16 @@ class DiskMaintenance:
     @property
     def can_store_model(self) -> bool:
         has_space = self._is_space_reserved() or self.free_bytes >= self._required_bytes
-        return has_space and self._get_time() >= self._full_until
+        return has_space and self._context.get_time() >= self._full_until
 
     def record_full_disk(self) -> None:
-        self._full_until = self._get_time() + self._get_timeout_seconds()
+        self._full_until = self._context.get_time() + self._context.get_timeout_seconds()
 
     def start_jobs(self, lost_hashes: frozenset[bytes], *, is_current: bool, is_busy: bool) -> None:
         """`lost_hashes` is stored for `verify`. The scrub waits while the peer `is_busy`."""
         if self._sweep_job.is_idle:
             self._sweep_job.start(self._sweep_disk(is_current))
-            self._sweep_job.delay(self._get_timeout_seconds() / 2)
+            self._sweep_job.delay(self._context.get_timeout_seconds() / 2)
         if self._prune_job.is_idle and is_current and self._store.find_prunable():
             self._prune_job.start(self._store.prune_models())
         if self._scrub_job.is_idle and not is_busy:
@@ -81,17 +79,17 @@ class DiskMaintenance:
         history, rows = self._history, self._history.rows
         if is_snapshot_due(history):
             saved_round, saved_rows = history.state.round, rows.unsaved.copy()
-            await self._runtime.run_blocking(prepare_snapshot(self._database, history))
+            await self._context.runtime.run_blocking(prepare_snapshot(self._database, history))
             rows.record_saved(saved_round, saved_rows)
 
     async def _sweep_disk(self, is_current: bool) -> None:
         await self._store.remove_abandoned_partials(is_current)
-        await self._runtime.run_blocking(self._database.refill_reserve)
-        self.free_bytes = await self._runtime.run_blocking(self._store.files.get_free_bytes)
+        await self._context.runtime.run_blocking(self._database.refill_reserve)
+        self.free_bytes = await self._context.runtime.run_blocking(self._store.files.get_free_bytes)
         # The free space ignores quotas, so only an allocation shows that a disk is no longer full.
-        is_full = self._get_time() < self._full_until
+        is_full = self._context.get_time() < self._full_until
         if is_full and self.free_bytes >= self._required_bytes and not self._is_space_reserved():
-            await self._runtime.run_blocking(self._probe_space)
+            await self._context.runtime.run_blocking(self._probe_space)
 
     def _probe_space(self) -> None:
         self._store.files.open_partial(_PROBE_NAME)
@@ -104,5 +102,5 @@ class DiskMaintenance:
             await asyncio.shield(self._store.verify_model(self._scrub_queue.pop()))
 
     async def _store_lost_hashes(self, lost_hashes: frozenset[bytes]) -> None:
-        await self._runtime.run_blocking(lambda: self._database.write({LOST_MODELS_NAME: sorted(lost_hashes)}))
+        await self._context.runtime.run_blocking(lambda: self._database.write({LOST_MODELS_NAME: sorted(lost_hashes)}))
         self.stored_lost_hashes = lost_hashes

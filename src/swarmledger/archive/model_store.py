@@ -16,8 +16,7 @@ from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
-from swarmledger.runtime.tasks import Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.models import (
     ChunkFile,
     CorruptModelError,
@@ -37,17 +36,14 @@ _MAX_IDLE_OPEN_MODELS = 4
 class ModelStore:
     """Tracks the model files. A model is in `held` only while its file is durable.
 
-    The constructor blocks on the disk. `on_change` is called when a model was verified, installed or invalidated.
+    The constructor blocks on the disk. The store reports a change when a model was verified, installed or invalidated.
     """
 
     def __init__(
         self,
         files: ModelFiles,
         history: History,
-        runtime: Runtime,
-        tasks: Tasks,
-        get_timeout_seconds: Callable[[], float],
-        on_change: Callable[[], None],
+        context: TaskContext,
     ) -> None:
         files.sync_models()
         self.files = files
@@ -60,10 +56,7 @@ class ModelStore:
         """The file name of each running download."""
         self.newest_round, self._newest_hash = -1, b""
         self._history = history
-        self._runtime = runtime
-        self._tasks = tasks
-        self._get_timeout_seconds = get_timeout_seconds
-        self._on_change = on_change
+        self._context = context
         self._open_models: dict[bytes, tuple[StoredModel, bytes]] = {}
         self._openings: dict[bytes, asyncio.Task[StoredModel]] = {}
         self._pinned_rounds = {value: history.state.round + 1 for value in self.held if value not in retained}
@@ -101,7 +94,7 @@ class ModelStore:
 
     def verify_model(self, model_hash: bytes) -> asyncio.Task[StoredModel]:
         if model_hash not in self._openings:
-            self._openings[model_hash] = self._tasks.start_task(self._verify_file(model_hash))
+            self._openings[model_hash] = self._context.tasks.start_task(self._verify_file(model_hash))
         return self._openings[model_hash]
 
     def verify_current_models(self, accepted_entry: Entry | None) -> None:
@@ -112,11 +105,11 @@ class ModelStore:
     async def run_with_models(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
         """Run chunk work that reads stored models, and invalidate a model that it finds corrupt."""
         with self._invalidate_on_corruption():
-            return await self._runtime.run_compute(byte_count, function)
+            return await self._context.runtime.run_compute(byte_count, function)
 
     async def read_chunks(self, model: StoredModel, first_index: int, count: int) -> bytes:
         with self._invalidate_on_corruption():
-            return await self._runtime.run_blocking(lambda: model.read_chunks(first_index, count))
+            return await self._context.runtime.run_blocking(lambda: model.read_chunks(first_index, count))
 
     async def install_model(
         self, name: str, model: StoredModel, round_number: int, is_committed: Callable[[], bool]
@@ -124,7 +117,9 @@ class ModelStore:
         """Make the partial file `name` durable. The model is pinned until `round_number` is decided."""
         model_hash = model.model_hash
         async with self._get_lock(model_hash.hex()):
-            await self._runtime.run_blocking(lambda: self.files.install_partial(name, model.content, model_hash))
+            await self._context.runtime.run_blocking(
+                lambda: self.files.install_partial(name, model.content, model_hash)
+            )
             self._opened_partials.discard(name)
             self._add_held_model(model_hash)
         self.pin_model(model_hash, round_number)
@@ -134,8 +129,8 @@ class ModelStore:
 
     async def restore_models(self) -> None:
         """Take back each missing model whose file verifies: one that was invalidated, or that an operator copied in."""
-        stored_hashes = await self._runtime.run_blocking(lambda: set(self.files.list_models()))
-        partial_names = await self._runtime.run_blocking(lambda: set(self.files.list_partials()))
+        stored_hashes = await self._context.runtime.run_blocking(lambda: set(self.files.list_models()))
+        partial_names = await self._context.runtime.run_blocking(lambda: set(self.files.list_partials()))
         for model_hash in dict.fromkeys(self.missing.values()):
             if model_hash not in stored_hashes and model_hash.hex() not in partial_names:
                 continue
@@ -144,10 +139,10 @@ class ModelStore:
                 # A download that finds no holder never opens its file.
                 if model_hash not in self.held and model_hash.hex() not in self._opened_partials:
                     with contextlib.suppress(CorruptModelError):
-                        await self._runtime.run_blocking(functools.partial(restore, model_hash))
+                        await self._context.runtime.run_blocking(functools.partial(restore, model_hash))
                         logger.info("restored the model %s from its file", model_hash.hex())
                         self._add_held_model(model_hash)
-                        self._on_change()
+                        self._context.on_change()
 
     async def remove_abandoned_partials(self, is_current: bool) -> None:
         """Keep a partial file that is named by a model's hash while that model is missing, or may prove to be."""
@@ -158,10 +153,10 @@ class ModelStore:
             is_resumable = model_hash is not None and (not is_current or self._history.may_retain(model_hash))
             return name not in self.active_partials and (not is_resumable or model_hash in self.held)
 
-        for name in filter(is_abandoned, await self._runtime.run_blocking(self.files.list_partials)):
+        for name in filter(is_abandoned, await self._context.runtime.run_blocking(self.files.list_partials)):
             async with self._get_lock(name):
                 if is_abandoned(name):
-                    await self._runtime.run_blocking(functools.partial(self.files.remove_partial, name))
+                    await self._context.runtime.run_blocking(functools.partial(self.files.remove_partial, name))
 
     async def open_partial(self, name: str) -> tuple[ChunkFile, bool]:
         """Return an incomplete model, and whether the file existed before."""
@@ -172,7 +167,7 @@ class ModelStore:
 
         async with self._get_lock(name):
             self._opened_partials.add(name)
-            return await self._runtime.run_blocking(open_file)
+            return await self._context.runtime.run_blocking(open_file)
 
     def pin_model(self, model_hash: bytes, round_number: int) -> None:
         if round_number > self._history.state.round:
@@ -180,7 +175,7 @@ class ModelStore:
 
     def renew_lease(self, model_hash: bytes) -> None:
         if model_hash in self.held:
-            self._lease_ends[model_hash] = self._tasks.loop.time() + 2 * self._get_timeout_seconds()
+            self._lease_ends[model_hash] = self._context.get_time() + 2 * self._context.get_timeout_seconds()
 
     def handle_commit(self, entry: Entry, dropped: list[tuple[int, bytes]]) -> None:
         for round_number, model_hash in dropped:
@@ -196,7 +191,7 @@ class ModelStore:
             self.missing[entry.round] = entry.model_hash
 
     def find_prunable(self) -> list[bytes]:
-        self._lease_ends = {value: end for value, end in self._lease_ends.items() if end > self._tasks.loop.time()}
+        self._lease_ends = {value: end for value, end in self._lease_ends.items() if end > self._context.get_time()}
         self._prunable = {
             value: None for value in self._prunable if value in self.held and value not in self._history.retained
         }
@@ -208,7 +203,9 @@ class ModelStore:
                 if self._is_prunable(model_hash):
                     del self.held[model_hash]
                     references = [self._open_models.pop(model_hash, None)]
-                    await self._runtime.run_blocking(functools.partial(self._remove_file, model_hash, references))
+                    await self._context.runtime.run_blocking(
+                        functools.partial(self._remove_file, model_hash, references)
+                    )
 
     def _is_prunable(self, model_hash: bytes) -> bool:
         users = self._pinned_rounds, self._lease_ends, (self._newest_hash,)
@@ -227,7 +224,7 @@ class ModelStore:
     async def _verify_file(self, model_hash: bytes) -> StoredModel:
         try:
             with self._invalidate_on_corruption():
-                model = await self._runtime.run_blocking(lambda: self.files.open_model(model_hash))
+                model = await self._context.runtime.run_blocking(lambda: self.files.open_model(model_hash))
             if model_hash in self.held:
                 self._add_open_model(model)
             return model
@@ -248,7 +245,7 @@ class ModelStore:
         ]
         for model_hash in idle_hashes[:-_MAX_IDLE_OPEN_MODELS]:
             del self._open_models[model_hash]
-        self._on_change()
+        self._context.on_change()
 
     @contextlib.contextmanager
     def _invalidate_on_corruption(self) -> Iterator[None]:
@@ -260,7 +257,7 @@ class ModelStore:
                 self._invalidate_model(error.model_hash)
                 # An unreadable file stays in place, until it verifies again or a download replaces it.
                 if not isinstance(error, UnreadableModelError):
-                    self._tasks.start_task(self._demote_file(error.model_hash))
+                    self._context.tasks.start_task(self._demote_file(error.model_hash))
             raise
 
     def _invalidate_model(self, model_hash: bytes) -> None:
@@ -270,13 +267,13 @@ class ModelStore:
         self.missing |= {number: value for number, value in retained.items() if value == model_hash}
         if model_hash == self._newest_hash:
             self.newest_round, self._newest_hash = self._find_newest()
-        self._on_change()
+        self._context.on_change()
 
     async def _demote_file(self, model_hash: bytes) -> None:
         async with self._get_lock(model_hash.hex()):
             if model_hash not in self.held:
                 with contextlib.suppress(FileNotFoundError):
-                    await self._runtime.run_blocking(lambda: self.files.demote_model(model_hash))
+                    await self._context.runtime.run_blocking(lambda: self.files.demote_model(model_hash))
 
     def _update_newest_model(self, round_number: int, model_hash: bytes) -> None:
         if round_number > self.newest_round:

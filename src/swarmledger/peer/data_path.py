@@ -1,7 +1,5 @@
 """Connects the parts that move a model's bytes: the round's session, the catch-up, and the transfers under both."""
 
-from collections.abc import Callable
-
 from swarmledger import tuning
 from swarmledger.archive.catch_up import CatchUp
 from swarmledger.archive.download import Download, DownloadServices
@@ -32,8 +30,7 @@ from swarmledger.round.secure.aggregation import MaskedAggregation
 from swarmledger.round.services import RoundServices
 from swarmledger.round.session import RoundSession
 from swarmledger.round.workspace import Workspace
-from swarmledger.runtime.tasks import Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.masked_sums import MaskedSumFiles
 from swarmledger.transfer.bandwidth import BandwidthEstimator
@@ -60,44 +57,37 @@ class DataPath:
         rpc: Rpc,
         router: Router,
         traffic: Traffic,
-        tasks: Tasks,
-        runtime: Runtime,
-        on_change: Callable[[], None],
+        context: TaskContext,
     ) -> None:
-        def get_timeout_seconds() -> float:
-            return detector.timeout_seconds
-
         self._history = history
         self._detector = detector
         self._router = router
         self._links = router.links
         self._layout = layout = store.files.layout
-        self._get_time = tasks.loop.time
-        self._probe_job = Job(tasks, on_change)
+        self._get_time = context.get_time
+        self._probe_job = context.create_job()
         self.bandwidth = bandwidth = BandwidthEstimator(layout.data_size)
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
-        self.client = client = DataClient(rpc, router, get_timeout_seconds)
-        scheduler = TransferScheduler(layout, router, traffic, bandwidth, tasks, runtime)
-        download_services = DownloadServices(store, scheduler, ChunkDecoder(layout), tasks, runtime, on_change)
-        self.downloader = Downloader(download_services, client, self._find_holders, get_timeout_seconds)
-        self.catch_up = CatchUp(history, store, self.downloader, tasks, get_timeout_seconds)
+        self.client = client = DataClient(rpc, router, context.get_timeout_seconds)
+        scheduler = TransferScheduler(layout, router, traffic, bandwidth, context)
+        download_services = DownloadServices(store, scheduler, ChunkDecoder(layout), context)
+        self.downloader = Downloader(download_services, client, self._find_holders)
+        self.catch_up = CatchUp(history, store, self.downloader, context)
         self._model_server = ModelServer(store)
         self._services = RoundServices(
             signer=signer,
             disk=disk,
             store=store,
-            workspace=Workspace(disk, store, runtime),
-            differences=Differences(store, self._model_server, runtime, get_timeout_seconds),
+            workspace=Workspace(disk, store, context.runtime),
+            differences=Differences(store, self._model_server, context),
             downloader=self.downloader,
             scheduler=scheduler,
             client=client,
             pacer=Pacer(bandwidth, router.links),
             bandwidth=bandwidth,
-            tasks=tasks,
-            runtime=runtime,
-            on_change=on_change,
+            context=context,
         )
-        tasks.start_task(runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
+        context.tasks.start_task(context.runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
         self.session = self._create_session(None)
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""

@@ -10,8 +10,8 @@ disk is stalled while that probe is overdue.
 import logging
 
 from swarmledger import tuning
-from swarmledger.runtime.tasks import Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Job
 from swarmledger.storage.disk import Disk
 
 logger = logging.getLogger(__name__)
@@ -20,18 +20,17 @@ _PROBE_NAME = "scratch/probe"
 
 
 class DiskWatchdog:
-    def __init__(self, disk: Disk, runtime: Runtime, tasks: Tasks) -> None:
+    def __init__(self, disk: Disk, context: TaskContext) -> None:
         self.is_stalled = False
         self._disk = disk
-        self._runtime = runtime
-        self._get_time = tasks.loop.time
-        self._probe_job = Job(tasks, lambda: None)
+        self._context = context
+        self._probe_job = Job(context.tasks)
         self._probe_started_at: float | None = None
 
     def check_disk(self, timeout_seconds: float, queued_bytes: int) -> None:
         """Call once per tick. `queued_bytes` bounds the peer's own writes that the probe may have to wait for."""
-        now = self._get_time()
-        job_seconds = now - min(self._runtime.blocking_jobs.start_times, default=now)
+        now = self._context.get_time()
+        job_seconds = now - min(self._context.runtime.blocking_jobs.start_times, default=now)
         if self._probe_job.is_idle and job_seconds > tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds:
             self._probe_started_at = now
             self._probe_job.start(self._probe_disk(tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds))
@@ -46,7 +45,7 @@ class DiskWatchdog:
     async def _probe_disk(self, interval_seconds: float) -> None:
         """A write that fails has completed too, and the peer handles such errors where they occur."""
         try:
-            await self._runtime.run_blocking(self._write_probe)
+            await self._context.runtime.run_blocking(self._write_probe)
         finally:
             if self.is_stalled:
                 logger.info("the data directory responds again")

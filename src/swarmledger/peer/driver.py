@@ -29,8 +29,8 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, ValidateRecords, ValidateValue, Write
 from swarmledger.replica.replica import Replica
-from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS
 from swarmledger.storage.data_directory import DECISIONS_NAME, FORK_NAME, WITNESSES_NAME
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
@@ -65,8 +65,7 @@ class Driver:
         database: Database,
         store: ModelStore,
         rpc: Rpc,
-        runtime: Runtime,
-        tasks: Tasks,
+        context: TaskContext,
         stepper: Stepper,
         on_commit: Callable[[Entry, list[tuple[int, bytes]]], None],
         on_checkpoint: Callable[[], None],
@@ -76,8 +75,7 @@ class Driver:
         self._database = database
         self._store = store
         self._rpc = rpc
-        self._runtime = runtime
-        self._tasks = tasks
+        self._context = context
         self._stepper = stepper
         self._on_commit = on_commit
         self._on_checkpoint = on_checkpoint
@@ -90,7 +88,7 @@ class Driver:
                 continue
             if isinstance(action, Write) and action.voter and (entry := action.voter.accepted_entry):
                 self._store.pin_model(entry.model_hash, entry.round)
-            self._tasks.start_task(self._run_action(action))
+            self._context.tasks.start_task(self._run_action(action))
 
     async def serve_request(self, source: Key, request: ReplicaRequest) -> object:
         replica = self._replica
@@ -98,7 +96,9 @@ class Driver:
             case EntriesRequest():
                 return await self._serve_entries(source, request.first_round)
             case CheckpointRequest():
-                return await serve_checkpoint(replica.history, self._database, self._runtime, request.first_round)
+                return await serve_checkpoint(
+                    replica.history, self._database, self._context.runtime, request.first_round
+                )
             case RoundReportRequest():
                 return replica.voter.create_report()
             case AcceptedValueRequest():
@@ -120,7 +120,7 @@ class Driver:
             return [latest]
         if first_round > last_round:
             return []
-        return await self._runtime.run_blocking(
+        return await self._context.runtime.run_blocking(
             lambda: self._database.read_entries(first_round, last_round, tuning.MAX_ENTRY_REPLY_BYTES)
         )
 
@@ -131,7 +131,7 @@ class Driver:
         if not self._replica.is_participant(source):
             last_round, decisions, fork = history.departures[source].round, (), None
         if not history.is_complete and first_round < (gap_end := history.first_round):
-            stored_round = await self._runtime.run_blocking(lambda: self._database.find_previous_round(gap_end))
+            stored_round = await self._context.runtime.run_blocking(lambda: self._database.find_previous_round(gap_end))
             if first_round > stored_round:
                 raise RpcError(f"the entries from round {stored_round + 1} to {gap_end - 1} are not fetched yet")
             last_round, decisions = min(last_round, stored_round), ()
@@ -140,14 +140,14 @@ class Driver:
         return EntriesReply(Segment(tuple(entries), decisions if is_complete else ()), fork.evidence if fork else None)
 
     async def _run_action(self, action: _ConcurrentAction) -> None:
-        result, get_time = None, self._tasks.loop.time
+        result, get_time = None, self._context.get_time
         try:
             result = await self._perform_action(action)
         except LedgerError as error:
             # Anybody can send invalid records, but only a member can propose.
             logger.log(logging.WARNING if isinstance(action, ValidateValue) else logging.DEBUG, "refused: %s", error)
         except TRANSIENT_ERRORS as error:
-            self._tasks.on_transient_error(error)
+            self._context.tasks.on_transient_error(error)
             await asyncio.sleep(RETRY_SECONDS)
         self._replica.handle_result(action, result, get_time())
         if isinstance(action, Write) and result:
@@ -171,18 +171,18 @@ class Driver:
                 return (await self._rpc.call(destination, request, _REPLY_TYPES[type(request)]))[0]
             case ValidateValue(state, value):
                 keys = self._choose_verified_keys(state)
-                next_state = await self._runtime.run_blocking(lambda: self._validate_value(state, value, keys))
+                next_state = await self._context.runtime.run_blocking(lambda: self._validate_value(state, value, keys))
                 self._validated = action, next_state
                 return next_state
             case ValidateRecords(state, records, source):
                 keys = self._choose_verified_keys(state) if source == self._replica.key else set()
-                return await self._runtime.run_blocking(lambda: self._validate_records(state, records, keys))
+                return await self._context.runtime.run_blocking(lambda: self._validate_records(state, records, keys))
             case FindFork(source):
                 return await self.find_fork(source, self._replica.history)
             case FetchCheckpoint(source, chain):
-                return await fetch_checkpoint(self._rpc, self._runtime, source, chain)
+                return await fetch_checkpoint(self._rpc, self._context.runtime, source, chain)
             case Write():
-                await self._runtime.run_blocking(lambda: self._write_state(action))
+                await self._context.runtime.run_blocking(lambda: self._write_state(action))
                 return True
 
     def _choose_verified_keys(self, state: StudyState) -> set[Key]:
@@ -193,7 +193,7 @@ class Driver:
         """
         if len(keys := state.members.keys) <= SIGNATURE_SAMPLE_SIZE:
             return set()
-        return set(keys).difference(self._runtime.random.sample(keys, SIGNATURE_SAMPLE_SIZE))
+        return set(keys).difference(self._context.runtime.random.sample(keys, SIGNATURE_SAMPLE_SIZE))
 
     def _validate_value(self, state: StudyState, value: Entry | Decision, verified_keys: set[Key]) -> StudyState:
         if isinstance(value, Entry):

@@ -16,8 +16,7 @@ from swarmledger.peer.driver import Driver
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.messages import EntriesReply, EntriesRequest
 from swarmledger.replica.replica import Replica
-from swarmledger.runtime.tasks import Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import Database
 from swarmledger.storage.history import (
     CHECKPOINT_NAME,
@@ -51,8 +50,7 @@ class EntryBackfill:
         driver: Driver,
         database: Database,
         rpc: Rpc,
-        runtime: Runtime,
-        tasks: Tasks,
+        context: TaskContext,
         stepper: Stepper,
         is_busy: Callable[[], bool],
         on_complete: Callable[[], None],
@@ -62,12 +60,11 @@ class EntryBackfill:
         self._driver = driver
         self._database = database
         self._rpc = rpc
-        self._runtime = runtime
+        self._context = context
         self._stepper = stepper
         self._is_busy = is_busy
         self._on_complete = on_complete
-        self._get_time = tasks.loop.time
-        self._job = Job(tasks, stepper.wake)
+        self._job = context.create_job()
         self._prefix: History | None = None
 
     def start_job(self) -> None:
@@ -75,7 +72,7 @@ class EntryBackfill:
             self._job.start(self._complete_history())
 
     async def _complete_history(self) -> None:
-        history, database, run_blocking = self._history, self._database, self._runtime.run_blocking
+        history, database, run_blocking = self._history, self._database, self._context.runtime.run_blocking
         prefix = self._prefix = self._prefix or await run_blocking(lambda: load_snapshot(database, history.genesis))
         stored_round = await run_blocking(lambda: database.find_previous_round(history.first_round))
         await self._replay_entries(prefix, lambda: stored_round)
@@ -85,7 +82,7 @@ class EntryBackfill:
                 functools.partial(self._fetch_batch, prefix.state.round + 1),
                 self._list_sources,
                 self._replica.replication.estimate_fetch_seconds(),
-                self._runtime.random,
+                self._context.runtime.random,
             )
             try:
                 await self._append_batch(prefix, entries)
@@ -94,7 +91,7 @@ class EntryBackfill:
                 raise RpcError(f"refused the entries after round {prefix.state.round}: {error}") from error
             # Without a majority, rounds may be waiting for this peer's vote.
             if self._replica.quorum.has_quorum:
-                idle_seconds = (self._get_time() - started_at) * (1 / tuning.ENTRY_BACKFILL_DUTY_CYCLE - 1)
+                idle_seconds = (self._context.get_time() - started_at) * (1 / tuning.ENTRY_BACKFILL_DUTY_CYCLE - 1)
                 # The batch's time may include a pause of this process or a stalled link.
                 await asyncio.sleep(min(idle_seconds, self._replica.detector.timeout_seconds))
         await run_blocking(lambda: store_snapshot(database, prefix))
@@ -107,7 +104,7 @@ class EntryBackfill:
 
     async def _fetch_batch(self, next_round: int, source: Key) -> _Batch:
         """The last batch is the checkpoint's own entry, which must follow the fetched ones."""
-        started_at = self._get_time()
+        started_at = self._context.get_time()
         first_round = self._history.first_round
         if next_round == first_round:
             entries = await self._driver.read_entries(first_round, first_round)
@@ -126,13 +123,15 @@ class EntryBackfill:
                 prefix.append_entry(committed.entry, state)
             limit_unsaved_rows(self._database, prefix)
 
-        await self._runtime.run_blocking(append_entries)
+        await self._context.runtime.run_blocking(append_entries)
 
     async def _replay_entries(self, prefix: History, get_last_round: Callable[[], int]) -> None:
         """Each job is short, because a shutdown waits for it."""
         while prefix.state.round < get_last_round():
             last_round = min(get_last_round(), prefix.state.round + tuning.CHECKPOINT_ROUND_COUNT)
-            await self._runtime.run_blocking(functools.partial(replay_entries, self._database, prefix, last_round))
+            await self._context.runtime.run_blocking(
+                functools.partial(replay_entries, self._database, prefix, last_round)
+            )
 
     def _list_sources(self) -> list[Key]:
         """Prefer a neighbor with all entries. Another may have the next ones, and a former member sees no statuses."""

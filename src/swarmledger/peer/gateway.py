@@ -31,7 +31,8 @@ from swarmledger.protocol.messages import (
     RoundRequest,
 )
 from swarmledger.replica.replica import Replica
-from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Tasks
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transport.rpc import BulkReply, RpcError
 
 ResultT = TypeVar("ResultT")
@@ -43,17 +44,15 @@ class Gateway:
     def __init__(
         self,
         replica: Replica,
-        tasks: Tasks,
+        context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
         on_leaver_notice: Callable[[ModelCopyCount | None], None],
-        on_change: Callable[[], None],
     ) -> None:
         self._replica = replica
         self._history = replica.history
-        self._tasks = tasks
+        self._context = context
         self._serve_request = serve_request
         self._on_leaver_notice = on_leaver_notice
-        self._on_change = on_change
 
     def is_authorized(self, key: Key) -> bool:
         return self._replica.is_participant(key) or key in self._history.departures
@@ -66,17 +65,17 @@ class Gateway:
 
     def handle_link_opened(self, key: Key, handshake_payload: bytes) -> None:
         self._replica.handle_link_opened(key, msgspec.msgpack.decode(handshake_payload, type=VoteWitness | None))
-        self._on_change()
+        self._context.on_change()
 
     def handle_link_closed(self, key: Key) -> None:
-        self._replica.detector.record_closed_link(key, self._tasks.loop.time())
+        self._replica.detector.record_closed_link(key, self._context.get_time())
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
         message = MESSAGE_DECODER.decode(body)
         if isinstance(message, LeaverNotice) and source in self._history.state.members:
             self._on_leaver_notice(message.replica_count)
-        if self._replica.handle_message(source, message, self._tasks.loop.time()):
-            self._on_change()
+        if self._replica.handle_message(source, message, self._context.get_time()):
+            self._context.on_change()
 
     async def handle_request(self, source: Key, body: msgspec.Raw) -> object:
         try:
@@ -112,5 +111,5 @@ class Gateway:
         try:
             return await operation()
         except TRANSIENT_ERRORS as error:
-            self._tasks.on_transient_error(error)
+            self._context.tasks.on_transient_error(error)
             raise RpcError(str(error)) from error

@@ -17,8 +17,8 @@ from swarmledger.ledger.signing import Key, Signer, verify_record
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.protocol.proposals import PendingProposals, PendingRecord, get_evaluation_id, list_records
 from swarmledger.replica.replica import Replica
-from swarmledger.runtime.tasks import Job, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Job
 from swarmledger.storage.data_directory import DECLARATION_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
 from swarmledger.transport.rpc import Rpc, RpcError
 
@@ -36,8 +36,7 @@ class Gossip:
         stored: StoredState,
         replica: Replica,
         rpc: Rpc,
-        runtime: Runtime,
-        tasks: Tasks,
+        context: TaskContext,
         on_change: Callable[[bool], None],
     ) -> None:
         self._signer = signer
@@ -47,20 +46,19 @@ class Gossip:
         self._replica = replica
         self._detector = replica.detector
         self._rpc = rpc
-        self._runtime = runtime
-        self._tasks = tasks
+        self._context = context
         self._on_change = on_change
         self.pending = PendingProposals(stored.history, [*stored.declarations, *stored.proposals, *stored.evaluations])
         self._store_lock, self._signing_lock = asyncio.Lock(), asyncio.Lock()
         self._unstored: dict[object, ProposalRecords] = {}
-        self._sync_job, self._address_job = Job(tasks, lambda: None), Job(tasks, lambda: None)
+        self._sync_job, self._address_job = Job(context.tasks), Job(context.tasks)
         self._pulled_at: dict[int, float] = {}
         self._has_synchronized = self._is_push_due = False
         self._next_push_at = 0.0
 
     def start_jobs(self, is_recovered: bool) -> None:
         """Pull newer records, push deferred approvals, and announce this site's address if it has changed."""
-        key, now = self._signer.key, self._tasks.loop.time()
+        key, now = self._signer.key, self._context.get_time()
         if self._sync_job.is_idle:
             expired_at = now - self._detector.timeout_seconds
             self._pulled_at = {digest: time for digest, time in self._pulled_at.items() if time > expired_at}
@@ -68,7 +66,7 @@ class Gossip:
                 self._pulled_at[self._detector.online[source].progress.proposal_digest] = now
                 self._sync_job.start(self._pull_records(source))
         if self._is_push_due and now >= self._next_push_at:
-            self._tasks.start_task(self._push_declaration(has_new_proposal=False))
+            self._context.tasks.start_task(self._push_declaration(has_new_proposal=False))
         has_moved = key in self._history.state.members and self.pending.get_address(key) != self._address
         if has_moved and is_recovered and self._address_job.is_idle:
             self._address_job.start(self.change_approvals())
@@ -90,7 +88,7 @@ class Gossip:
             unsigned = SignedApprovals(b"", b"", sequence, self._address, tuple(sorted(proposal_ids - set(withdraw))))
             await self.store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approve)))
         self._is_push_due = True
-        if has_new_proposal or withdraw or self._tasks.loop.time() >= self._next_push_at:
+        if has_new_proposal or withdraw or self._context.get_time() >= self._next_push_at:
             await self._push_declaration(has_new_proposal=has_new_proposal)
 
     async def add_evaluation(self, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> bool:
@@ -119,7 +117,7 @@ class Gossip:
         if source := self._choose_sync_source(()):
             with contextlib.suppress(RpcError, TimeoutError):
                 async with asyncio.timeout(self._detector.timeout_seconds):
-                    await asyncio.shield(self._tasks.start_task(self._pull_records(source)))
+                    await asyncio.shield(self._context.tasks.start_task(self._pull_records(source)))
 
     async def store_records(self, records: ProposalRecords) -> None:
         """Calls that wait for the same write share the next one."""
@@ -140,13 +138,15 @@ class Gossip:
         records = [item for item in records if isinstance(item, Proposal) or self._history.find_name(item.signer)]
         if not records:
             return
-        valid = await self._runtime.run_blocking(lambda: [item for item in records if _is_valid(study_id, item)])
+        valid = await self._context.runtime.run_blocking(
+            lambda: [item for item in records if _is_valid(study_id, item)]
+        )
         new_records, discarded_count = pending.select_new_records(valid), len(pending.discarded)
         if not new_records:
             return
         values: dict[str, object | None] = dict.fromkeys(map(self._get_value_name, pending.discarded))
         values |= {self._get_value_name(record): record for record in new_records}
-        await self._runtime.run_blocking(lambda: self._database.write(values))
+        await self._context.runtime.run_blocking(lambda: self._database.write(values))
         del pending.discarded[:discarded_count]
         learners = pending.learners
         pending.add_records(new_records)
@@ -165,13 +165,13 @@ class Gossip:
 
     def _choose_sequence(self, previous_sequences: Iterable[int]) -> int:
         """The wall clock lets a record supersede one that a lost disk signed, even if that one is unseen."""
-        return max(max(previous_sequences, default=0) + 1, int(self._runtime.get_wall_time() * 1000))
+        return max(max(previous_sequences, default=0) + 1, int(self._context.runtime.get_wall_time() * 1000))
 
     async def _push_declaration(self, *, has_new_proposal: bool) -> None:
         """If all members push at the highest pace, each receiver gets `GOSSIP_RECORDS_PER_SECOND` of them."""
         members, pending = self._history.state.members, self.pending
         self._is_push_due = False
-        self._next_push_at = self._tasks.loop.time() + len(members) / tuning.GOSSIP_RECORDS_PER_SECOND
+        self._next_push_at = self._context.get_time() + len(members) / tuning.GOSSIP_RECORDS_PER_SECOND
         if declaration := pending.declarations.get(self._signer.key):
             keys = self._get_group() if has_new_proposal or members.group_count == 1 else ()
             # The leader would hash every member's copy of each known proposal. If it lacks one, it pulls that.
@@ -183,7 +183,7 @@ class Gossip:
     async def _push_records(self, records: ProposalRecords, keys: Iterable[Key], timeout_seconds: float) -> set[Key]:
         """Push to `keys` and to the leader, and return those that have stored `records`."""
         pushes = {
-            key: self._tasks.start_task(self._rpc.call(key, records, bool))
+            key: self._context.tasks.start_task(self._rpc.call(key, records, bool))
             for key in dict.fromkeys((*keys, self._replica.election.expected_leader))
             if key != self._signer.key and key in self._detector.online
         }
@@ -204,7 +204,7 @@ class Gossip:
         }
         highest_sum = max(sums.values(), default=0)
         keys = [key for key, value in sums.items() if value == highest_sum]
-        return self._runtime.random.choice(keys) if keys else None
+        return self._context.runtime.random.choice(keys) if keys else None
 
     async def _pull_records(self, source: Key) -> None:
         self._sync_job.delay(pause_seconds := self._detector.heartbeat_seconds / 2)

@@ -38,6 +38,7 @@ from swarmledger.protocol.messages import (
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
+from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import open_data_directory
@@ -102,7 +103,7 @@ class Peer:
         self.history, self.database, self.layout = stored.history, stored.database, create_layout(genesis)
         self.tasks = tasks = Tasks(self._handle_transient_error)
         self.stepper = Stepper(tasks, self._run_step)
-        history, wake = stored.history, self.stepper.wake
+        history = stored.history
 
         self.replica: Replica = Replica(
             signer,
@@ -115,12 +116,10 @@ class Peer:
             self.now,
         )
         replica, detector = self.replica, self.replica.detector
-
-        def get_timeout_seconds() -> float:
-            return detector.timeout_seconds
+        context = TaskContext(runtime, tasks, self.stepper.wake, lambda: detector.timeout_seconds)
 
         gateway = Gateway(
-            replica, tasks, self._serve_request, lambda count: self.model_replicas.handle_leaver_notice(count), wake
+            replica, context, self._serve_request, lambda count: self.model_replicas.handle_leaver_notice(count)
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         self.dialer: Dialer = Dialer(
@@ -128,35 +127,28 @@ class Peer:
         )
         self.router: Router = Router(self.links, self.dialer.request_link)
         self.rpc = rpc = Rpc(self.router, gateway, tasks.start_task, first_call_id=runtime.random.getrandbits(48))
-        self.gossip: Gossip = Gossip(
-            signer, config.address, stored, replica, rpc, runtime, tasks, self._handle_approvals
-        )
+        self.gossip: Gossip = Gossip(signer, config.address, stored, replica, rpc, context, self._handle_approvals)
 
-        self.store: ModelStore = ModelStore(
-            ModelFiles(disk, self.layout), history, runtime, tasks, get_timeout_seconds, wake
-        )
+        self.store: ModelStore = ModelStore(ModelFiles(disk, self.layout), history, context)
         self.driver = Driver(
             replica,
             disk,
             stored.database,
             self.store,
             rpc,
-            runtime,
-            tasks,
+            context,
             self.stepper,
             self._handle_commit,
             self._index_history,
         )
         self.data: DataPath = DataPath(
-            signer, history, self.store, detector, disk, rpc, self.router, network.traffic, tasks, runtime, wake
+            signer, history, self.store, detector, disk, rpc, self.router, network.traffic, context
         )
         self.maintenance = DiskMaintenance(
             history,
             self.store,
             stored.database,
-            runtime,
-            tasks,
-            get_timeout_seconds,
+            context,
             lambda: self.data.is_space_reserved,
         )
         self.model_replicas: ModelCopyTracker = ModelCopyTracker(
@@ -168,21 +160,19 @@ class Peer:
             self.store,
             self.model_replicas,
             self.data.downloader.backfill_model,
-            runtime,
-            tasks,
+            context,
         )
         self.entry_backfill = EntryBackfill(
             replica,
             self.driver,
             stored.database,
             rpc,
-            runtime,
-            tasks,
+            context,
             self.stepper,
             lambda: self.data.is_busy or self.data.catch_up.is_progressing,
             self._index_history,
         )
-        self._disk_watchdog = DiskWatchdog(disk, runtime, tasks)
+        self._disk_watchdog = DiskWatchdog(disk, context)
         self.trainer = TrainerTracker(signer.key, history, stored.database, runtime)
         self._maintained_round = history.state.round
 

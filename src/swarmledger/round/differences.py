@@ -2,14 +2,13 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.messages import ModelChunkRequest
+from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Signal
-from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.scratch import ScratchReleasedError
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, create_reply
 from swarmledger.transport.rpc import BulkReply
@@ -41,13 +40,10 @@ class Difference:
 class Differences:
     """The merges of the last few rounds. A round has one, that of its latest update list."""
 
-    def __init__(
-        self, store: ModelStore, model_server: ModelServer, runtime: Runtime, get_timeout_seconds: Callable[[], float]
-    ) -> None:
+    def __init__(self, store: ModelStore, model_server: ModelServer, context: TaskContext) -> None:
         self._store = store
         self._model_server = model_server
-        self._runtime = runtime
-        self._get_timeout_seconds = get_timeout_seconds
+        self._context = context
         self._added = Signal()
         self._by_round: dict[int, Difference] = {}
 
@@ -62,14 +58,14 @@ class Differences:
 
         A request for a chunk that is not merged yet waits for it.
         """
-        timeout_seconds = self._get_timeout_seconds()
+        timeout_seconds = self._context.get_timeout_seconds()
         if not request.model_hash:
             # The requester may have got the leader's directive first.
             await self._added.wait_until(lambda: self._find_difference(request), timeout_seconds / 2)
         if (difference := self._find_difference(request)) is not None and difference.base_hash == request.base_hash:
             wait_seconds = 0 if request.model_hash in self._store.held else timeout_seconds
             if await difference.chunks.wait_for_chunks(request.indices, wait_seconds):
-                return create_reply(difference.chunks, request.indices, self._runtime.run_compute)
+                return create_reply(difference.chunks, request.indices, self._context.runtime.run_compute)
         model_hash = request.model_hash or (difference and difference.model_hash) or b""
         return await self._model_server.serve_chunks(model_hash, request.base_hash, request.indices)
 

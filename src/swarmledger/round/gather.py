@@ -78,7 +78,7 @@ class Gather:
         self._services = services
         self._store = services.store
         self._downloader = services.downloader
-        self._get_time = services.tasks.loop.time
+        self._get_time = services.context.get_time
         self._state: Idle | Merging | Fetching = Idle()
         self._sources: Mapping[int, Key] = {}
 

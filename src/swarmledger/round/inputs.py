@@ -46,7 +46,7 @@ class Inputs:
         self._base_hash = base_hash
         self._scheduler = services.scheduler
         self._client = services.client
-        self._runtime = services.runtime
+        self._runtime = services.context.runtime
         self._objects: dict[bytes, ChunkSet] = {}
         self._fetched_ids: set[bytes] = set()
         """The IDs of other sites' updates, including released ones."""

@@ -64,7 +64,7 @@ class Merge:
         self._state = state
         self._inputs = inputs
         self._store = services.store
-        self._runtime = services.runtime
+        self._runtime = services.context.runtime
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
         """Return whether this is the merge of `updates`. A predicted list equals the sealed one with the same IDs."""

@@ -50,7 +50,9 @@ class OwnUpdate:
         """Return the time until the owners have the announced update."""
         if self._submission is None:
             return 0.0
-        return self._upload.estimate_remaining_seconds(self._aggregation.update_bytes, self._services.tasks.loop.time())
+        return self._upload.estimate_remaining_seconds(
+            self._aggregation.update_bytes, self._services.context.get_time()
+        )
 
     @contextlib.contextmanager
     def open_submission(self, sample_count: int) -> Iterator[Submission]:
@@ -65,14 +67,14 @@ class OwnUpdate:
         self.receiving_count += 1
         if not self.was_announced:
             self._announce_submission(submission)
-        services.on_change()
+        services.context.on_change()
         try:
             yield submission
         finally:
             self.receiving_count -= 1
             if self.header is None or self._submission is not submission:
                 self._withdraw_submission(submission)
-            services.on_change()
+            services.context.on_change()
 
     def sign_update(self, submission: Submission, header: UpdateHeader) -> None:
         if self._submission is not submission:
@@ -111,7 +113,7 @@ class OwnUpdate:
 
         async def send_update_chunks() -> tuple[object, Buffer]:
             header, payload = await reply.produce()
-            upload.record_sent_chunks(indices, recipient, len(payload), self._services.tasks.loop.time())
+            upload.record_sent_chunks(indices, recipient, len(payload), self._services.context.get_time())
             return header, payload
 
         return BulkReply(send_update_chunks)

@@ -1,6 +1,5 @@
 """What the parts of a round's session use and do not own."""
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 from swarmledger.archive.downloader import Downloader
@@ -8,8 +7,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.signing import Signer
 from swarmledger.round.differences import Differences
 from swarmledger.round.workspace import Workspace
-from swarmledger.runtime.tasks import Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.disk import Disk
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.client import DataClient
@@ -18,7 +16,7 @@ from swarmledger.transfer.scheduler import TransferScheduler
 
 
 class RoundServices(NamedTuple):
-    """A session calls `on_change` when one of its results has changed."""
+    """A session calls `context.on_change` when one of its results has changed."""
 
     signer: Signer
     disk: Disk
@@ -30,6 +28,4 @@ class RoundServices(NamedTuple):
     client: DataClient
     pacer: Pacer
     bandwidth: BandwidthEstimator
-    tasks: Tasks
-    runtime: Runtime
-    on_change: Callable[[], None]
+    context: TaskContext

@@ -30,7 +30,6 @@ from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.services import RoundServices
 from swarmledger.round.workspace import BufferSizes
-from swarmledger.runtime.tasks import Job
 from swarmledger.transfer.chunks import ChunkSet, create_reply
 from swarmledger.transfer.scheduler import Priority
 from swarmledger.transport.rpc import BulkReply
@@ -56,8 +55,8 @@ class RoundSession:
         self._scattered_ids: Mapping[Key, bytes] | None = None
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
         self._reducer: Reducer | None = None
-        self._reduce_job = Job(services.tasks, services.on_change)
-        self._prepare_job = Job(services.tasks, services.on_change)
+        self._reduce_job = services.context.create_job()
+        self._prepare_job = services.context.create_job()
         self._is_prepared = False
 
     @property

@@ -65,7 +65,7 @@ async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
 class Job:
     """A slot for one background task at a time, with a delay after a failure."""
 
-    def __init__(self, tasks: Tasks, on_done: Callable[[], None]) -> None:
+    def __init__(self, tasks: Tasks, on_done: Callable[[], None] = lambda: None) -> None:
         self._tasks = tasks
         self._on_done = on_done
         self._task: asyncio.Task[Any] | None = None

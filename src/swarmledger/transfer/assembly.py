@@ -8,8 +8,8 @@ from collections.abc import Callable
 from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
-from swarmledger.runtime.tasks import Signal, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.decoding import DecodedChunks
 
@@ -19,14 +19,13 @@ class ModelAssembly:
     read back and verified again.
     """
 
-    def __init__(self, content: ChunkFile, digests: dict[int, bytes], tasks: Tasks, runtime: Runtime) -> None:
+    def __init__(self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
         self.hashed_count = 0
         self._content = content
         self._layout = layout = content.layout
-        self._tasks = tasks
-        self._runtime = runtime
+        self._context = context
         self._unhashed: dict[int, Buffer] = {}
         self._max_unhashed_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) // 2 // layout.chunk_size
         self._writes: set[asyncio.Task[None]] = set()
@@ -36,7 +35,7 @@ class ModelAssembly:
     async def add_chunks(self, decode_chunks: Callable[[], DecodedChunks]) -> None:
         """Run `decode_chunks` through `Runtime.run_compute`, and write its result."""
         if not self._is_closed:
-            self._writes.add(write := self._tasks.start_task(self._write_chunks(decode_chunks)))
+            self._writes.add(write := self._context.tasks.start_task(self._write_chunks(decode_chunks)))
             write.add_done_callback(self._writes.discard)
             await asyncio.shield(write)
 
@@ -48,7 +47,7 @@ class ModelAssembly:
 
     async def hash_model(self) -> StoredModel:
         """Return the model when all its chunks are written."""
-        layout, run_blocking = self._layout, self._runtime.run_blocking
+        layout, run_blocking = self._layout, self._context.runtime.run_blocking
         file_hash, synced_count = hashlib.sha256(layout.header), 0
         batch_count = max(1, tuning.WORK_BATCH_BYTES // layout.chunk_size)
         writeback: asyncio.Task[None] | None = None
@@ -62,7 +61,7 @@ class ModelAssembly:
             if writeback is None or writeback.done():
                 byte_range = synced_count * layout.chunk_size, (end_index - synced_count) * layout.chunk_size
                 start_writeback = functools.partial(self._content.file.start_writeback, *byte_range)
-                writeback, synced_count = self._tasks.start_task(run_blocking(start_writeback)), end_index
+                writeback, synced_count = self._context.tasks.start_task(run_blocking(start_writeback)), end_index
             await run_blocking(functools.partial(self._hash_chunks, file_hash, chunks))
         manifest = b"".join(self.digests[index] for index in range(layout.chunk_count))
         return StoredModel(file_hash.digest(), manifest, self._content)
@@ -74,7 +73,7 @@ class ModelAssembly:
             return chunks
 
         for index, (data, digest) in (
-            await self._runtime.run_compute(self._layout.data_size, decode_and_write)
+            await self._context.runtime.run_compute(self._layout.data_size, decode_and_write)
         ).items():
             self.digests[index] = digest
             if 0 <= index - self.hashed_count < self._max_unhashed_count and not self._is_closed:

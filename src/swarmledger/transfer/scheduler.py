@@ -21,8 +21,8 @@ from swarmledger.ledger.signing import Key
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.protocol.hedging import compute_hedge_time
 from swarmledger.protocol.messages import get_max_request_chunks
-from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Tasks
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.windows import BackfillWindow, compute_window_bytes
 from swarmledger.transport.network import Traffic
@@ -138,8 +138,7 @@ class TransferScheduler:
         router: Router,
         traffic: Traffic,
         bandwidth: BandwidthEstimator,
-        tasks: Tasks,
-        runtime: Runtime,
+        context: TaskContext,
     ) -> None:
         self.fetched_chunk_count = 0
         """Leaves out the backfill, so that it shows the progress of rounds."""
@@ -150,8 +149,8 @@ class TransferScheduler:
         self._router = router
         self._traffic = traffic
         self._bandwidth = bandwidth
-        self._tasks = tasks
-        self._random = runtime.random
+        self._context = context
+        self._random = context.runtime.random
         self._lanes = [_Lane() for _ in Priority]
         self._requests: dict[_Request, asyncio.Task[None]] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -164,13 +163,15 @@ class TransferScheduler:
 
     def assign_chunks(self, transfer: Transfer, sources: Mapping[int, Key | None]) -> None:
         """Replace the missing chunks of `transfer`. They are requested from each source in the order of `sources`."""
-        transfer.missing, transfer.queues, transfer.progressed_at = dict(sources), {}, self._tasks.loop.time()
+        transfer.missing, transfer.queues, transfer.progressed_at = dict(sources), {}, self._context.get_time()
         for index, source in sources.items():
             if not any(request.source == source for request in transfer.requests.get(index, ())):
                 transfer.queues.setdefault(source, collections.deque()).append(index)
         transfer.holders = transfer.find_holders()
         self._lanes[transfer.priority].transfers[transfer] = None
-        self._timer = self._timer or self._tasks.loop.call_later(tuning.SCHEDULER_TICK_SECONDS, self._check_requests)
+        self._timer = self._timer or self._context.tasks.loop.call_later(
+            tuning.SCHEDULER_TICK_SECONDS, self._check_requests
+        )
         self._schedule_issue()
 
     def cancel_transfer(self, transfer: Transfer) -> None:
@@ -201,11 +202,11 @@ class TransferScheduler:
         """Fill the windows once for all the events of this event loop iteration."""
         if not self._is_issue_scheduled:
             self._is_issue_scheduled = True
-            self._tasks.loop.call_soon(self._issue_requests)
+            self._context.tasks.loop.call_soon(self._issue_requests)
 
     def _issue_requests(self) -> None:
         self._is_issue_scheduled = False
-        window_bytes, now, is_yielding = self._get_window_bytes(), self._tasks.loop.time(), False
+        window_bytes, now, is_yielding = self._get_window_bytes(), self._context.get_time(), False
         for lane in self._lanes:
             if lane is self._lanes[Priority.BACKFILL]:
                 is_link_used = any(other.bytes_in_flight for other in self._lanes if other is not lane)
@@ -276,11 +277,11 @@ class TransferScheduler:
         lane.sources[request.source].request_count += 1
         lane.duplicate_count += request.is_duplicate
         lane.bytes_in_flight += request.byte_count
-        self._requests[request] = self._tasks.start_task(self._run_request(request, lane))
+        self._requests[request] = self._context.tasks.start_task(self._run_request(request, lane))
         self._requests[request].add_done_callback(lambda _: self._finish_request(request, lane))
 
     async def _run_request(self, request: _Request, lane: _Lane) -> None:
-        transfer, source, get_time = request.transfer, lane.sources[request.source], self._tasks.loop.time
+        transfer, source, get_time = request.transfer, lane.sources[request.source], self._context.get_time
         try:
             byte_count = await transfer.fetch_chunks(request.source, request.indices)
         except TRANSIENT_ERRORS:
@@ -319,7 +320,7 @@ class TransferScheduler:
                     queue = transfer.queues.setdefault(transfer.missing[index], collections.deque())
                     if index not in queue:
                         queue.appendleft(index)
-        self._bandwidth.record_download(self._traffic.remote_bytes_received, self._tasks.loop.time())
+        self._bandwidth.record_download(self._traffic.remote_bytes_received, self._context.get_time())
         self._schedule_issue()
 
     def _mark_late_requests(self, now: float) -> None:
@@ -347,7 +348,7 @@ class TransferScheduler:
                 source.request_limit = max(source.request_limit - 1, tuning.MIN_SOURCE_REQUEST_COUNT)
 
     def _check_requests(self) -> None:
-        links, now = self._router.links, self._tasks.loop.time()
+        links, now = self._router.links, self._context.get_time()
         self._mark_late_requests(now)
         for lane in self._lanes:
             lane.transfers = {transfer: None for transfer in lane.transfers if transfer.missing}
@@ -358,7 +359,7 @@ class TransferScheduler:
         else:
             self._bandwidth.record_idle_link()
         if self._requests or any(lane.transfers for lane in self._lanes):
-            self._timer = self._tasks.loop.call_later(tuning.SCHEDULER_TICK_SECONDS, self._check_requests)
+            self._timer = self._context.tasks.loop.call_later(tuning.SCHEDULER_TICK_SECONDS, self._check_requests)
             self._schedule_issue()
         else:
             self._timer = None

@@ -29,7 +29,6 @@ from swarmledger.round.secure.update import MaskedChunks, StagedSubmission
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
-from swarmledger.runtime.tasks import Job
 from swarmledger.storage.scratch import Scratch
 
 _DIFFERENCE_CODE_BITS = 8
@@ -50,9 +49,9 @@ class MaskedAggregation:
         self._ring = ring = RoundRing(state, layout)
         self.update_bytes = ring.payload_bytes
         self.scale = b""
-        keyring = Keyring(services.signer, state, services.runtime.create_token)
+        keyring = Keyring(services.signer, state, services.context.runtime.create_token)
         self._seeds = SeedExchange(
-            key, state.round + 1, keyring, self._get_decided_list, services.client, services.tasks, services.on_change
+            key, state.round + 1, keyring, self._get_decided_list, services.client, services.context
         )
         self._round = MaskedRound(
             state=state,
@@ -66,7 +65,7 @@ class MaskedAggregation:
         )
         self._mask_scratch = services.workspace.get_mask_scratch()
         self._pair_masks = PairMasks(keyring, self._mask_scratch, ring)
-        self._mask_job = Job(services.tasks, services.on_change)
+        self._mask_job = services.context.create_job()
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
         self._reducer: MaskedReducer | None = None
         """The last reducer that was created at the current scale."""
@@ -106,7 +105,7 @@ class MaskedAggregation:
             expected_scale=self.scale,
             code_scratch=self._mask_scratch,
             store=self._services.store,
-            runtime=self._services.runtime,
+            runtime=self._services.context.runtime,
         )
 
     def get_object_id(self, update_id: bytes) -> bytes:
@@ -115,7 +114,7 @@ class MaskedAggregation:
     def publish_update(self, submission: Submission) -> None:
         assert isinstance(submission, StagedSubmission)
         if self.scale and (object_id := self.get_object_id(submission.update_id)) not in self._seeds.held:
-            self_seed = self._services.runtime.create_token(SECRET_SIZE)
+            self_seed = self._services.context.runtime.create_token(SECRET_SIZE)
             scale = self._ring.decode_scale(self.scale)
             self._seeds.share_seeds(object_id, self_seed)
             self._inputs.add_object(object_id, MaskedChunks(submission, scale, self_seed, self._pair_masks))
@@ -151,7 +150,7 @@ class MaskedAggregation:
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
         """This site's update is staged unencoded."""
-        self._mask_job.start(self._pair_masks.precompute_masks(self._services.runtime))
+        self._mask_job.start(self._pair_masks.precompute_masks(self._services.context.runtime))
         return expected_sizes._replace(
             update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
             difference_bytes=self.update_bytes * _DIFFERENCE_CODE_BITS // self._ring.codec.code_bits,

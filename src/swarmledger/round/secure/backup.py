@@ -9,7 +9,6 @@ from swarmledger.merge.manifest import hash_chunk
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
-from swarmledger.runtime.tasks import Job
 from swarmledger.storage.masked_sums import MaskedSumFiles, MaskedSumHeader
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
@@ -25,13 +24,13 @@ class MaskedSumBackup:
         self._files = MaskedSumFiles(services.disk, round_number)
         self._inputs = inputs
         self._seeds = seeds
-        self._tasks = services.tasks
-        self._run_blocking = services.runtime.run_blocking
+        self._tasks = services.context.tasks
+        self._run_blocking = services.context.runtime.run_blocking
         self._plan_id = b""
         self._file_plan_ids: list[bytes] = []
         """The plans that may have a file, the oldest first."""
-        self._save_job = Job(services.tasks, services.on_change)
-        self._restore_job = Job(services.tasks, services.on_change)
+        self._save_job = services.context.create_job()
+        self._restore_job = services.context.create_job()
         self._restore_job.start(self._restore_files())
 
     def save_plan(self, plan_id: bytes, update_ids: Collection[bytes], sum_id: bytes, indices: list[int]) -> None:

@@ -6,7 +6,6 @@ restart or rollback can make it release another.
 
 import asyncio
 import contextlib
-import functools
 from collections.abc import Callable, Iterable, Mapping
 
 import nacl.exceptions
@@ -17,7 +16,8 @@ from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.masking.seeds import Keyring, Mask, ShareVector
 from swarmledger.protocol.messages import ReleaseRequest, SharesRequest
-from swarmledger.runtime.tasks import Job, Signal, Tasks, run_until_first
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Job, Signal, run_until_first
 from swarmledger.transfer.client import DataClient
 from swarmledger.transport.rpc import RpcError
 
@@ -40,8 +40,7 @@ class SeedExchange:
         keyring: Keyring,
         get_decided_list: Callable[[], MaskedList | None],
         client: DataClient,
-        tasks: Tasks,
-        on_change: Callable[[], None],
+        context: TaskContext,
     ) -> None:
         self.held: dict[bytes, ShareVector] = {}
         """This member's shares, by the ID of the masked update."""
@@ -50,7 +49,7 @@ class SeedExchange:
         self._keyring = keyring
         self._get_decided_list = get_decided_list
         self._client = client
-        self._create_job = functools.partial(Job, tasks, on_change)
+        self._create_job = context.create_job
         self._own_shares: dict[bytes, list[ShareVector]] = {}
         self._jobs: dict[bytes, Job] = {}
         self._changed = Signal()
