@@ -86,3 +86,13 @@ ratios such as "a quarter of the owners" stand in the code, as before.
 
 A step costs time in proportion to the statuses that changed. A review of all members runs once per tick, and when an
 update or a candidate appears or disappears.
+
+## Phases and a list policy
+
+`Planner` had 27 fields, and `SecurePlanner` overrode 11 of its methods. It is now a `PlanDraft` with four phases and
+asserted transitions, three parts that share it, and a `ListPolicy`. The simulator's checksums of seeds 0 to 119 were the
+same before and after the split. The code grew, mostly by the stated invariants and the named factors.
+
+`MemberTable` was not merged into `StatusTable`. They share only the loop over the changed keys. `StatusTable` runs on
+every peer and is rebuilt after each decision, whereas `MemberTable` verifies every header's signature, which only the
+leader needs, and its announcement times must outlast a decision.

@@ -10,7 +10,7 @@ import pytest
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
-from tests.support.cluster import create_weights, wait_until
+from tests.support.cluster import create_weights, run_command, wait_until
 from tests.support.invariants import check_invariants
 
 PARAMETER_COUNT = 1024 * 1024
@@ -173,6 +173,9 @@ def test_deadline_is_extended_at_most_once_in_three_rounds(create_study):
     cluster.wait_for_more_rounds(4)
     extended_rounds = list_extended_rounds(cluster[0])
     assert extended_rounds
+    assert cluster[1].get_entry(extended_rounds[0])["deadline_extended_for"] == [peer.name]
+    assert f"extended its deadline for the catch-up of {peer.name}" in cluster[1].log_path.read_text()
+    assert f"deadline extended for: {peer.name}" in run_command("log", cluster[1].path).stdout
     assert all(later - earlier >= 3 for earlier, later in itertools.pairwise(extended_rounds))
 
 

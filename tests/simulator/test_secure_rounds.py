@@ -6,6 +6,8 @@ import pytest
 
 from simulator.faults import FaultInjector
 from simulator.schedule import PHASES, Fault
+from swarmledger.api.warnings.no_merge import check_merges
+from swarmledger.peer.view import create_view
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_for_phase, wait_until
 
 
@@ -51,6 +53,10 @@ def test_power_loss_of_every_member_loses_no_decided_list(member_count, settings
     assert_scenario_passes(run_scenario, member_count, seed=seed, secure_aggregation=True, **settings)
 
 
+def is_unrecoverable_sum_reported(site):
+    return site.peer and any("sum_unrecoverable at" in alert.message for alert in check_merges(create_view(site.peer)))
+
+
 @pytest.mark.parametrize("damage", ["header", "chunk", "truncated"])
 def test_damaged_files_lose_the_round_and_give_no_wrong_model(damage):
     async def run_scenario(study):
@@ -63,7 +69,9 @@ def test_damaged_files_lose_the_round_and_give_no_wrong_model(damage):
                 else:
                     file.write(50 if damage == "header" else file.get_size() - 8, bytes(8))
             study.start_site(site)
-        await wait_for_more_rounds(study, 2)
+        for site in study.sites:
+            await wait_until(study, lambda site=site: is_unrecoverable_sum_reported(site), "the warning no_merge")
+        await wait_until(study, lambda: study.checker.state.round > round_number, "the next round")
         entries = study.checker.entries
         assert {reason.name for _, reason in entries[round_number].excluded} == {"SUM_UNRECOVERABLE"}
         assert len(entries[round_number + 1].updates) == 3

@@ -166,7 +166,7 @@ class Client:
         logger.warning(
             "this script stops training in round %d, but the study %s. Later models lack this site's data, and the "
             "other sites stall if fewer than min_updates of them are left. Train until the study ends the loop, "
-            "end the study with `swarmledger study finish`, or end this site's part with Client.end_training.",
+            "or end the study with `swarmledger study finish`.",
             task.round,
             "has no max_rounds" if task.max_rounds is None else f"runs until round {task.max_rounds}",
         )

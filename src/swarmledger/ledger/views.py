@@ -40,6 +40,7 @@ def describe_genesis(history: History) -> dict[str, Any]:
         "updates": [],
         "excluded": [],
         "excluded_updates": [],
+        "deadline_extended_for": [],
         "changes": [],
         "new_incarnations": [],
         "decisions": [],

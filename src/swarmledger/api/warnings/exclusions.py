@@ -32,7 +32,8 @@ _REMEDY_BY_REASON = {
         "secure aggregation needs {group_count} changed updates in the site's group; start its other trainers"
     ),
     ExclusionReason.REPEATED_UPDATE: (
-        "the trainer repeats earlier weights; derive its random seed from the round, or change the learning rate"
+        "the trainer repeats earlier weights, which the next round reweights; if that does not help, derive its random "
+        "seed from the round, or change the learning rate"
     ),
     ExclusionReason.SUM_UNRECOVERABLE: (
         "too many members failed before the masks were removed; keep the peers running, and the next round merges"
