@@ -26,6 +26,7 @@ from swarmledger.protocol.messages import (
     ModelChunkRequest,
     ModelCopyCount,
     ModelManifestRequest,
+    ProposalRecords,
     ProposalSyncRequest,
     Request,
     RoundRequest,
@@ -105,6 +106,9 @@ class Gateway:
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
             model_hash = departure.model_hash
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)
+        if isinstance(request, ProposalRecords):
+            is_handover = all(item.round <= departure.round for item in request.evaluations)
+            return is_handover and bool(request.evaluations) and not (request.declarations or request.proposals)
         return isinstance(request, EntriesRequest)
 
     async def _refuse_on_error(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:

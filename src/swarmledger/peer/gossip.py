@@ -14,6 +14,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Evaluation, check_evaluation
 from swarmledger.ledger.governance import Proposal, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.signing import Key, Signer, verify_record
+from swarmledger.peer.evaluation_handover import EvaluationHandover
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.protocol.proposals import PendingProposals, PendingRecord, get_evaluation_id, list_records
 from swarmledger.replica.replica import Replica
@@ -49,6 +50,9 @@ class Gossip:
         self._context = context
         self._on_change = on_change
         self.pending = PendingProposals(stored.history, [*stored.declarations, *stored.proposals, *stored.evaluations])
+        self.handover = EvaluationHandover(
+            signer.key, stored.history, self.pending, rpc, context, lambda: replica.environment.get_linked_keys()
+        )
         self._store_lock, self._signing_lock = asyncio.Lock(), asyncio.Lock()
         self._unstored: dict[object, ProposalRecords] = {}
         self._sync_job, self._address_job = Job(context.tasks), Job(context.tasks)
@@ -65,6 +69,7 @@ class Gossip:
             if source := self._choose_sync_source(self._pulled_at):
                 self._pulled_at[self._detector.online[source].progress.proposal_digest] = now
                 self._sync_job.start(self._pull_records(source))
+        self.handover.start_job()
         if self._is_push_due and now >= self._next_push_at:
             self._context.tasks.start_task(self._push_declaration(has_new_proposal=False))
         has_moved = key in self._history.state.members and self.pending.get_address(key) != self._address

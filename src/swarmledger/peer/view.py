@@ -159,7 +159,7 @@ def get_peer_state(peer: Peer) -> str:
     if peer.key not in state.members:
         if peer.key not in peer.history.departures or peer.key in peer.gossip.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
-        return "removed" if peer.model_replicas.is_released else "leaving"
+        return "removed" if peer.model_replicas.is_released and peer.gossip.handover.is_complete else "leaving"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
     if not quorum.is_recovered:
