@@ -164,15 +164,16 @@ def _add_evaluators(schedule: Schedule) -> Schedule:
 def _add_weak_contributions(schedule: Schedule) -> Schedule:
     """Give some schedules idle trainers, or repeating trainers and a revert.
 
-    Those with a lasting fault are left out, because `min_updates` may then need the faulty member's update.
+    Those with a lasting fault get no idle trainers, because `min_updates` may then need the faulty member's update.
     """
     generator = random.Random(f"{schedule.seed}/contributions")
-    if schedule.lasting_fault or schedule.outlier_round_count or schedule.settings["round_interval_seconds"] > 10:
+    if schedule.outlier_round_count or schedule.settings["round_interval_seconds"] > 10:
         return schedule
-    if schedule.settings.get("secure_aggregation") and generator.random() < 0.4:
+    if schedule.settings.get("secure_aggregation") and generator.random() < 0.7:
         changes = (*(change for change in schedule.changes if change.kind != "revert"), PlannedChange("revert", 0))
         return dataclasses.replace(schedule, changes=changes, repeating_round_count=5)
-    return dataclasses.replace(schedule, idle_round_count=3) if generator.random() < 0.25 else schedule
+    has_idle_trainers = not schedule.lasting_fault and generator.random() < 0.25
+    return dataclasses.replace(schedule, idle_round_count=3) if has_idle_trainers else schedule
 
 
 def _add_saturated_link(schedule: Schedule) -> Schedule:

@@ -125,7 +125,7 @@ def find_defect(
     base_hash = timeline.entries[entry["round"] - 1]["model_hash"]
     if update["base_model_hash"] != base_hash or not base_hash.startswith(submission["base_model_hash"]):
         return f"which was not trained from {base_hash}"
-    if update["sample_count"] != submission["sample_count"]:
+    if update.get("reported_sample_count", update["sample_count"]) != submission["sample_count"]:
         return f"whose sample_count was {submission['sample_count']}"
     return None
 

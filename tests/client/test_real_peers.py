@@ -19,7 +19,7 @@ def test_sites_train_to_the_end_and_get_the_final_model(create_cluster):
     def train_site(index):
         with Client(cluster[index].path) as client:
             for task in client.iter_tasks():
-                task.weights["vector"] += task.config["step"] * index
+                task.weights["vector"] += task.config["step"] * (index + 1)
                 task.weights["count"] += index
                 task.submit(task.weights, [1, 1, 2][index], base_model_metrics={"précision": task.round})
             return client.get_model(), client.get_outcome(3)
@@ -27,7 +27,7 @@ def test_sites_train_to_the_end_and_get_the_final_model(create_cluster):
     with ThreadPoolExecutor(3) as executor:
         for model, outcome in executor.map(train_site, range(3)):
             assert (model.round, model.weights["count"], outcome.state) == (3, 6, "merged")
-            assert np.all(model.weights["vector"] == 3 * (0 + 4 + 2 * 8) / 4)
+            assert np.all(model.weights["vector"] == 3 * (4 + 8 + 2 * 12) / 4)
     assert cluster.assert_agreement()[3]["updates"][0]["base_model_metrics"] == {"précision": 3}
 
 
