@@ -42,6 +42,10 @@ Two concurrent requests both copied the old record, and a copy took the new requ
 The order of two values of the *same* metric still follows the site's clock if its disk was lost in between and the peer
 has not caught up. A read of a majority before each write would close that, at a second round trip. Not built.
 
+A majority's disks were not enough. One of the first 452 simulated schedules with evaluators acknowledged a request just
+after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the
+members, and is `removed` only afterwards. Waiting for the entry before the acknowledgment would take a whole round.
+
 A wrong guess: estimates were left per site, as a site's whole previous report. A dashboard test then showed 0.9 for an
 expected 0.7, because a site that had reported only another metric dropped out of the mean. They are per metric now.
 
