@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from swarmledger.merge.ring.fitting import choose_code_bits
+from swarmledger.merge.ring.fitting import choose_code_bits, find_inaccurate_matrices
 from tests.merge.helpers import seeded
 from tests.merge.ring_rounds import RingRound, RingStudy
 
@@ -65,6 +65,14 @@ def test_each_tensor_is_within_5_percent_in_consecutive_rounds(data, seed, dtype
         base, updates = create_updates(generator, tensors, len(indices), dtype)
         ring_round, scale = study.run_round(base, updates, counts[indices].tolist(), indices, generator.bytes(32))
         assert ring_round.measure_max_error(scale) < 0.05
+        assert not find_inaccurate_matrices(scale, ring_round.weigh_updates())
+
+
+def test_a_matrix_that_no_scale_can_merge_accurately_is_named():
+    """One site needs the whole range of 16 bits, and each of the 999 others adds a rounding error."""
+    base, updates = create_updates(np.random.default_rng(0), [((8, 32), "independent", 1.0)], 1000)
+    ring_round = RingRound(base, updates, [100_000] + [10] * 999, group_count=32)
+    assert find_inaccurate_matrices(ring_round.choose_scale(), ring_round.weigh_updates()) == ["t0"]
 
 
 @pytest.mark.parametrize("pattern", ["equal", "one_element", "heavy_tailed"])

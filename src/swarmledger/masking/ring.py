@@ -1,6 +1,7 @@
 """The ring arithmetic of one round with secure aggregation, in the ledger's terms: headers, and the scale's bytes."""
 
 import functools
+import logging
 from collections.abc import Iterable
 
 import msgspec
@@ -10,9 +11,11 @@ from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
-from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits
+from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
 from swarmledger.merge.schema import SchemaError
+
+logger = logging.getLogger(__name__)
 
 
 class _Format2Scale(msgspec.Struct):
@@ -87,7 +90,10 @@ class RoundRing:
 
     def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:
         """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
-        scale = self._fitter.select_scale(decode_scale(data) if data else None, self._weigh_updates(updates), is_final)
+        weighted_updates = self._weigh_updates(updates)
+        scale = self._fitter.select_scale(decode_scale(data) if data else None, weighted_updates, is_final)
+        if scale and is_final and (names := find_inaccurate_matrices(scale, weighted_updates)):
+            logger.warning("no scale bounds the merge error of %d tensors by 5%%, such as %r", len(names), names[0])
         return encode_scale(scale) if scale else b""
 
     def _weigh_updates(self, updates: Iterable[UpdateHeader]) -> WeightedUpdates:

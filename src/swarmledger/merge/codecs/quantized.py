@@ -1,4 +1,4 @@
-"""Quantized updates: float tensors with two or more dimensions travel as int8 or int4 differences from the base.
+"""Quantized updates: float matrices, as `is_quantized` defines them, travel as int8 or int4 differences from the base.
 
 The other tensors of a chunk are joined into its exact part, which the lossless codec handles. An encoded chunk or a
 partial sum is the 4-byte length of the exact part's result, that result, and the result for the quantized runs.

@@ -52,6 +52,12 @@ def choose_code_bits(sample_counts: Mapping[str, int], groups: Mapping[str, int]
     return NARROW_CODE_BITS if is_narrow else EXTENDED_CODE_BITS
 
 
+def find_inaccurate_matrices(scale: RingScale, updates: WeightedUpdates) -> list[str]:
+    """Return the names of the matrices whose error can exceed MAX_RELATIVE_ERROR at `scale`."""
+    is_inaccurate = bound_errors(updates, np.array(scale.steps)) > MAX_RELATIVE_ERROR * updates.norms.sum(axis=0)
+    return [updates.layout.matrix_names[index] for index in np.flatnonzero(is_inaccurate)]
+
+
 class ScaleFitter:
     """Chooses the scales of one round. `known_counts` has the sample counts that members had in earlier rounds."""
 
