@@ -4,10 +4,13 @@ import sys
 import threading
 
 import pytest
+import safetensors.numpy
 
 from swarmledger import Client
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import RequestError, SwarmLedgerError
+
+EMPTY_MODEL = safetensors.numpy.save({})
 
 
 def test_importing_the_package_does_not_import_numpy():
@@ -16,7 +19,7 @@ def test_importing_the_package_does_not_import_numpy():
 
 
 def test_site_files_with_byte_order_mark_and_wildcard_host(start_fake_peer):
-    peer = start_fake_peer(b"")
+    peer = start_fake_peer(EMPTY_MODEL)
     (peer.site_directory / "peer.toml").write_bytes(f'\ufeffapi_listen = "0.0.0.0:{peer.port}"\r\n'.encode())
     (peer.site_directory / "api.token").write_bytes("\ufefftest-token\r\n".encode())
     connection = ApiConnection.from_site(peer.site_directory)
@@ -25,7 +28,7 @@ def test_site_files_with_byte_order_mark_and_wildcard_host(start_fake_peer):
 
 
 def test_environment_configuration_ignores_proxy_variables(start_fake_peer, monkeypatch):
-    peer, proxy = start_fake_peer(b""), start_fake_peer(b"", name="proxy")
+    peer, proxy = start_fake_peer(EMPTY_MODEL), start_fake_peer(EMPTY_MODEL, name="proxy")
     monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{proxy.port}")
     monkeypatch.setenv("no_proxy", "")
     monkeypatch.setenv("SWARMLEDGER_URL", f"http://127.0.0.1:{peer.port}/")
@@ -58,7 +61,7 @@ def test_missing_environment_variables(monkeypatch):
 
 
 def test_wrong_token_is_not_retried(start_fake_peer):
-    peer = start_fake_peer(b"")
+    peer = start_fake_peer(EMPTY_MODEL)
     (peer.site_directory / "api.token").write_text("other")
     with pytest.raises(RequestError) as error:
         next(Client(peer.site_directory).iter_tasks())

@@ -5,6 +5,7 @@ import pytest
 import safetensors.numpy
 
 from harness.reference_ring import reproduce_model
+from tests.operations.sites import wait_for_warning
 from tests.support.cluster import compute_update, run_command, wait_until
 
 SETTINGS = {"close_early": True, "round_interval_seconds": 600}
@@ -70,6 +71,8 @@ def test_repeated_updates_are_reweighted_until_no_difference_exposes_the_absent_
     cluster[4].kill()
     refused, _ = run_round(cluster, cluster[:4])
     assert list_reasons(refused) == [*["repeated_update"] * 4, "offline"]
+    for peer in cluster[:4]:
+        wait_for_warning(peer, "no_merge", "committed without a merge", "repeated_update at", "next round reweights")
     reweighted, updates = run_round(cluster, cluster[:4])
     assert sorted(update["sample_count"] for update in reweighted["updates"]) == [200, 300, 500, 800]
     assert {update["reported_sample_count"] for update in reweighted["updates"]} == {100}

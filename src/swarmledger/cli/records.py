@@ -191,7 +191,7 @@ def _format_entry_row(entry: dict[str, Any]) -> list[object]:
     notes += [format_change(change) for change in entry["changes"]]
     if entry["new_incarnations"]:
         notes.append(f"new data directory: {format_list(entry['new_incarnations'])}")
-    if entry["deadline_extended_for"]:
+    if "deadline_extended_for" in entry:
         notes.append(f"deadline extended for: {format_list(entry['deadline_extended_for'])}")
     notes += [f"{reason}: {format_list(names)}" for reason, names in names_by_reason.items()]
     counts = len(entry["members"]), len(entry["updates"])

@@ -40,7 +40,6 @@ def describe_genesis(history: History) -> dict[str, Any]:
         "updates": [],
         "excluded": [],
         "excluded_updates": [],
-        "deadline_extended_for": [],
         "changes": [],
         "new_incarnations": [],
         "decisions": [],
@@ -74,7 +73,8 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
         "excluded_updates": [_describe_update(update, members) for update in entry.excluded_updates],
-        "deadline_extended_for": history.list_names(entry.awaited_keys),
+        # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
+        **({"deadline_extended_for": history.list_names(entry.awaited_keys)} if entry.awaited_keys else {}),
         "changes": [
             {
                 "proposal_id": compute_proposal_id(history.state.study_id, proposal).hex(),
