@@ -4,12 +4,14 @@ A rule is removed in a configuration that passes with every rule, so its counter
 """
 
 from dataclasses import dataclass
+from typing import ClassVar
 
 
 @dataclass(frozen=True)
 class Configuration:
     """Each field is a preprocessor parameter of ledger.pml, with the name in upper case."""
 
+    source: ClassVar[str] = "ledger.pml"
     peers: int
     members: int
     round1_ballots: int
@@ -28,7 +30,17 @@ class Configuration:
     unmasking: bool = False
 
 
-CONFIGURATIONS = {
+@dataclass(frozen=True)
+class StorageConfiguration:
+    """Each field is a preprocessor parameter of storage.pml, with the name in upper case."""
+
+    source: ClassVar[str] = "storage.pml"
+    models: int
+    corruption: bool = False
+    exports: bool = False
+
+
+CONFIGURATIONS: dict[str, Configuration | StorageConfiguration] = {
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
     "disks_2": Configuration(2, 2, 4, copies=True, restores=True, skips=True),
@@ -49,9 +61,12 @@ CONFIGURATIONS = {
     "rollbacks": Configuration(3, 3, 2, rollbacks=True, skips=True, unmasking=True),
     "decisions": Configuration(3, 3, 1, round2_ballots=2, decisions=True, copies=True, restores=True, unmasking=True),
     "decisions_rollbacks": Configuration(3, 3, 1, round2_ballots=1, decisions=True, rollbacks=True),
+    "files": StorageConfiguration(4),
+    "corrupt_files": StorageConfiguration(3, corruption=True),
+    "exports": StorageConfiguration(3, exports=True),
 }
 
-# Rule in ledger.pml -> (configuration, property that must be violated without the rule).
+# Rule in a model -> (configuration, property that must be violated without the rule).
 RULES = {
     "PROMISE_ONLY_HIGHER": ("ballots", "agreement"),
     "ACCEPT_RESPECTS_PROMISE": ("ballots", "agreement"),
@@ -100,9 +115,21 @@ RULES = {
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
     "ONE_LIST_PER_ROUND": ("decisions", "privacy"),
     "SEEDS_PER_ROUND": ("replace_two", "privacy"),
+    "DIFFERENCE_SYNCED": ("files", "durability"),
+    "DIFFERENCE_NAME_SYNCED": ("files", "durability"),
+    "BASE_IS_FULL_FILE": ("files", "durability"),
+    "BASE_KEPT": ("files", "durability"),
+    "FULL_FILE_SYNCED": ("files", "durability"),
+    "FULL_NAME_SYNCED": ("files", "durability"),
+    "REBUILD_AFTER_FAILED_SYNC": ("files", "durability"),
+    "START_SYNCS_DIRECTORY": ("files", "durability"),
+    "START_KEEPS_BASE": ("files", "durability"),
+    "START_NEEDS_BASE": ("corrupt_files", "durability"),
+    "CORRUPT_BASE_INVALIDATES": ("corrupt_files", "durability"),
+    "READER_OPENS_DIFFERENCE_FIRST": ("exports", "export"),
 }
 
-# Predicate in consensus.pml -> configuration in which a commit must satisfy it.
+# Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {
     "COMMIT_BY_SUCCESSOR": "ballots",
     "COMMIT_BY_ALL_MEMBER_BALLOT": "disks_3",
@@ -111,4 +138,7 @@ WITNESSES = {
     "COMMIT_AFTER_HALF_VOTED": "copies_4",
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
+    "VOTE_BEFORE_FULL_FILE": "files",
+    "REBUILD_AFTER_POWER_LOSS": "files",
+    "BASE_PRUNED_AFTER_DIFFERENCE": "files",
 }

@@ -1,4 +1,4 @@
-"""Check the ledger protocol's model with Spin.
+"""Check the models of the ledger protocol and of a site's model files with Spin.
 
 Every configuration must pass an exhaustive search. Every rule, removed alone, must give a counterexample to the
 expected property. Every witness must be reachable. A search that ends early for any other reason is a failure.
@@ -63,10 +63,11 @@ def run_command(command: list[str], build_directory: str) -> str:
 def build_verifier(case: Case, build_directory: str, with_trace: bool) -> None:
     for source in SPEC_DIRECTORY.glob("*.pml"):
         shutil.copy(source, build_directory)
-    bounds = {name.upper(): int(value) for name, value in asdict(CONFIGURATIONS[case.configuration_name]).items()}
+    configuration = CONFIGURATIONS[case.configuration_name]
+    bounds = {name.upper(): int(value) for name, value in asdict(configuration).items()}
     defaults = {"REMOVED_RULE": "NONE", "WITNESS": "false", "CHECK_DURABILITY": 1}
     definitions = [f"-D{name}={value}" for name, value in {**bounds, **defaults, **case.parameters}.items()]
-    run_command(["spin", *definitions, "-a", "ledger.pml"], build_directory)
+    run_command(["spin", *definitions, "-a", configuration.source], build_directory)
     # Breadth-first search gives a shortest trace. Depth-first search is faster.
     search_options = ["-O2", "-DBFS"] if with_trace else ["-O2"]
     common_options = ["-w", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={MEMORY_LIMIT_MEGABYTES}"]
