@@ -1,5 +1,7 @@
 import importlib
 import json
+import signal
+import threading
 
 import pytest
 
@@ -8,7 +10,13 @@ pytest.importorskip("lightning")
 import lightning
 import safetensors.torch
 import torch
-from lightning.pytorch.callbacks import ModelCheckpoint, StochasticWeightAveraging
+from lightning.pytorch.callbacks import (
+    EarlyStopping,
+    LambdaCallback,
+    ModelCheckpoint,
+    OnExceptionCheckpoint,
+    StochasticWeightAveraging,
+)
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.lightning import SwarmCallback
@@ -192,3 +200,54 @@ def test_validation_by_the_trainer_inside_evaluate_model_is_refused(create_train
     trainer = create_trainer(options={"evaluate_model": lambda module: trainer.validate(module, LOADER)[0]})
     with pytest.raises(SwarmLedgerError, match=r"cannot run inside trainer\.fit"):
         trainer.fit(CounterModule(), LOADER)
+
+
+class PlateauModule(CounterModule):
+    def configure_optimizers(self):
+        optimizer = super().configure_optimizers()
+        scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, "max", patience=0)
+        return [optimizer], [{"scheduler": scheduler, "monitor": "score"}]
+
+
+@pytest.mark.parametrize("settings", [{}, {"val_check_interval": 2}])
+def test_repeated_scores_of_one_model_count_once(peer, create_trainer, settings):
+    peer.max_steps = 60
+    module = PlateauModule()
+    create_trainer([EarlyStopping("score", mode="max")], max_epochs=1, **settings).fit(module, LOADER, LOADER)
+    assert list_committed_weights(peer) == [0, 60, 120, 180, 240]
+
+
+def test_early_stopping_counts_models_without_improvement(peer, create_trainer):
+    peer.max_steps = 60
+    create_trainer([EarlyStopping("score", patience=2)], max_epochs=1).fit(CounterModule(), LOADER, LOADER)
+    assert list_committed_weights(peer) == [0, 60, 120]
+
+
+def test_validation_hook_that_leaves_other_weights_raises(create_trainer):
+    load_average = LambdaCallback(on_validation_start=lambda trainer, module: module.weight.data.fill_(-1))
+    with pytest.raises(SwarmLedgerError, match="has not restored them"):
+        create_trainer([load_average], max_epochs=1).fit(CounterModule(), LOADER, LOADER)
+
+
+def test_sigterm_during_a_wait_writes_the_shutdown_checkpoint(peer, create_trainer, tmp_path):
+    def send_signal():
+        peer.wait_until(lambda: peer.updates)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+
+    peer.auto_commit = False
+    threading.Thread(target=send_signal, daemon=True).start()
+    trainer = create_trainer([OnExceptionCheckpoint(tmp_path, "shutdown")], max_epochs=1)
+    with pytest.raises(lightning.pytorch.utilities.exceptions.SIGTERMException):
+        trainer.fit(CounterModule(), LOADER)
+    assert torch.load(tmp_path / "shutdown.ckpt")["state_dict"]["weight"] == 0
+    assert (type(trainer), trainer.max_epochs) == (lightning.Trainer, 1)
+
+
+def test_second_fit_continues_an_extended_study(peer, create_trainer):
+    trainer = create_trainer(max_epochs=1)
+    module = CounterModule()
+    trainer.fit(module, LOADER)
+    peer.state, peer.max_rounds = "ready", 6
+    trainer.should_stop = False
+    trainer.fit(module, LOADER)
+    assert list_committed_weights(peer)[4:] == [16, 20, 24]

@@ -10,6 +10,8 @@ from torch.optim import lr_scheduler  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
+from swarmledger.torch.schedule import StudySchedule  # noqa: E402
+from tests.differential import workload  # noqa: E402
 
 SCHEDULERS = {
     "one_cycle": lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 1.0, total_steps=20),
@@ -76,11 +78,39 @@ def test_study_without_an_end_holds_the_rate_after_the_warm_up(peer, caplog):
     assert caplog.text.count("the learning rate stays at 1") == 1
 
 
+@pytest.mark.parametrize("name", sorted(set(workload.SCHEDULER_NAMES) - {"ReduceLROnPlateau"}))
+@pytest.mark.parametrize("earlier_progress", [[0.9], [None] * 12])
+def test_rate_depends_only_on_the_current_progress(name, earlier_progress):
+    """`study set max_rounds` moves the progress backward, or gives the study its first end."""
+
+    def list_rates(progress_values):
+        optimizer = workload.create_optimizer("SGD", create_model())
+        schedule = StudySchedule(workload.create_scheduler(name, optimizer, 20), 20)
+        rates = []
+        for progress in progress_values:
+            schedule.advance(progress)
+            rates.append((optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]))
+        return rates[-20:]
+
+    progress_values = [step / 20 for step in range(20)]
+    assert list_rates(earlier_progress + progress_values) == list_rates(progress_values)
+
+
+def test_pickle_of_an_attached_scheduler_steps_again():
+    scheduler = lr_scheduler.StepLR(torch.optim.SGD(create_model().parameters(), lr=1.0), 1)
+    StudySchedule(scheduler, 10)
+    restored_scheduler = pickle.loads(pickle.dumps(scheduler))
+    assert type(restored_scheduler) is lr_scheduler.StepLR
+    assert restored_scheduler.state_dict() == scheduler.state_dict()
+
+
 def test_scheduler_without_a_length_is_refused():
     model = create_model()
     optimizer, callback = torch.optim.SGD(model.parameters()), SwarmCallback(model, sample_count=1)
     with pytest.raises(SwarmLedgerError, match="pass total_steps"):
         callback.attach_scheduler(lr_scheduler.StepLR(optimizer, 3))
+    with pytest.raises(SwarmLedgerError, match="the limit is 10,000,000"):
+        callback.attach_scheduler(lr_scheduler.StepLR(optimizer, 3), 10**9)
     with pytest.raises(SwarmLedgerError, match="step it yourself"):
         callback.attach_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), 10)
 

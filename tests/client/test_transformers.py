@@ -1,3 +1,4 @@
+import json
 import subprocess
 import sys
 
@@ -6,6 +7,7 @@ import pytest
 pytest.importorskip("transformers")
 
 import safetensors.torch
+import torch
 from transformers import EarlyStoppingCallback
 
 from swarmledger.errors import SwarmLedgerError
@@ -107,3 +109,35 @@ def test_two_ranks_submit_once_and_adopt(peer, tmp_path):
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
     assert [(tmp_path / f"rank-{rank}").read_text() for rank in (0, 1)] == ["16.0", "16.0"]
     assert read_checkpoint_weights(tmp_path) == {3: 0, 6: 4, 9: 8, 12: 12, 15: 12, 16: 16}
+
+
+def test_repeated_scores_of_one_model_count_once(peer, run_trainer):
+    peer.max_steps = 30
+    plateau = {"lr_scheduler_type": "reduce_lr_on_plateau", "lr_scheduler_kwargs": {"patience": 0}}
+    run_trainer(callbacks=[EarlyStoppingCallback()], eval_strategy="epoch", metric_for_best_model="loss", **plateau)
+    assert list_committed_weights(peer) == [0, 30, 60, 90, 120]
+
+
+@pytest.mark.parametrize("epoch_count", [1, 50])
+def test_warm_up_does_not_depend_on_the_length_of_the_script(peer, run_trainer, epoch_count):
+    run_trainer(lr_scheduler_type="constant_with_warmup", warmup_steps=8, num_train_epochs=epoch_count)
+    assert list_committed_weights(peer) == [0, 0.75, 3.5, 7.5, 11.5]
+
+
+def test_scheduler_of_the_script_needs_a_length_that_all_sites_share(peer, tmp_path):
+    def train(**options):
+        trainer = create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6, **options)])
+        trainer.lr_scheduler = torch.optim.lr_scheduler.StepLR(trainer.create_optimizer(), 1, 0.5)
+        trainer.train()
+
+    with pytest.raises(SwarmLedgerError, match="schedule_length=N"):
+        train()
+    train(schedule_length=4)
+    assert list_committed_weights(peer) == [0, 4, 6, 7, 7.5]
+
+
+def test_evaluate_model_may_call_the_trainer(peer, tmp_path):
+    options = {"evaluate_model": lambda module: {"w": -trainer.evaluate()["eval_loss"]}}
+    trainer = create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6, **options)])
+    trainer.train()
+    assert [json.loads(peer.queries[1][name]) for name in ("base_model_metrics", "metrics")] == [{"w": 4}, {"w": 8}]
