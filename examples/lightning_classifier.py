@@ -66,9 +66,12 @@ def train_site(arguments):
         scans, labels = validation_set.tensors
         return {"auc": compute_auc(model(scans.to(model.device)).cpu().numpy(), labels.numpy())}
 
-    callback = SwarmCallback(
-        arguments.site_directory, sample_count=len(dataset), evaluate_model=compute_metrics
-    )  # swarm
+    callback = SwarmCallback(  # swarm
+        arguments.site_directory,
+        sample_count=len(dataset),
+        evaluate_model=compute_metrics,
+        evaluation_sample_count=len(validation_set),
+    )
     trainer = lightning.Trainer(
         max_epochs=10,
         devices=arguments.devices,

@@ -56,6 +56,7 @@ def train_site(arguments):
         arguments.site_directory,
         sample_count=len(dataset),
         evaluate_model=compute_metrics,
+        evaluation_sample_count=len(validation_batch["label"]),
         on_merged_model=save_checkpoint,
         optimizer=optimizer,
         proximal_mu=0.01,

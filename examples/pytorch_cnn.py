@@ -53,6 +53,7 @@ def train_site(arguments):
         arguments.site_directory,
         sample_count=len(dataset),
         evaluate_model=compute_metrics,
+        evaluation_sample_count=len(validation_labels),
         sync_frequency=arguments.sync_frequency,
         dry_run=arguments.dry_run,
     )

@@ -53,7 +53,11 @@ def train_site(arguments):
         return {"accuracy": (model(**batch).logits.argmax(dim=1) == batch["labels"]).float().mean()}
 
     callback = SwarmCallback(  # swarm
-        arguments.site_directory, sample_count=len(dataset), evaluate_model=compute_metrics, local_tensors=LOCAL_TENSORS
+        arguments.site_directory,
+        sample_count=len(dataset),
+        evaluate_model=compute_metrics,
+        evaluation_sample_count=len(validation_batch["labels"]),
+        local_tensors=LOCAL_TENSORS,
     )
     training_arguments = TrainingArguments(
         output_dir=f"transformers-runs/{site_name}", learning_rate=0.003, disable_tqdm=True, report_to=[]

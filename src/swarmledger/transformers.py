@@ -22,7 +22,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
 from swarmledger.torch.overrides import replace_class, wrap_method
-from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
+from swarmledger.torch.state import SHARDING_REMEDY
 
 __all__ = ["SwarmCallback"]
 
@@ -82,6 +82,11 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         adapter.overrides.close()
         if trainer.is_deepspeed_enabled or trainer.is_fsdp_enabled or args.fsdp:
             raise SwarmLedgerError(f"TrainingArguments or the launcher enables FSDP or DeepSpeed: {SHARDING_REMEDY}")
+        if args.optim.endswith("_layerwise"):
+            raise SwarmLedgerError(
+                "a layer-wise optimizer and its schedulers step inside the backward pass, so they cannot follow the "
+                "study's progress; set optim to the variant without _layerwise"
+            )
         if adapter.train_until_finished and self._script_step_count is None:
             raise SwarmLedgerError(
                 "pass SwarmCallback in Trainer(callbacks=[...]): with add_callback, the script's epochs would end the "
@@ -143,11 +148,6 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         if is_metric_scheduler(scheduler):
             self._adapter.follow_metric_scheduler(self.swarm, scheduler)
         elif self._adapter.train_until_finished:
-            if "LayerWiseDummyScheduler" in get_class_names(scheduler):
-                raise SwarmLedgerError(
-                    "a layer-wise optimizer steps its schedulers in the backward pass, so they cannot follow the "
-                    "study's progress; set optim to the variant without _layerwise"
-                )
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
 
 

@@ -4,6 +4,7 @@ Such a copy would pull the model back to the site's own weights after a merge. I
 moved by the same difference as the parameters. See journal/trainer-callbacks.md.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -17,6 +18,8 @@ from swarmledger.torch.state import is_dense_tensor, sample_tensor
 
 # The distance between a copy and the weights, as a fraction of the weights' norm. Moments are at about 1.
 _MAX_RELATIVE_DISTANCE = 0.3
+# In a model with few parameters, a statistic of the gradients can equal the weights by chance.
+_GRADIENT_STATISTIC_KEY = re.compile("exp_avg|momentum|grad|sum|square")
 
 Pairs = list[tuple[torch.Tensor, torch.Tensor]]
 """Parameters, each with a tensor of the same shape."""
@@ -58,7 +61,8 @@ def _group_tensors(optimizer: Optimizer) -> dict[object, Pairs]:
     groups: dict[object, list[tuple[torch.Tensor, Any]]] = defaultdict(list)
     for parameter in parameters:
         for key, value in optimizer.state.get(parameter, {}).items():
-            groups["state", key].append((parameter, value))
+            if not _GRADIENT_STATISTIC_KEY.search(str(key)):
+                groups["state", key].append((parameter, value))
     for name, attribute in vars(optimizer).items():
         if len(values := _flatten_lists(attribute)) == len(parameters):
             groups["attribute", name] = list(zip(parameters, values, strict=True))
