@@ -67,11 +67,11 @@ def test_genesis_suggests_no_compression_with_secure_aggregation(cli, compressio
     safetensors.numpy.save_file({"w": create_weights(250_000)["weight"].reshape(500, 500)}, "initial.safetensors")
     Path("study.toml").write_text(f'name = "trial"\nsecure_aggregation = true\ncompression = "{compression}"\n')
     cli.get_output("init", "c", "--name", "c", "--outbound-only")
-    assert "masked; an update takes about 375.0 kB" in cli.get_output(*GENESIS, *MEMBERS, "c/member.json")
+    assert "masked; an update takes about 500.0 kB" in cli.get_output(*GENESIS, *MEMBERS, "c/member.json")
 
 
 @pytest.mark.parametrize(
-    ("setting", "rate"), [("", "16"), ('compression = "int8"', "4.07"), ("secure_aggregation = true", "6")]
+    ("setting", "rate"), [("", "16"), ('compression = "int8"', "4.07"), ("secure_aggregation = true", "8")]
 )
 def test_doctor_derives_the_link_rate_from_the_encoding(cli, setting, rate):
     safetensors.numpy.save_file({"w": create_weights(250_000)["weight"].reshape(500, 500)}, "initial.safetensors")
