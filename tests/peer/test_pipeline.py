@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from swarmledger.runtime.pipeline import OrderedConsumer, run_pipeline
+from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer, run_pipeline
 
 
 async def collect_results(run_job, job_count):
@@ -25,7 +25,7 @@ def test_results_keep_their_order_and_few_jobs_run_at_once():
         return index
 
     assert asyncio.run(collect_results(run_job, 20)) == list(range(20))
-    assert max(running_counts) == 4
+    assert max(running_counts) == MAX_JOB_COUNT
 
 
 def test_first_error_is_raised_after_the_started_jobs_end():
@@ -39,7 +39,7 @@ def test_first_error_is_raised_after_the_started_jobs_end():
 
     with pytest.raises(ValueError, match="job 0"):
         asyncio.run(collect_results(run_job, 20))
-    assert ended == [0, 1, 2, 3]
+    assert ended == list(range(MAX_JOB_COUNT))
 
 
 def test_items_are_consumed_in_order_when_jobs_overtake_each_other():

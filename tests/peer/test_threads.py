@@ -1,27 +1,24 @@
 import asyncio
 import contextlib
 import threading
-from types import SimpleNamespace
 
-from swarmledger.runtime import threads
+from swarmledger import tuning
+from swarmledger.runtime.threads import COMPUTE_THREAD_COUNT, ThreadRuntime
 
 
-def test_chunk_work_leaves_the_event_loop_while_the_disk_is_slow(monkeypatch):
-    clock = SimpleNamespace(wall_seconds=100.0, cpu_seconds=0.0)
-    fake_time = SimpleNamespace(monotonic=lambda: clock.wall_seconds, thread_time=lambda: clock.cpu_seconds)
-    monkeypatch.setattr(threads, "time", fake_time)
+def test_only_small_jobs_run_on_the_event_loop():
+    with contextlib.closing(ThreadRuntime()) as runtime:
+        assert asyncio.run(runtime.run_compute(tuning.INLINE_WORK_BYTES, threading.get_ident)) == threading.get_ident()
+        thread_id = asyncio.run(runtime.run_compute(tuning.INLINE_WORK_BYTES + 1, threading.get_ident))
+        assert thread_id != threading.get_ident()
 
-    def is_job_inline(cpu_seconds=0.0, blocked_seconds=0.0):
-        def run_job():
-            clock.cpu_seconds += cpu_seconds
-            clock.wall_seconds += cpu_seconds + blocked_seconds
-            return threading.get_ident()
 
-        return asyncio.run(runtime.run_compute(2**20, run_job)) == threading.get_ident()
+def test_compute_jobs_run_concurrently():
+    barrier = threading.Barrier(COMPUTE_THREAD_COUNT, timeout=30)
 
-    with contextlib.closing(threads.ThreadRuntime()) as runtime:
-        assert all(is_job_inline(cpu_seconds=0.01, blocked_seconds=0.001) for _ in range(200))
-        assert is_job_inline(blocked_seconds=1.0)
-        assert not is_job_inline()
-        clock.wall_seconds += 1.0
-        assert is_job_inline()
+    async def run_jobs():
+        jobs = [runtime.run_compute(tuning.WORK_BATCH_BYTES, barrier.wait) for _ in range(COMPUTE_THREAD_COUNT)]
+        return await asyncio.gather(*jobs)
+
+    with contextlib.closing(ThreadRuntime()) as runtime:
+        assert sorted(asyncio.run(run_jobs())) == list(range(COMPUTE_THREAD_COUNT))

@@ -13,7 +13,8 @@ from typing import Any, Generic, TypeVar
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
-_MAX_JOB_COUNT = 4
+# Two jobs for each compute thread: one runs, and one is queued.
+MAX_JOB_COUNT = 6
 
 
 async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> AsyncGenerator[ResultT, None]:
@@ -22,7 +23,7 @@ async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> Asy
     try:
         async for job in jobs:
             tasks.append(asyncio.create_task(job))
-            while tasks and (len(tasks) == _MAX_JOB_COUNT or tasks[0].done()):
+            while tasks and (len(tasks) == MAX_JOB_COUNT or tasks[0].done()):
                 yield await asyncio.shield(tasks[0])
                 tasks.popleft()
         for task in tasks:

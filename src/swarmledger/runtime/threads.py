@@ -5,6 +5,7 @@ Monotonic time and timers come from the running event loop.
 
 import asyncio
 import contextlib
+import os
 import random
 import secrets
 import time
@@ -15,6 +16,9 @@ from typing import Protocol, TypeVar
 from swarmledger import tuning
 
 ResultT = TypeVar("ResultT")
+
+# The event loop needs a core of its own. Beyond three threads, a link of 1 Gbit/s is the limit.
+COMPUTE_THREAD_COUNT = max(1, min((os.cpu_count() or 1) - 1, 3))
 
 
 class PendingJobs:
@@ -44,7 +48,11 @@ class Runtime(Protocol):
         """Run work that syncs the disk or takes long. It may complete even if the caller is cancelled."""
 
     async def run_compute(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
-        """Run short work on about `byte_count` bytes of chunks. Jobs may overtake each other."""
+        """Run a few milliseconds of work on about `byte_count` bytes of chunks.
+
+        Jobs start in order but run concurrently, so they may overtake each other. A job may complete even if the caller
+        is cancelled. It must never wait for another job, because the simulator runs each one atomically.
+        """
 
 
 class ThreadRuntime:
@@ -52,8 +60,7 @@ class ThreadRuntime:
         self.random = random.Random()
         self.blocking_jobs = PendingJobs()
         self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT, "blocking")
-        self._compute_pool = ThreadPoolExecutor(1, "compute")
-        self._offloaded_until = 0.0
+        self._compute_pool = ThreadPoolExecutor(COMPUTE_THREAD_COUNT, "compute")
 
     def get_wall_time(self) -> float:
         return time.time()
@@ -65,22 +72,9 @@ class ThreadRuntime:
         return await self._run_in_pool(self._blocking_pool, function)
 
     async def run_compute(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
-        """Use the event loop's thread, unless such jobs have recently blocked it for half of the time.
-
-        A worker thread loses more to GIL handovers than it gains (journal/round-session.md), but a slow disk must not
-        delay the heartbeats.
-        """
         if byte_count <= tuning.INLINE_WORK_BYTES:
             return function()
-        if (started_at := time.monotonic()) < self._offloaded_until:
-            return await self._run_in_pool(self._compute_pool, function)
-        cpu_seconds = time.thread_time()
-        try:
-            return function()
-        finally:
-            blocked_seconds = time.monotonic() - started_at - (time.thread_time() - cpu_seconds)
-            earliest_time = started_at - tuning.MAX_HEARTBEAT_SECONDS / 4
-            self._offloaded_until = max(self._offloaded_until, earliest_time) + 2 * blocked_seconds
+        return await self._run_in_pool(self._compute_pool, function)
 
     def close(self) -> None:
         for pool in (self._blocking_pool, self._compute_pool):
