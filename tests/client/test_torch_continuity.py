@@ -211,6 +211,14 @@ def test_on_revert_precedes_on_merged_model(peer, caplog, reverting_round):
     assert "on_revert" not in caplog.text
 
 
+def test_revert_resets_an_optimizer_that_was_not_passed(peer):
+    peer.changes = {2: [{"type": "revert"}]}
+    model = create_model()
+    optimizer = torch.optim.Adam(model.parameters())
+    train_study(peer, model, lambda: take_step(model, optimizer))
+    assert optimizer.state[model.weight]["step"] == STEPS_PER_ROUND
+
+
 def test_revert_without_the_hook_warns_about_averages(peer, caplog):
     peer.changes = {2: [{"type": "revert"}]}
     train_study(peer, create_model(), lambda: None)

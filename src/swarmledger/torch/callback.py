@@ -324,7 +324,7 @@ class SwarmCallback:
         self._start_training()
 
     def _handle_revert(self, round_number: int) -> None:
-        reset_optimizer_state(self._optimizers)
+        reset_optimizer_state(self._continuity.optimizers)
         self._run_script_hook(self._on_revert, round_number)
         if self._on_revert is None:
             logger.warning(
@@ -354,7 +354,7 @@ class SwarmCallback:
         self._non_finite_count += 1
         self._replica.restore_committed_state()
         self._start_training()
-        reset_optimizer_state(self._optimizers)
+        reset_optimizer_state(self._continuity.optimizers)
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")

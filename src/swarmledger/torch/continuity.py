@@ -40,12 +40,15 @@ def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
 
 
 class ContinuityCheck:
-    """Construction refuses optimizers that cannot continue from a loaded model."""
+    """Construction refuses optimizers that cannot continue from a loaded model.
+
+    `optimizers` are those that the script has passed, or else those that update the module.
+    """
 
     def __init__(self, module: torch.nn.Module, script_optimizers: Sequence[Optimizer]) -> None:
         self._module = module
         self._script_optimizers = script_optimizers
-        self._optimizers: list[Optimizer] = []
+        self.optimizers: list[Optimizer] = []
         self._copies = WeightCopies()
         self._parameters: list[torch.Tensor] = []
         self._step_samples: list[torch.Tensor] = []
@@ -62,7 +65,7 @@ class ContinuityCheck:
         self.release()
         self._parameters = select_sampled_parameters(self._module)
         replaced_sample = sample_parameters(self._parameters)
-        with self._copies.follow_parameters(self._optimizers):
+        with self._copies.follow_parameters(self.optimizers):
             yield
         self._step_samples = [sample_parameters(self._parameters)]
         load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
@@ -74,7 +77,7 @@ class ContinuityCheck:
         def record_step_output(*arguments: object) -> None:
             load.step_output_sample = sample_parameters(self._parameters)
 
-        for optimizer in filter(is_builtin_optimizer, self._optimizers):
+        for optimizer in filter(is_builtin_optimizer, self.optimizers):
             self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
             self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
 
@@ -84,9 +87,9 @@ class ContinuityCheck:
         if not self._has_stepped:
             # The script may have created its optimizer after `on_train_begin`. Most create their state in a step.
             self._has_stepped = True
-            if not self._optimizers:
+            if not self.optimizers:
                 self._check_optimizers()
-            self._copies.find_copies(self._optimizers)
+            self._copies.find_copies(self.optimizers)
         # The weights stay unchanged during gradient accumulation, and if a step is skipped.
         if (load := self._pending_load) is None or (step_distance := _compute_distance(*self._step_samples)) == 0:
             return
@@ -109,8 +112,8 @@ class ContinuityCheck:
         self._hooks.close()
 
     def _check_optimizers(self) -> None:
-        self._optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
-        innermost_optimizers = unwrap_optimizers(self._optimizers)
+        self.optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
+        innermost_optimizers = unwrap_optimizers(self.optimizers)
         optimized_parameters = {
             parameter for optimizer in innermost_optimizers for parameter in list_optimized_parameters(optimizer)
         }
@@ -120,8 +123,8 @@ class ContinuityCheck:
                 "merged model. Create it from model.parameters(), and use autocast instead of master weights; "
                 + SHARDING_REMEDY
             )
-        self._optimizers = [optimizer for optimizer in self._optimizers if isinstance(optimizer, Optimizer)]
-        for optimizer in self._optimizers:
+        self.optimizers = [optimizer for optimizer in self.optimizers if isinstance(optimizer, Optimizer)]
+        for optimizer in self.optimizers:
             # Accelerate's wrapper has `eval` whether or not its optimizer does.
             if "train_mode" in vars(optimizer) or (optimizer in innermost_optimizers and hasattr(optimizer, "eval")):
                 raise SwarmLedgerError(

@@ -40,12 +40,11 @@ def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[i
     while True:
         try:
             status = client.get_status()
-            genesis = client.get_entry(0) or {}
         except SwarmLedgerError as error:
             backoff.handle_error(error)
         else:
-            max_rounds = status["max_rounds"] and (genesis.get("max_rounds") or status["max_rounds"])
-            return max_rounds, genesis.get("max_steps_per_round") or status["max_steps_per_round"]
+            max_rounds = status["max_rounds"] and (status.get("initial_max_rounds") or status["max_rounds"])
+            return max_rounds, status.get("initial_max_steps_per_round") or status["max_steps_per_round"]
 
 
 class StudySession:
