@@ -29,15 +29,25 @@ class Inode:
     size: int = 0
     synced: tuple[bytes, int] = (b"", 0)
     unsynced_writes: tuple[tuple[int, bytes], ...] = ()
+    dropped_ranges: tuple[tuple[int, int], ...] = ()
+    """The offset and size of each write that a failed fsync left in the cache as clean, as Linux does."""
     read_errno: int = 0
     """The error of every read, unless it is 0."""
 
     def write_data(self, offset: int, data: bytes) -> None:
         self.data = self.data[:offset].ljust(offset, b"\0") + data + self.data[offset + len(data) :]
         self.size = max(self.size, len(self.data))
+        end = offset + len(data)
+        self.dropped_ranges = tuple(
+            (start, stop - start)
+            for first, byte_count in self.dropped_ranges
+            for start, stop in ((first, min(first + byte_count, offset)), (max(first, end), first + byte_count))
+            if start < stop
+        )
 
     def lose_unsynced_writes(self, generator: random.Random, survival_probability: float) -> None:
         self.data, self.size = self.synced
+        self.dropped_ranges = ()
         for offset, data in self.unsynced_writes:
             if generator.random() < survival_probability:
                 self.write_data(offset, data[: generator.choice((len(data), len(data), len(data) // 2))])
@@ -74,10 +84,26 @@ class SimulatedFile:
     def start_writeback(self, offset: int, byte_count: int) -> None:
         """A crash already keeps any subset of the unsynced writes."""
 
+    def finish_writeback(self, offset: int, byte_count: int) -> None:
+        self._draw_writeback_error()
+
     def sync(self) -> None:
-        self._disk.draw_write_error()
-        self._inode.synced, self._inode.unsynced_writes = (self._inode.data, self._inode.size), ()
+        self._draw_writeback_error()
+        inode = self._inode
+        data = bytearray(inode.data)
+        for offset, byte_count in inode.dropped_ranges:
+            data[offset : offset + byte_count] = bytes(len(data[offset : offset + byte_count]))
+        inode.synced = bytes(data), inode.size
+        inode.unsynced_writes = ()
         self._disk.on_operation()
+
+    def _draw_writeback_error(self) -> None:
+        try:
+            self._disk.draw_write_error()
+        except OSError:
+            self._inode.dropped_ranges += tuple((offset, len(data)) for offset, data in self._inode.unsynced_writes)
+            self._inode.unsynced_writes = ()
+            raise
 
     def _allocate_bytes(self, size: int) -> None:
         if size - self._inode.size > self._disk.get_allocatable_bytes():

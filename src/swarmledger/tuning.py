@@ -196,6 +196,10 @@ MAX_ENTRY_REPLY_BYTES = MIB
 
 # The open round's and two earlier ones. Three `int8` differences are no smaller than a lossless delta.
 KEPT_DIFFERENCE_COUNT = 3
+# A peer votes on a synced difference if it is at most this part of the model. It then writes both, one after the other.
+MAX_STORED_DIFFERENCE_FRACTION = 1 / 3
+# The full file follows in windows of this size. Two of them delay another fsync by 0.06 s on a disk of 125 MiB/s.
+WRITEBACK_WINDOW_BYTES = 4 * MIB
 # How many members outside the neighbors a stalled download asks at a time.
 FALLBACK_HOLDER_COUNT = 8
 # Past this part of a model, a catch-up finishes its download, so that a wrong estimate cannot starve it.

@@ -16,6 +16,7 @@ from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
 from swarmledger.runtime.context import TaskContext
+from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transfer.assembly import ModelAssembly
 from swarmledger.transfer.bandwidth import RateMeter
@@ -161,15 +162,18 @@ class Download:
         self.state = DownloadState.FETCHING_MANIFEST
         self._transfer.progressed_at = self._get_time()
 
-    async def assemble_model(self, manifest: bytes = b"") -> StoredModel:
-        """Fetch, write and hash all chunks. With a `manifest`, the valid chunks of an existing file are kept."""
+    async def assemble_model(self, manifest: bytes = b"", *, defers_writeback: bool = False) -> StoredModel:
+        """Fetch, write and hash all chunks. With a `manifest`, the valid chunks of an existing file are kept.
+
+        `defers_writeback` leaves the disk's bandwidth to the difference that `store_model` will get.
+        """
         services = self._services
         self.state = DownloadState.OPENING_FILE
         self._manifest = manifest
         content, did_exist = await services.store.open_partial(self.file_name)
         if did_exist and manifest:
             self.digests = await services.context.runtime.run_blocking(lambda: content.rewrite_valid_chunks(manifest))
-        self._assembly = assembly = ModelAssembly(content, self.digests, services.context)
+        self._assembly = assembly = ModelAssembly(content, self.digests, services.context, defers_writeback)
         self.state = DownloadState.FETCHING_CHUNKS
         try:
             self.assign_sources(self._sources)
@@ -201,9 +205,10 @@ class Download:
         self.meter.record_delivery(len(batch.indices), self._get_time())
         return sum(len(chunk.data) for chunk in batch.chunks)
 
-    async def store_model(self, model: StoredModel) -> None:
-        """Make the assembled file durable. The peer can then vote for the model."""
-        await self._services.store.install_model(self.file_name, model, self.round_number, lambda: self.is_committed)
+    async def store_model(self, model: StoredModel, difference: DifferenceWriter | None = None) -> None:
+        """Make the assembled file or its `difference` durable. The peer can then vote for the model."""
+        store = self._services.store
+        await store.install_model(self.file_name, model, difference, self.round_number, lambda: self.is_committed)
         log_phase(self.round_number, "stored")
 
     async def _run_plan(self, plan: DownloadPlan, file_lock: asyncio.Lock) -> None:

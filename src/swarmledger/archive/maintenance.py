@@ -1,4 +1,4 @@
-"""Background work on the data directory: free space, snapshots, and pruning, scrubbing and restoring model files."""
+"""Background work on the data directory: free space, snapshots, and completing, pruning and scrubbing models."""
 
 import asyncio
 from collections.abc import Callable
@@ -39,6 +39,7 @@ class DiskMaintenance:
         self._required_bytes = store.files.layout.file_size + FREE_SPACE_MARGIN_BYTES
         self._full_until = 0.0
         self._prune_job = Job(context.tasks)
+        self._complete_job = context.create_job()
         self._sweep_job = Job(context.tasks)
         self._scrub_job = Job(context.tasks)
         self._restore_job = Job(context.tasks)
@@ -62,6 +63,8 @@ class DiskMaintenance:
         if self._sweep_job.is_idle:
             self._sweep_job.start(self._sweep_disk(is_current))
             self._sweep_job.delay(self._context.get_timeout_seconds() / 2)
+        if self._complete_job.is_idle and (model_hash := self._store.find_incomplete_model()):
+            self._complete_job.start(self._complete_model(model_hash))
         if self._prune_job.is_idle and is_current and self._store.find_prunable():
             self._prune_job.start(self._store.prune_models())
         if self._scrub_job.is_idle and not is_busy:
@@ -74,6 +77,14 @@ class DiskMaintenance:
             self._record_job.start(self._store_lost_hashes(lost_hashes))
         if self._snapshot_job.is_idle and is_snapshot_due(self._history):
             self._snapshot_job.start(self._store_snapshot())
+
+    async def _complete_model(self, model_hash: bytes) -> None:
+        """A further attempt writes a whole model again, so it waits for a failure timeout."""
+        try:
+            await self._store.complete_model(model_hash)
+        except OSError as error:
+            self._context.tasks.on_transient_error(error)
+            self._complete_job.delay(self._context.get_timeout_seconds())
 
     async def _store_snapshot(self) -> None:
         history, rows = self._history, self._history.rows

@@ -2,6 +2,9 @@
 
 A model is kept while it is retained, is the newest one held, is pinned for an undecided round, or is leased to a
 peer that is downloading it.
+
+A *pending* model is held as a synced difference against the synced full file of its base, which is kept until
+`complete_model` has synced the model's own full file. spec/storage.pml checks these rules.
 """
 
 import asyncio
@@ -12,17 +15,20 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
+from swarmledger.archive.writeback import PendingModel, write_back_file
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
 from swarmledger.runtime.context import TaskContext
+from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import (
     ChunkFile,
     CorruptModelError,
     ModelFiles,
     StoredModel,
     UnreadableModelError,
+    get_owning_partial,
     parse_partial_name,
 )
 
@@ -34,7 +40,7 @@ _MAX_IDLE_OPEN_MODELS = 4
 
 
 class ModelStore:
-    """Tracks the model files. A model is in `held` only while its file is durable.
+    """Tracks the model files. A model is in `held` only while its bytes are durable.
 
     The constructor blocks on the disk. The store reports a change when a model was verified, installed or invalidated.
     """
@@ -47,6 +53,8 @@ class ModelStore:
     ) -> None:
         files.sync_models()
         self.files = files
+        self._pending = {value: PendingModel(base_hash) for value, base_hash in files.recover_differences().items()}
+        """Each model that may have a difference file. One that was invalidated stays here, but is not held."""
         self.held = dict.fromkeys(files.list_models())
         """The hashes of the model files, of which only the open ones are verified."""
         retained = history.retained
@@ -112,20 +120,58 @@ class ModelStore:
             return await self._context.runtime.run_blocking(lambda: model.read_chunks(first_index, count))
 
     async def install_model(
-        self, name: str, model: StoredModel, round_number: int, is_committed: Callable[[], bool]
+        self,
+        name: str,
+        model: StoredModel,
+        difference: DifferenceWriter | None,
+        round_number: int,
+        is_committed: Callable[[], bool],
     ) -> None:
-        """Make the partial file `name` durable. The model is pinned until `round_number` is decided."""
+        """Make the model in the partial file `name` durable, as its `difference` if possible.
+
+        The model is pinned until `round_number` is decided.
+        """
         model_hash = model.model_hash
+        if difference is not None and difference.base_hash in self._pending:
+            # The rest of the base's writeback is shorter than this model's. If it fails, the full file is synced.
+            with contextlib.suppress(OSError, CorruptModelError):
+                await self.complete_model(difference.base_hash)
         async with self._get_lock(model_hash.hex()):
-            await self._context.runtime.run_blocking(
-                lambda: self.files.install_partial(name, model.content, model_hash)
-            )
+            if difference is not None and self._can_store_difference(model, difference):
+                await self._install_difference(name, model, difference)
+            else:
+                await self._install_full_file(name, model.content, model_hash)
             self._opened_partials.discard(name)
-            self._add_held_model(model_hash)
         self.pin_model(model_hash, round_number)
-        if is_committed():
-            self._update_newest_model(round_number, model_hash)
-        self._add_open_model(model)
+        if model_hash in self.held:
+            if is_committed():
+                self._update_newest_model(round_number, model_hash)
+            self._add_open_model(model)
+
+    def find_incomplete_model(self) -> bytes | None:
+        """Return a pending model whose full file is due."""
+        for model_hash, pending in self._pending.items():
+            is_deferred = model_hash in self._pinned_rounds and self._context.get_time() < pending.deferred_until
+            if model_hash in self.held and not is_deferred and not self._is_prunable(model_hash):
+                return model_hash
+        return None
+
+    async def complete_model(self, model_hash: bytes) -> None:
+        """Install the full file of a pending model. Raise CorruptModelError if it cannot be rebuilt."""
+        runtime = self._context.runtime
+        async with self._get_lock(model_hash.hex()):
+            if (pending := self._pending.get(model_hash)) is None:
+                return
+            # A failed fsync may drop pages, and a trainer may map the file, so each further attempt has a new file.
+            content = pending.content
+            pending.content = None
+            try:
+                content = content or await self._rebuild_model(model_hash, pending)
+                await write_back_file(content.file, self.files.layout.file_size, runtime)
+                await self._install_full_file(pending.file_name, content, model_hash)
+            finally:
+                pending.file_name = ""
+        self._context.on_change()
 
     async def restore_models(self) -> None:
         """Take back each missing model whose file verifies: one that was invalidated, or that an operator copied in."""
@@ -137,12 +183,16 @@ class ModelStore:
             restore = self.files.restore_model if model_hash in stored_hashes else self.files.restore_partial
             async with self._get_lock(model_hash.hex()):
                 # A download that finds no holder never opens its file.
-                if model_hash not in self.held and model_hash.hex() not in self._opened_partials:
+                is_in_use = model_hash in self._pending or model_hash.hex() in self._opened_partials
+                if model_hash not in self.held and not is_in_use:
                     with contextlib.suppress(CorruptModelError):
                         await self._context.runtime.run_blocking(functools.partial(restore, model_hash))
                         logger.info("restored the model %s from its file", model_hash.hex())
                         self._add_held_model(model_hash)
                         self._context.on_change()
+        for model_hash in [value for value in self._pending if value in self.missing.values()]:
+            with contextlib.suppress(CorruptModelError):
+                await self.complete_model(model_hash)
 
     async def remove_abandoned_partials(self, is_current: bool) -> None:
         """Keep a partial file that is named by a model's hash while that model is missing, or may prove to be."""
@@ -151,7 +201,18 @@ class ModelStore:
         def is_abandoned(name: str) -> bool:
             model_hash = parse_partial_name(name)
             is_resumable = model_hash is not None and (not is_current or self._history.may_retain(model_hash))
-            return name not in self.active_partials and (not is_resumable or model_hash in self.held)
+            is_pending = any(name == pending.file_name for pending in self._pending.values())
+            is_active = is_pending or get_owning_partial(name) in self.active_partials
+            return not is_active and (not is_resumable or model_hash in self.held)
+
+        def is_difference_abandoned(model_hash: bytes) -> bool:
+            is_needed = model_hash in self.held or self._history.may_retain(model_hash)
+            return is_current and model_hash in self._pending and not is_needed
+
+        for model_hash in list(filter(is_difference_abandoned, self._pending)):
+            async with self._get_lock(model_hash.hex()):
+                if is_difference_abandoned(model_hash):
+                    await self._remove_difference(model_hash)
 
         for name in filter(is_abandoned, await self._context.runtime.run_blocking(self.files.list_partials)):
             async with self._get_lock(name):
@@ -168,6 +229,13 @@ class ModelStore:
         async with self._get_lock(name):
             self._opened_partials.add(name)
             return await self._context.runtime.run_blocking(open_file)
+
+    async def open_difference(self, name: str, capacity_bytes: int, base_hash: bytes) -> DifferenceWriter:
+        """Return an empty difference for the model in the partial file `name`."""
+        async with self._get_lock(name):
+            return await self._context.runtime.run_blocking(
+                lambda: self.files.open_difference(name, capacity_bytes, base_hash)
+            )
 
     def pin_model(self, model_hash: bytes, round_number: int) -> None:
         if round_number > self._history.state.round:
@@ -206,11 +274,57 @@ class ModelStore:
                     await self._context.runtime.run_blocking(
                         functools.partial(self._remove_file, model_hash, references)
                     )
+                    await self._remove_difference(model_hash)
 
     def _is_prunable(self, model_hash: bytes) -> bool:
         users = self._pinned_rounds, self._lease_ends, (self._newest_hash,)
         is_used = any(model_hash in hashes for hashes in users) or self._history.may_retain(model_hash)
-        return model_hash in self.held and not is_used
+        return model_hash in self.held and not is_used and not self._list_dependents(model_hash)
+
+    def _list_dependents(self, base_hash: bytes) -> list[bytes]:
+        return [model_hash for model_hash, pending in self._pending.items() if pending.base_hash == base_hash]
+
+    def _can_store_difference(self, model: StoredModel, difference: DifferenceWriter) -> bool:
+        is_base_complete = difference.base_hash in self.held and difference.base_hash not in self._pending
+        is_new = model.model_hash not in self.held and model.model_hash not in self._pending
+        return is_base_complete and is_new and difference.has_model(model.manifest)
+
+    async def _install_difference(self, name: str, model: StoredModel, difference: DifferenceWriter) -> None:
+        """The base is protected from the first moment. The full file leaves `name` to another merge of the round."""
+        self._pending[model.model_hash] = pending = PendingModel(difference.base_hash, self._create_file_name())
+
+        def install_files() -> None:
+            self.files.install_difference(difference, model.model_hash)
+            self.files.rename_partial(name, pending.file_name)
+
+        await self._context.runtime.run_blocking(install_files)
+        if difference.base_hash not in self.held:
+            return await self._install_full_file(pending.file_name, model.content, model.model_hash)
+        pending.content = model.content
+        pending.deferred_until = self._context.get_time() + self._context.get_timeout_seconds()
+        self._add_held_model(model.model_hash)
+
+    async def _install_full_file(self, name: str, content: ChunkFile, model_hash: bytes) -> None:
+        await self._context.runtime.run_blocking(lambda: self.files.install_partial(name, content, model_hash))
+        # A difference file that is left over is removed at the next start.
+        with contextlib.suppress(OSError):
+            await self._remove_difference(model_hash)
+        self._add_held_model(model_hash)
+
+    async def _remove_difference(self, model_hash: bytes) -> None:
+        if self._pending.pop(model_hash, None) is not None:
+            await self._context.runtime.run_blocking(lambda: self.files.remove_difference(model_hash))
+
+    async def _rebuild_model(self, model_hash: bytes, pending: PendingModel) -> ChunkFile:
+        pending.file_name = name = self._create_file_name()
+        with self._invalidate_on_corruption():
+            model = await self._context.runtime.run_blocking(lambda: self.files.rebuild_model(model_hash, name))
+        if model_hash in self.held:
+            self._add_open_model(model)
+        return model.content
+
+    def _create_file_name(self) -> str:
+        return f"pending-{self._context.runtime.create_token(8).hex()}"
 
     def _remove_file(self, model_hash: bytes, references: list[Any]) -> None:
         """Drop the last reference to the open file in the worker too, because closing it frees its blocks."""
@@ -225,7 +339,7 @@ class ModelStore:
         try:
             with self._invalidate_on_corruption():
                 model = await self._context.runtime.run_blocking(lambda: self.files.open_model(model_hash))
-            if model_hash in self.held:
+            if model_hash in self.held and (model.has_full_file or model_hash not in self._open_models):
                 self._add_open_model(model)
             return model
         finally:
@@ -263,6 +377,9 @@ class ModelStore:
     def _invalidate_model(self, model_hash: bytes) -> None:
         del self.held[model_hash]
         self._open_models.pop(model_hash, None)
+        for dependent_hash in self._list_dependents(model_hash):
+            if dependent_hash in self.held:
+                self._invalidate_model(dependent_hash)
         retained = self._history.retained.model_hashes
         self.missing |= {number: value for number, value in retained.items() if value == model_hash}
         if model_hash == self._newest_hash:

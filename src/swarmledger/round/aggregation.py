@@ -26,6 +26,8 @@ class Aggregation(Protocol):
 
     update_bytes: int
     """The size of an encoded update: an estimate, until this site has signed one."""
+    merged_encoding: str
+    """The compression of the merged chunks."""
     scale: bytes
     """The parameter of the encoding that the leader chooses. A change invalidates all published updates."""
 
@@ -97,6 +99,7 @@ class PlainAggregation:
             fraction = 1.0 if settings.compression == "lossless" else self._codec.estimate_encoded_fraction()
             update_bytes = int(fraction * layout.data_size)
         self.update_bytes = update_bytes
+        self.merged_encoding = settings.compression
 
     def apply_directive(self, directive: Directive) -> Directive:
         return directive

@@ -9,6 +9,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.messages import ModelChunkRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Signal
+from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.scratch import ScratchReleasedError
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, create_reply
 from swarmledger.transport.rpc import BulkReply
@@ -23,14 +24,27 @@ class Difference:
     chunks: ChunkSet
     chunk_bytes: float
     """The expected encoded size of a chunk."""
+    file_capacity_bytes: int = 0
+    """The size of the difference file on which this peer votes, or 0 if it syncs the full file first."""
+    writer: DifferenceWriter | None = None
+    """Set once the gather has opened that file."""
     model_hash: bytes | None = None
     """Set once the merged model is stored."""
 
     def keep_chunk(self, index: int, chunk: EncodedChunk) -> None:
-        """Keep a quantized chunk, which cannot be computed from the two models. Failing to costs only traffic."""
-        if chunk.encoding not in ("", "lossless"):
-            with contextlib.suppress(OSError, ScratchReleasedError):
+        """Keep a quantized chunk, which cannot be computed from the two models. Failing to costs only traffic.
+
+        The difference file gets a chunk in any encoding, and then also serves the quantized one.
+        """
+        writer = self.writer
+        offset = writer.add_chunk(index, chunk.data, chunk.encoding, chunk.digest) if writer else None
+        if chunk.encoding in ("", "lossless"):
+            return
+        with contextlib.suppress(OSError, ScratchReleasedError):
+            if writer is None or offset is None:
                 self.chunks.store_chunk(index, chunk, is_rarely_read=True)
+            else:
+                self.chunks.share_chunk(index, chunk, writer.file, offset)
 
     def set_model_hash(self, model_hash: bytes) -> None:
         self.model_hash = model_hash

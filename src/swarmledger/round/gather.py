@@ -7,12 +7,14 @@
 | `Fetching` | Downloads a proposed model that it did not merge | For another list or model |
 
 A download that fails, or whose stored model is later found corrupt, returns the gather to `Idle`. A merge has its
-result as soon as the bytes are hashed, so that the leader's proposal overlaps the sync of the file.
+result as soon as the bytes are hashed, so that the leader's proposal overlaps the sync of the difference or the file.
 """
 
+import contextlib
 from collections.abc import Container, Mapping
 from typing import NamedTuple
 
+from swarmledger import tuning
 from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader
 from swarmledger.ledger.signing import Key
@@ -21,7 +23,7 @@ from swarmledger.protocol.messages import MergeResult, ModelChunkRequest, ModelI
 from swarmledger.round.differences import Difference
 from swarmledger.round.merge import Merge
 from swarmledger.round.services import RoundServices
-from swarmledger.runtime.tasks import RETRY_SECONDS
+from swarmledger.runtime.tasks import RETRY_SECONDS, Job
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transport.rpc import RpcError
 
@@ -47,11 +49,23 @@ class _MergePlan:
         self.chunk_bytes = difference.chunk_bytes
         self._difference = difference
         self._services = services
+        self._writeback_job = Job(services.context.tasks)
 
     async def run_steps(self, download: Download) -> None:
-        model = await download.assemble_model()
-        await download.store_model(model)
-        self._difference.set_model_hash(model.model_hash)
+        difference = self._difference
+        if difference.file_capacity_bytes and difference.writer is None:
+            # Without a difference file, the full file is synced before the vote.
+            with contextlib.suppress(OSError):
+                difference.writer = await self._services.store.open_difference(
+                    download.file_name, difference.file_capacity_bytes, difference.base_hash
+                )
+        writer = difference.writer if difference.writer and difference.writer.is_writable else None
+        model = await download.assemble_model(defers_writeback=writer is not None)
+        await download.store_model(model, writer)
+        difference.set_model_hash(model.model_hash)
+        # From here on, only the scratch keeps the file open, for as many rounds as it keeps the chunks.
+        difference.writer = None
+        difference.file_capacity_bytes = 0
 
     async def fetch_batch(self, download: Download, source: Key, indices: list[int]) -> int:
         difference = self._difference
@@ -66,6 +80,9 @@ class _MergePlan:
             chunks = await self._services.client.fetch_chunks(source, request)
         byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunk))
         difference.chunks.changed.notify()
+        writer = difference.writer
+        if writer and writer.unflushed_bytes >= tuning.WRITEBACK_WINDOW_BYTES and self._writeback_job.is_idle:
+            self._writeback_job.start(self._services.context.runtime.run_blocking(writer.start_writeback))
         return byte_count
 
 

@@ -13,6 +13,7 @@ from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.protocol.messages import (
     Directive,
     MergeProgress,
@@ -30,6 +31,7 @@ from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
 from swarmledger.round.services import RoundServices
 from swarmledger.round.workspace import BufferSizes
+from swarmledger.storage.differences import compute_difference_capacity
 from swarmledger.transfer.chunks import ChunkSet, create_reply
 from swarmledger.transfer.scheduler import Priority
 from swarmledger.transport.rpc import BulkReply
@@ -51,6 +53,7 @@ class RoundSession:
         self._key = services.signer.key
         self._store = services.store
         self._chunk_count = services.store.files.layout.chunk_count
+        self._difference_capacity = compute_difference_capacity(self._store.files.layout, aggregation.merged_encoding)
         self._assignment: Assignment | None = None
         self._scattered_ids: Mapping[Key, bytes] | None = None
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
@@ -171,7 +174,8 @@ class RoundSession:
         services = self._services
         merge_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
         chunks = ChunkSet(services.workspace.get_difference_scratch())
-        difference = Difference(merge_id, state.model_hash, chunks, self.update_bytes / self._chunk_count)
+        chunk_bytes = self.update_bytes / self._chunk_count
+        difference = Difference(merge_id, state.model_hash, chunks, chunk_bytes, self._difference_capacity)
         services.differences.add_difference(self.round_number, difference)
         reducer = self._aggregation.create_reducer(Merge(state, updates, difference, self._inputs, services))
         reducer.set_assignment(assignment)
@@ -205,9 +209,14 @@ class RoundSession:
         self._is_prepared = True
         group_size = len(state.members.get_group(state.members.get_group_index(self._key)))
         owned_bytes = self.update_bytes * len(assignment.owned_chunks) // self._chunk_count
+        # The scratch keeps the quantized chunks of other owners, unless they are in a difference file.
+        encoding = self._aggregation.merged_encoding
+        keeps_all_chunks = encoding != "lossless" and not self._difference_capacity
+        merged_bytes = estimate_update_size(self._store.files.layout, encoding)
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
             input_bytes=owned_bytes * (group_size - 1),
-            difference_bytes=owned_bytes if state.settings.compression == "lossless" else self.update_bytes,
+            difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes,
         )
-        self._prepare_job.start(self._services.workspace.prepare_round(self._aggregation.prepare_round(expected_sizes)))
+        sizes = self._aggregation.prepare_round(expected_sizes)
+        self._prepare_job.start(self._services.workspace.prepare_round(sizes, self._difference_capacity))

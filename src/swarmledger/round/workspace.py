@@ -69,8 +69,8 @@ class Workspace:
             self._store.active_partials.append(self.file_name)
         return self.file_name
 
-    async def prepare_round(self, sizes: BufferSizes) -> None:
-        """Reserve the model's disk space, and fault in the pages for the expected sizes."""
+    async def prepare_round(self, sizes: BufferSizes, difference_capacity_bytes: int) -> None:
+        """Reserve the disk space for the model and its difference, and fault in the pages for the expected sizes."""
         run_blocking, name = self._runtime.run_blocking, self.get_file_name()
         content, _ = await self._store.open_partial(name)
         self.is_file_reserved = True
@@ -79,7 +79,11 @@ class Workspace:
         for scratch, byte_count in zip(scratches, sizes, strict=True):
             if scratch is not None:
                 await run_blocking(functools.partial(scratch.prepare_space, byte_count))
-        await run_blocking(lambda: load_page_cache(content.file, lambda: self.file_name == name))
+        files = [content.file]
+        if difference_capacity_bytes:
+            files.append((await self._store.open_difference(name, difference_capacity_bytes, b"")).file)
+        for file in files:
+            await run_blocking(functools.partial(load_page_cache, file, lambda: self.file_name == name))
 
     def close_round(self, *, was_file_used: bool, has_next_merge: bool) -> None:
         self.input_scratch = self.input_scratch.reuse_buffers()

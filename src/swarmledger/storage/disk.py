@@ -22,8 +22,9 @@ from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.marker import VolatileMarker
 
 DATABASE_NAME = "ledger.sqlite3"
-_LIBC = ctypes.CDLL(None)
+_LIBC = ctypes.CDLL(None, use_errno=True)
 _SYNC_FILE_RANGE_WRITE = 2
+_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _LOG_INDEX_STRIDE_BYTES = 4096
 # The index takes 32 KiB, and the file system needs blocks to describe its extents.
 _LOG_INDEX_SPACE_BYTES = 64 * 1024
@@ -42,6 +43,9 @@ class File(Protocol):
     def get_size(self) -> int: ...
     def start_writeback(self, offset: int, byte_count: int) -> None:
         """Begin writing a range to the disk, so that a later `sync` is short. This guarantees nothing."""
+
+    def finish_writeback(self, offset: int, byte_count: int) -> None:
+        """Write a range to the disk and wait for it. That is not durable, but an error is like one of `sync`."""
 
     def sync(self) -> None: ...
 
@@ -116,13 +120,23 @@ class LocalFile:
         return os.fstat(self._descriptor).st_size
 
     def start_writeback(self, offset: int, byte_count: int) -> None:
-        if hasattr(_LIBC, "sync_file_range"):
-            _LIBC.sync_file_range(
-                self._descriptor, ctypes.c_int64(offset), ctypes.c_int64(byte_count), _SYNC_FILE_RANGE_WRITE
-            )
+        self._sync_range(offset, byte_count, _SYNC_FILE_RANGE_WRITE)
+
+    def finish_writeback(self, offset: int, byte_count: int) -> None:
+        # Linux reports a write error once, so a later fsync would succeed.
+        code = self._sync_range(offset, byte_count, _SYNC_FILE_RANGE_WRITE_AND_WAIT)
+        if code not in (0, errno.ENOSYS, errno.EOPNOTSUPP):
+            raise OSError(code, os.strerror(code))
 
     def sync(self) -> None:
         os.fsync(self._descriptor)
+
+    def _sync_range(self, offset: int, byte_count: int, flags: int) -> int:
+        """Return the error number of `sync_file_range`, or 0."""
+        if not hasattr(_LIBC, "sync_file_range"):
+            return errno.ENOSYS
+        result = _LIBC.sync_file_range(self._descriptor, ctypes.c_int64(offset), ctypes.c_int64(byte_count), flags)
+        return ctypes.get_errno() if result else 0
 
 
 class LocalDisk:

@@ -1,4 +1,7 @@
-"""Model files: immutable, named by their SHA-256, installed with fsync and rename, and verified when read."""
+"""Model files: immutable, named by their SHA-256, installed with fsync and rename, and verified when read.
+
+Until its full file is synced, a merged model may be stored as a difference file against the full file of its base.
+"""
 
 import contextlib
 import errno
@@ -12,11 +15,13 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunk
 from swarmledger.merge.schema import Buffer, TensorSpec
+from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
 from swarmledger.storage.disk import Disk, File
 
 LOST_MODELS_NAME = "lost_models"
 """The database value that lists the retained models that no member holds."""
 _MODEL_NAME = re.compile(r"([0-9a-f]{64})\.safetensors")
+_DIFFERENCE_NAME = re.compile(r"([0-9a-f]{64})\.difference")
 _READ_BYTES = 1024 * 1024
 # Below this size, a system call and its GIL handover cost more than a copy.
 _MAX_COALESCED_BYTES = 64 * 1024
@@ -120,6 +125,11 @@ class StoredModel(NamedTuple):
     manifest: bytes
     content: ChunkFile
 
+    @property
+    def has_full_file(self) -> bool:
+        """False if each read decodes a difference file."""
+        return not isinstance(self.content.file, DifferenceView)
+
     def read_chunks(self, first_index: int, count: int = 1) -> bytes:
         """Return verified bytes, or raise CorruptModelError."""
         count = min(count, self.content.layout.chunk_count - first_index)
@@ -145,13 +155,44 @@ class ModelFiles:
         self.layout = layout
 
     def list_models(self) -> list[bytes]:
-        """Return the hashes in the names of the model files, without verifying the files."""
-        matches = map(_MODEL_NAME.fullmatch, self._disk.list_files("models"))
-        return [bytes.fromhex(match[1]) for match in matches if match]
+        """Return the models that have a full file, or a difference file and its base, without verifying the files."""
+        names = self._disk.list_files("models")
+        model_hashes = _parse_hashes(_MODEL_NAME, names)
+        base_hashes = {None, *model_hashes}
+        for model_hash in _parse_hashes(_DIFFERENCE_NAME, names):
+            if model_hash not in base_hashes and self._read_base_hash(model_hash) in base_hashes:
+                model_hashes.append(model_hash)
+        return model_hashes
+
+    def recover_differences(self) -> dict[bytes, bytes]:
+        """Remove each difference file that has a full file. Return the others' base hashes, or b"" if unreadable."""
+        names = self._disk.list_files("models")
+        full_hashes = set(_parse_hashes(_MODEL_NAME, names))
+        base_hashes = {}
+        for model_hash in _parse_hashes(_DIFFERENCE_NAME, names):
+            if model_hash in full_hashes:
+                self.remove_difference(model_hash)
+            else:
+                base_hashes[model_hash] = self._read_base_hash(model_hash) or b""
+        return base_hashes
 
     def open_model(self, model_hash: bytes, on_block: Callable[[bytes], object] = len) -> StoredModel:
         """Read and verify a whole model, passing all its bytes to `on_block`, or raise CorruptModelError."""
-        return self._verify_file(get_model_name(model_hash), model_hash, on_block)
+        with _detect_unreadable_file(model_hash):
+            file = self._open_model_file(model_hash)
+        return self._verify_file(file, model_hash, on_block)
+
+    def rebuild_model(self, model_hash: bytes, name: str) -> StoredModel:
+        """Copy a model into the new partial file `name`, or raise CorruptModelError."""
+        content = self.open_partial(name)
+        offset = 0
+
+        def write_block(block: bytes) -> None:
+            nonlocal offset
+            content.file.write(offset, block)
+            offset += len(block)
+
+        return self.open_model(model_hash, write_block)._replace(content=content)
 
     def restore_model(self, model_hash: bytes) -> None:
         """Make a model file durable that the peer did not install, or raise CorruptModelError."""
@@ -161,7 +202,9 @@ class ModelFiles:
     def restore_partial(self, model_hash: bytes) -> None:
         """Install the partial file of a model if it is complete, or raise CorruptModelError."""
         name = model_hash.hex()
-        manifest = self._verify_file(f"partial/{name}", model_hash, len).manifest
+        with _detect_unreadable_file(model_hash):
+            file = self._disk.open_file(f"partial/{name}")
+        manifest = self._verify_file(file, model_hash, len).manifest
         content = ChunkFile(self._disk.open_file(f"partial/{name}", create=True), self.layout)
         content.file.write(0, self.layout.header)
         content.rewrite_valid_chunks(manifest)
@@ -184,6 +227,25 @@ class ModelFiles:
         self._disk.rename_file(f"partial/{name}", get_model_name(model_hash))
         self._disk.sync_directory("models")
 
+    def open_difference(self, model_name: str, capacity_bytes: int, base_hash: bytes) -> DifferenceWriter:
+        """Open or create the partial difference file that belongs to the partial file `model_name`."""
+        name = f"{model_name}.{capacity_bytes}"
+        file = self._disk.open_file(f"partial/{name}", create=True)
+        file.resize(capacity_bytes)
+        return DifferenceWriter(name, file, capacity_bytes, self.layout, base_hash)
+
+    def install_difference(self, writer: DifferenceWriter, model_hash: bytes) -> None:
+        """Make a complete difference file durable under `model_hash`."""
+        writer.sync_file()
+        self._disk.rename_file(f"partial/{writer.name}", get_difference_name(model_hash))
+        self._disk.sync_directory("models")
+
+    def rename_partial(self, name: str, new_name: str) -> None:
+        self._disk.rename_file(f"partial/{name}", f"partial/{new_name}")
+
+    def remove_difference(self, model_hash: bytes) -> None:
+        self._disk.remove_file(get_difference_name(model_hash))
+
     def sync_models(self) -> None:
         """Make durable the renames of a process that was killed before it synced the directory."""
         self._disk.sync_directory("models")
@@ -204,10 +266,27 @@ class ModelFiles:
     def remove_model(self, model_hash: bytes) -> None:
         self._disk.remove_file(get_model_name(model_hash))
 
-    def _verify_file(self, name: str, model_hash: bytes, on_block: Callable[[bytes], object]) -> StoredModel:
+    def _read_base_hash(self, model_hash: bytes) -> bytes | None:
+        """Return None for an unreadable difference file. `open_model` then reports the cause."""
+        with contextlib.suppress(CorruptModelError), _detect_unreadable_file(model_hash):
+            return read_base_hash(self._disk.open_file(get_difference_name(model_hash)))
+        return None
+
+    def _open_model_file(self, model_hash: bytes) -> File:
+        """A running peer may install the full file, and then remove the difference and its base, between two calls."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._disk.open_file(get_model_name(model_hash))
+        with contextlib.suppress(FileNotFoundError):
+            difference_file = self._disk.open_file(get_difference_name(model_hash))
+            if (base_hash := read_base_hash(difference_file)) is None:
+                raise CorruptModelError(model_hash, "its difference file has another header")
+            return DifferenceView(difference_file, self._disk.open_file(get_model_name(base_hash)), self.layout)
+        return self._disk.open_file(get_model_name(model_hash))
+
+    def _verify_file(self, file: File, model_hash: bytes, on_block: Callable[[bytes], object]) -> StoredModel:
         header = self.layout.header
+        content = ChunkFile(file, self.layout)
         with _detect_unreadable_file(model_hash):
-            content = ChunkFile(self._disk.open_file(name), self.layout)
             if content.file.get_size() != self.layout.file_size or content.file.read(0, len(header)) != header:
                 raise CorruptModelError(model_hash, "the file has another size or header")
 
@@ -229,6 +308,19 @@ class ModelFiles:
 def parse_partial_name(name: str) -> bytes | None:
     """Return the model hash that names a partial file, or None for the file of a merge."""
     return bytes.fromhex(name) if _MODEL_NAME.fullmatch(f"{name}.safetensors") else None
+
+
+def get_owning_partial(name: str) -> str:
+    """Return the name of the partial model file to which a partial difference file belongs, or else `name`."""
+    return name.partition(".")[0]
+
+
+def _parse_hashes(pattern: re.Pattern[str], names: list[str]) -> list[bytes]:
+    return [bytes.fromhex(match[1]) for match in map(pattern.fullmatch, names) if match]
+
+
+def get_difference_name(model_hash: bytes) -> str:
+    return f"models/{model_hash.hex()}.difference"
 
 
 def get_model_name(model_hash: bytes) -> str:

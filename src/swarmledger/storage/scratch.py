@@ -32,11 +32,12 @@ class ScratchReleasedError(TransientError):
 
 
 class ChunkHandle(NamedTuple):
-    """`digest` is empty for a chunk in memory."""
+    """`digest` is empty for a chunk in memory. `shared_index` is set for one in a file from `share_chunk`."""
 
     offset: int
     byte_count: int
     digest: bytes = b""
+    shared_index: int | None = None
 
 
 class Scratch:
@@ -49,6 +50,7 @@ class Scratch:
         self.is_released = False
         self._memory: memoryview | None = None
         self._file: File | None = None
+        self._shared_files: list[File] = []
         self._memory_extents = ExtentAllocator(memory_budget_bytes)
         self._file_extents = ExtentAllocator()
 
@@ -94,10 +96,21 @@ class Scratch:
             raise
         return handle
 
+    def share_chunk(self, data: Buffer, file: File, offset: int) -> ChunkHandle:
+        """Return a handle for `data`, which the caller has written to `file`. That stays open until `reuse_buffers`."""
+        digest = hash_chunk(data)
+        with self._lock:
+            self.check_usable()
+            if file not in self._shared_files:
+                self._shared_files.append(file)
+            return ChunkHandle(offset, len(data), digest, self._shared_files.index(file))
+
     def free_chunks(self, handles: Iterable[ChunkHandle]) -> None:
         """Let later chunks overwrite these, also while a reader still holds a view of them."""
         with self._lock:
             for handle in handles:
+                if handle.shared_index is not None:
+                    continue
                 if handle.digest:
                     self._file_extents.free_extent(handle.offset, handle.byte_count)
                 else:
@@ -106,7 +119,8 @@ class Scratch:
     def load_chunk(self, handle: ChunkHandle) -> Buffer:
         with self._lock:
             self.check_usable()
-            memory, file = self._memory, self._file
+            memory = self._memory
+            file = self._file if handle.shared_index is None else self._shared_files[handle.shared_index]
         if handle.digest:
             assert file is not None
             if hash_chunk(data := file.read(handle.offset, handle.byte_count)) != handle.digest:
@@ -127,6 +141,7 @@ class Scratch:
                 _release_pages(self._memory, self._memory_extents.peak_offset)
             successor._memory, successor._file = self._memory, self._file
             self._memory = self._file = None
+            self._shared_files = []
         return successor
 
     def check_usable(self) -> None:

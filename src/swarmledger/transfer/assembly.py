@@ -19,7 +19,9 @@ class ModelAssembly:
     read back and verified again.
     """
 
-    def __init__(self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext) -> None:
+    def __init__(
+        self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext, defers_writeback: bool = False
+    ) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
         self.hashed_count = 0
@@ -29,6 +31,7 @@ class ModelAssembly:
         self._unhashed: dict[int, Buffer] = {}
         self._max_unhashed_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) // 2 // layout.chunk_size
         self._writes: set[asyncio.Task[None]] = set()
+        self._defers_writeback = defers_writeback
         self._is_closed = False
         self._chunks_written = Signal()
 
@@ -58,7 +61,7 @@ class ModelAssembly:
                 end_index += 1
             chunks = {index: self._unhashed.pop(index, None) for index in range(self.hashed_count, end_index)}
             self.hashed_count = end_index
-            if writeback is None or writeback.done():
+            if not self._defers_writeback and (writeback is None or writeback.done()):
                 byte_range = synced_count * layout.chunk_size, (end_index - synced_count) * layout.chunk_size
                 start_writeback = functools.partial(self._content.file.start_writeback, *byte_range)
                 writeback, synced_count = self._context.tasks.start_task(run_blocking(start_writeback)), end_index

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.runtime.tasks import Signal
+from swarmledger.storage.disk import File
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError
 from swarmledger.transport.rpc import BulkReply
@@ -82,6 +83,14 @@ class ChunkSet:
         if index in self._entries:
             return
         handle = self._scratch.store_chunk(chunk.data, b"" if chunk.encoding else chunk.digest, is_rarely_read)
+        self._add_entry(index, chunk, handle)
+
+    def share_chunk(self, index: int, chunk: EncodedChunk, file: File, offset: int) -> None:
+        """Add a chunk without a copy, because the caller has written it to `file` at `offset`."""
+        if index not in self._entries:
+            self._add_entry(index, chunk, self._scratch.share_chunk(chunk.data, file, offset))
+
+    def _add_entry(self, index: int, chunk: EncodedChunk, handle: ChunkHandle) -> None:
         with self._lock:
             is_added = not self._is_released and index not in self._entries
             if is_added:

@@ -31,7 +31,6 @@ from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
 from swarmledger.storage.scratch import Scratch
 
-_DIFFERENCE_CODE_BITS = 8
 """The bits per value of the merged `int8` difference."""
 
 
@@ -48,6 +47,7 @@ class MaskedAggregation:
         key = services.signer.key
         self._ring = ring = RoundRing(state, layout)
         self.update_bytes = ring.payload_bytes
+        self.merged_encoding = "int8"
         self.scale = b""
         keyring = Keyring(services.signer, state, services.context.runtime.create_token)
         self._seeds = SeedExchange(
@@ -153,7 +153,6 @@ class MaskedAggregation:
         self._mask_job.start(self._pair_masks.precompute_masks(self._services.context.runtime))
         return expected_sizes._replace(
             update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
-            difference_bytes=self.update_bytes * _DIFFERENCE_CODE_BITS // self._ring.codec.code_bits,
         )
 
     async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:
