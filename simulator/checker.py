@@ -21,6 +21,7 @@ from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
 from simulator.reference import Tensors, compute_distance
 from simulator.site import Site
+from simulator.stored_models import DifferenceChecker, holds_model
 from simulator.unmasking import UnmaskingChecker
 from swarmledger.consensus.acceptor import VoterState
 from swarmledger.ledger.encoding import hash_value
@@ -32,7 +33,6 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.peer.peer import Peer
 from swarmledger.protocol.messages import Directive
 from swarmledger.storage.database import CorruptDatabaseError, Database
-from swarmledger.storage.models import get_model_name
 from swarmledger.storage.votes import read_voter
 
 
@@ -69,6 +69,7 @@ class Checker:
         self._chosen_hashes: dict[Position, bytes] = {}
         self._median_distance = 0.0
         self._contributions = ContributionChecker(self.counters)
+        self._differences = DifferenceChecker(self.counters)
         self._unmasking = UnmaskingChecker(self.counters)
 
     @property
@@ -102,6 +103,8 @@ class Checker:
         def check_changes() -> None:
             nonlocal seen_vote, seen_directive
             self._unmasking.watch_session(site, peer)
+            if process.is_alive:
+                self._differences.check_site(site, peer, is_damaged=site in self.damaged)
             if peer.replica.replication.fork is not None:
                 raise Violation("agreement", f"{site.name} found that {peer.replica.replication.fork.describe()}")
             if peer.replica.election.directive is not seen_directive and (
@@ -338,16 +341,6 @@ class Checker:
         """A value that a majority accepted is decided, even if no peer has collected the votes yet."""
         if self._chosen_hashes.setdefault(position, value_hash) != value_hash:
             raise Violation("agreement", f"two values were chosen at position {position}")
-
-
-def holds_model(disk: SimulatedDisk, model_hash: bytes) -> bool:
-    """Return whether the intact model would survive a power loss now."""
-    name = get_model_name(model_hash)
-    inode = disk.synced_files.get(name)
-    if inode is None or name not in disk.files:
-        return False
-    data, size = inode.synced
-    return hashlib.sha256(data.ljust(size, b"\0")).digest() == model_hash
 
 
 def read_stored_voter(disk: SimulatedDisk) -> VoterState | None:

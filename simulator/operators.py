@@ -9,11 +9,11 @@ import logging
 import random
 from collections.abc import Callable
 
-from simulator.checker import holds_model
 from simulator.disk import is_injected_error
 from simulator.loop import Violation
 from simulator.schedule import PlannedChange
 from simulator.site import Site
+from simulator.stored_models import holds_model
 from simulator.study import Study
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value

@@ -6,6 +6,8 @@ Each function patches the product in the current process.
     python -m simulator.planted_bugs NAME -- <swarmledger arguments>
 """
 
+import asyncio
+import contextlib
 import sys
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -13,6 +15,7 @@ from typing import Any
 import click
 import msgspec
 
+from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import Proposer, VoterReport
 from swarmledger.ledger import contributions, ranking
 from swarmledger.ledger import state as ledger_state
@@ -25,6 +28,7 @@ from swarmledger.round.reduce import PlainReducer
 from swarmledger.round.secure.aggregation import MaskedAggregation
 from swarmledger.round.secure.reduce import MaskedReducer
 from swarmledger.storage import data_directory
+from swarmledger.storage.differences import DifferenceWriter
 from swarmledger.storage.models import ModelFiles, get_model_name
 
 
@@ -52,6 +56,41 @@ def plant_model_without_fsync() -> None:
     def rename_partial(_: Any, files: Any, name: str, content: Any, model_hash: bytes) -> None:
         files._disk.rename_file(f"partial/{name}", get_model_name(model_hash))
         files._disk.sync_directory("models")
+
+
+def plant_difference_without_fsync() -> None:
+    """A difference file is renamed into place without an fsync of its data."""
+
+    @_wrap_function(DifferenceWriter, "sync_file")
+    def write_header(sync_file: Any, writer: Any) -> None:
+        writer.file.sync = lambda: None
+        sync_file(writer)
+
+
+def plant_base_pruned_early() -> None:
+    """A model is pruned although another one is stored as a difference against it."""
+    _wrap_function(ModelStore, "_list_dependents")(lambda *arguments: [])
+
+
+def plant_difference_chain() -> None:
+    """A difference is stored against a base that is itself only a difference."""
+
+    _wrap_function(ModelStore, "find_incomplete_model")(lambda *arguments: None)
+    _wrap_function(ModelStore, "complete_model")(lambda *arguments: asyncio.sleep(0))
+
+    @_wrap_function(ModelStore, "_can_store_difference")
+    def ignore_base(_: Any, store: Any, model: Any, difference: Any) -> Any:
+        return model.model_hash not in store.held and difference.has_model(model.manifest)
+
+
+def plant_fsync_retried() -> None:
+    """A full file is synced again after a failed fsync, which has dropped its pages."""
+
+    @_wrap_function(ModelFiles, "install_partial")
+    def retry_fsync(install_partial: Any, files: Any, name: str, content: Any, model_hash: bytes) -> None:
+        with contextlib.suppress(OSError):
+            content.file.sync()
+        install_partial(files, name, content, model_hash)
 
 
 def plant_wrong_member_set() -> None:
@@ -184,6 +223,10 @@ def plant_earlier_sums_forgotten() -> None:
 PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "vote_before_fsync": plant_vote_before_fsync,
     "model_without_fsync": plant_model_without_fsync,
+    "difference_without_fsync": plant_difference_without_fsync,
+    "base_pruned_early": plant_base_pruned_early,
+    "difference_chain": plant_difference_chain,
+    "fsync_retried": plant_fsync_retried,
     "wrong_member_set": plant_wrong_member_set,
     "stale_update_merged": plant_stale_update_merged,
     "chunk_from_old_list": plant_chunk_from_old_list,

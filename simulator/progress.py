@@ -5,12 +5,12 @@ import contextlib
 from collections.abc import Callable
 from typing import Any
 
-from simulator.checker import holds_model
 from simulator.faults import FaultInjector
 from simulator.loop import Violation
 from simulator.operators import apply_change
 from simulator.schedule import Fault
 from simulator.site import Site
+from simulator.stored_models import holds_model
 from simulator.study import POLL_SECONDS, Study
 from simulator.trainer import download_model
 from swarmledger.errors import RequestError

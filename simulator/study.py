@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import safetensors.numpy
 
-from simulator.checker import Checker, holds_model
+from simulator.checker import Checker
 from simulator.evaluations import Evaluations
 from simulator.histories import watch_history
 from simulator.loop import VirtualLoop, get_current_process
@@ -17,6 +17,7 @@ from simulator.reference import Tensors, create_model
 from simulator.runtime import Hardware
 from simulator.schedule import Schedule
 from simulator.site import Site
+from simulator.stored_models import holds_model
 from simulator.trainer import Trainer
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.genesis import Genesis

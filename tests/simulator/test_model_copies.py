@@ -5,9 +5,9 @@ import errno
 
 import pytest
 
-from simulator.checker import holds_model
 from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
+from simulator.stored_models import holds_model
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.model_copies import ModelCopyTracker

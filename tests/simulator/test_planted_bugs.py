@@ -12,6 +12,10 @@ from simulator.planted_bugs import PLANTED_BUGS
 BROKEN_INVARIANTS = {
     "vote_before_fsync": "durability",
     "model_without_fsync": "durability",
+    "difference_without_fsync": "stored_difference",
+    "base_pruned_early": "stored_difference",
+    "difference_chain": "stored_difference",
+    "fsync_retried": "stored_difference",
     "wrong_member_set": "quorum",
     "stale_update_merged": "merge",
     "chunk_from_old_list": "merge",

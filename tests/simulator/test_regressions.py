@@ -6,8 +6,8 @@ import sqlite3
 
 import pytest
 
-from simulator.checker import holds_model
 from simulator.operators import apply_change
+from simulator.stored_models import holds_model
 from simulator.trainer import download_model
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RequestError

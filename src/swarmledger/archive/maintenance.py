@@ -64,7 +64,7 @@ class DiskMaintenance:
             self._sweep_job.start(self._sweep_disk(is_current))
             self._sweep_job.delay(self._context.get_timeout_seconds() / 2)
         if self._complete_job.is_idle and (model_hash := self._store.find_incomplete_model()):
-            self._complete_job.start(self._complete_model(model_hash))
+            self._complete_job.start(self._store.complete_model(model_hash))
         if self._prune_job.is_idle and is_current and self._store.find_prunable():
             self._prune_job.start(self._store.prune_models())
         if self._scrub_job.is_idle and not is_busy:
@@ -77,14 +77,6 @@ class DiskMaintenance:
             self._record_job.start(self._store_lost_hashes(lost_hashes))
         if self._snapshot_job.is_idle and is_snapshot_due(self._history):
             self._snapshot_job.start(self._store_snapshot())
-
-    async def _complete_model(self, model_hash: bytes) -> None:
-        """A further attempt writes a whole model again, so it waits for a failure timeout."""
-        try:
-            await self._store.complete_model(model_hash)
-        except OSError as error:
-            self._context.tasks.on_transient_error(error)
-            self._complete_job.delay(self._context.get_timeout_seconds())
 
     async def _store_snapshot(self) -> None:
         history, rows = self._history, self._history.rows

@@ -134,8 +134,7 @@ class ModelStore:
         model_hash = model.model_hash
         if difference is not None and difference.base_hash in self._pending:
             # The rest of the base's writeback is shorter than this model's. If it fails, the full file is synced.
-            with contextlib.suppress(OSError, CorruptModelError):
-                await self.complete_model(difference.base_hash)
+            await self.complete_model(difference.base_hash)
         async with self._get_lock(model_hash.hex()):
             if difference is not None and self._can_store_difference(model, difference):
                 await self._install_difference(name, model, difference)
@@ -143,21 +142,23 @@ class ModelStore:
                 await self._install_full_file(name, model.content, model_hash)
             self._opened_partials.discard(name)
         self.pin_model(model_hash, round_number)
-        if model_hash in self.held:
-            if is_committed():
-                self._update_newest_model(round_number, model_hash)
-            self._add_open_model(model)
+        if is_committed():
+            self._update_newest_model(round_number, model_hash)
+        self._add_open_model(model)
 
     def find_incomplete_model(self) -> bytes | None:
         """Return a pending model whose full file is due."""
         for model_hash, pending in self._pending.items():
-            is_deferred = model_hash in self._pinned_rounds and self._context.get_time() < pending.deferred_until
-            if model_hash in self.held and not is_deferred and not self._is_prunable(model_hash):
+            due_at = max(pending.retry_at, pending.deferred_until if model_hash in self._pinned_rounds else 0)
+            if model_hash in self.held and self._context.get_time() >= due_at and not self._is_prunable(model_hash):
                 return model_hash
         return None
 
     async def complete_model(self, model_hash: bytes) -> None:
-        """Install the full file of a pending model. Raise CorruptModelError if it cannot be rebuilt."""
+        """Try to install the full file of a pending model.
+
+        A failure is not raised: the difference stays durable, and the next round has its own reserved space.
+        """
         runtime = self._context.runtime
         async with self._get_lock(model_hash.hex()):
             if (pending := self._pending.get(model_hash)) is None:
@@ -169,6 +170,9 @@ class ModelStore:
                 content = content or await self._rebuild_model(model_hash, pending)
                 await write_back_file(content.file, self.files.layout.file_size, runtime)
                 await self._install_full_file(pending.file_name, content, model_hash)
+            except (OSError, CorruptModelError) as error:
+                logger.warning("cannot write the full file of the model %s: %s", model_hash.hex(), error)
+                pending.retry_at = self._context.get_time() + self._context.get_timeout_seconds()
             finally:
                 pending.file_name = ""
         self._context.on_change()
@@ -191,8 +195,7 @@ class ModelStore:
                         self._add_held_model(model_hash)
                         self._context.on_change()
         for model_hash in [value for value in self._pending if value in self.missing.values()]:
-            with contextlib.suppress(CorruptModelError):
-                await self.complete_model(model_hash)
+            await self.complete_model(model_hash)
 
     async def remove_abandoned_partials(self, is_current: bool) -> None:
         """Keep a partial file that is named by a model's hash while that model is missing, or may prove to be."""

@@ -20,6 +20,7 @@ class PendingModel:
     """That file with all its bytes, or None if it has to be rebuilt from the difference."""
     deferred_until: float = 0.0
     """While the model's round is undecided, the writeback leaves the disk to the votes until this time."""
+    retry_at: float = 0.0
 
 
 async def write_back_file(file: File, byte_count: int, runtime: Runtime) -> None:

@@ -99,7 +99,7 @@ class PlainAggregation:
             fraction = 1.0 if settings.compression == "lossless" else self._codec.estimate_encoded_fraction()
             update_bytes = int(fraction * layout.data_size)
         self.update_bytes = update_bytes
-        self.merged_encoding = settings.compression
+        self.merged_encoding: str = settings.compression
 
     def apply_directive(self, directive: Directive) -> Directive:
         return directive

@@ -31,8 +31,6 @@ from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
 from swarmledger.storage.scratch import Scratch
 
-"""The bits per value of the merged `int8` difference."""
-
 
 class MaskedAggregation:
     """A member's `Aggregation`. It serves its update only masked, and each scale under a self seed of its own."""
