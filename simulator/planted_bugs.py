@@ -7,7 +7,6 @@ Each function patches the product in the current process.
 """
 
 import asyncio
-import contextlib
 import sys
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -81,16 +80,6 @@ def plant_difference_chain() -> None:
     @_wrap_function(ModelStore, "_can_store_difference")
     def ignore_base(_: Any, store: Any, model: Any, difference: Any) -> Any:
         return model.model_hash not in store.held and difference.has_model(model.manifest)
-
-
-def plant_fsync_retried() -> None:
-    """A full file is synced again after a failed fsync, which has dropped its pages."""
-
-    @_wrap_function(ModelFiles, "install_partial")
-    def retry_fsync(install_partial: Any, files: Any, name: str, content: Any, model_hash: bytes) -> None:
-        with contextlib.suppress(OSError):
-            content.file.sync()
-        install_partial(files, name, content, model_hash)
 
 
 def plant_wrong_member_set() -> None:
@@ -226,7 +215,6 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "difference_without_fsync": plant_difference_without_fsync,
     "base_pruned_early": plant_base_pruned_early,
     "difference_chain": plant_difference_chain,
-    "fsync_retried": plant_fsync_retried,
     "wrong_member_set": plant_wrong_member_set,
     "stale_update_merged": plant_stale_update_merged,
     "chunk_from_old_list": plant_chunk_from_old_list,

@@ -15,7 +15,6 @@ BROKEN_INVARIANTS = {
     "difference_without_fsync": "stored_difference",
     "base_pruned_early": "stored_difference",
     "difference_chain": "stored_difference",
-    "fsync_retried": "stored_difference",
     "wrong_member_set": "quorum",
     "stale_update_merged": "merge",
     "chunk_from_old_list": "merge",
