@@ -60,7 +60,7 @@ The same 40 virtual machines ran each version once, with 800 MB and `--interval 
 | Median CPU seconds | 41; 22 | 37; 31 |
 | Memory, GB | 1.04 | 1.12 |
 
-The 16-bit ring is kept. It **misses** the target of 8 s, and its first round is still 5.7 s slower than its second, of which the slower submit call explains 4.7 s. Its other 8.6 to 8.8 s lie between the decision and the commit (12 bits: 8.1 and 5.5), and were not traced. The price of 24 bits falls on slow links: the first site had to submit 235 s before the first deadline, against 113 s.
+The 16-bit ring is kept. It **misses** the target of 8 s, and its first round is still 5.7 s slower than its second, with a submit call that is 4.7 s longer. In both rounds 8.6 to 8.8 s lie between the decision and the commit (12 bits: 8.1 and 5.5), and were not traced. The price of 24 bits falls on slow links: the first update was announced 235 s before the first deadline, against 114 s.
 
 On 40 real peers on one machine, five Fashion-MNIST runs of 30 rounds with 5 to 50,000 samples, the smallest site first, each took two scales in the first round and kept the predicted one in all others. The merged differences were 0.7% from exact, and 0.8% at worst. Accuracy was lower than with `lossless` in all five seeds, by 0.15 ± 0.10 points, and the loss differed in both directions. The 12-bit ring had 0.19 with over three times the error, so the rounding is an unlikely cause; none was found.
 
