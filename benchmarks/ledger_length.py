@@ -225,7 +225,7 @@ def parse_options() -> argparse.Namespace:
     add("--members", type=parse_positive_integer, default=40, help="of the generated rounds; default: %(default)s")
     add("--peers", type=int, choices=range(3, 41), default=5, metavar="3..40", help="the members with a process")
     add("--measure", nargs="+", choices=parts, default=parts)
-    add("--compression", choices=["lossless", "int8", "int4"], default="lossless")
+    add("--compression", choices=["lossless", "int8", "int4", "int2"], default="lossless")
     add("--parameters", type=parse_positive_integer, default=5_000_000, help="float32 values of the model")
     add("--repeats", type=parse_positive_integer, default=3, help="wipes per length")
     add("--observed-rounds", type=parse_positive_integer, help="stop after these, instead of waiting for all entries")

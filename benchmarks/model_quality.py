@@ -21,7 +21,7 @@ from harness.processes import raise_open_file_limit, run_json_command
 from harness.site import Site
 from swarmledger.client.client import Client
 
-ENCODINGS = ("lossless", "int8", "int4", "secure")
+ENCODINGS = ("lossless", "int8", "int4", "int2", "secure")
 
 
 def run_demo(options, encoding, seed):

@@ -231,7 +231,7 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
         default="uneven",
         help="uneven, the default: they span a factor of 94, and one more site holds 52%% of all samples",
     )
-    add("--compression", choices=["lossless", "int8", "int4"], default="lossless", help="the study setting")
+    add("--compression", choices=["lossless", "int8", "int4", "int2"], default="lossless", help="the study setting")
     add("--secure-aggregation", action="store_true", help="the study setting")
     add("--program", type=Path, help="the `swarmledger` program of another installation, to run its peers")
     add("--step-scale", type=parse_positive_float, default=0.01, help="noise / weight scale; default: %(default)s")

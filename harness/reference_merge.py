@@ -4,6 +4,7 @@
 """
 
 import hashlib
+import itertools
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 
 Array = NDArray[Any]
 BLOCK_SIZE = 128
+INT2_BLOCK_SIZE = 256
 # The canonical file orders tensors by this list, and then by name.
 DTYPE_ORDER = "uint64 int64 float64 float32 uint32 int32 bfloat16 float16 uint16 int16 int8 uint8 bool".split()  # noqa: SIM905
 
@@ -53,7 +55,7 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     """Merge a flat slice of a tensor whose `count_dimensions` is `ndim`. Slices of about 65,536 elements are fastest.
 
     `position` is the slice's offset in the file's data section, divided by the element size. Each end of the slice
-    must be an end of the tensor, or at a position that is a multiple of BLOCK_SIZE.
+    must be an end of the tensor, or at a position that is a multiple of INT2_BLOCK_SIZE.
     """
     if not entry["updates"] or not base.size:
         return base
@@ -77,7 +79,7 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
         distance = np.inf if fields.get("distance") is None else fields["distance"]
         limit = 2.0**1013 / weight
         if is_quantized:
-            value = quantize(entry, fields["member"], (value - origin).clip(-limit, limit), position)
+            value = quantize(entry, fields["member"], (value - origin).clip(-limit, limit), base, position)
             weight *= clip_distance / distance if distance > clip_distance else 1.0
         elif distance > clip_distance:
             value = (origin + (value - origin) * (clip_distance / distance)).clip(-limit, limit)
@@ -86,7 +88,7 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     mean: Any = sum(group_sums[group] for group in sorted(group_sums)) / total_sample_count
     if not is_quantized:
         return round_to_dtype(mean, base.dtype)
-    return add_difference(base, quantize(entry, "", mean, position))
+    return add_difference(base, quantize(entry, "", mean, base, position))
 
 
 def add_difference(base: Array, difference: Array) -> Array:
@@ -95,8 +97,10 @@ def add_difference(base: Array, difference: Array) -> Array:
     return np.where(difference == 0, base, round_to_dtype(merged, base.dtype))
 
 
-def quantize(entry: Mapping[str, Any], member_name: str, difference: Array, position: int) -> Array:
-    """Return `difference` rounded to a multiple of its block's step."""
+def quantize(entry: Mapping[str, Any], member_name: str, difference: Array, base: Array, position: int) -> Array:
+    """Return the estimate of `difference` that the receiver decodes."""
+    if entry["compression"] == "int2":
+        return quantize_int2(entry, member_name, difference, base, position)
     start = position % BLOCK_SIZE
     blocks = np.pad(difference, (start, -(start + difference.size) % BLOCK_SIZE)).reshape(-1, BLOCK_SIZE)
     max_code = {"int8": 127, "int4": 7}[entry["compression"]]
@@ -104,12 +108,89 @@ def quantize(entry: Mapping[str, Any], member_name: str, difference: Array, posi
     step = np.ldexp(np.ceil(fraction * 64), exponent - 6)
     scaled = blocks * (1 / step)
     if entry["compression"] == "int4":
-        seed = np.frombuffer(hashlib.sha256(bytes.fromhex(entry["parent_hash"]) + member_name.encode()).digest(), "<u4")
-        bits = np.arange(blocks.size, dtype=np.uint32).reshape(blocks.shape) + (position - start) % 2**32 + seed[0]
-        bits = (bits ^ bits >> 16) * 0x85EBCA6B + seed[1]
-        bits = (bits ^ bits >> 13) * 0xC2B2AE35
-        scaled += (bits ^ bits >> 16 | 1).view(np.int32) / 2**32
+        positions = np.arange(blocks.size).reshape(blocks.shape) + position - start
+        scaled += (hash_positions(entry, member_name, positions) | 1).view(np.int32) / 2**32
     return np.asarray(np.rint(scaled) * step).reshape(-1)[start : start + difference.size]
+
+
+def hash_positions(entry: Mapping[str, Any], member_name: str, positions: Array) -> Array:
+    seed = np.frombuffer(hashlib.sha256(bytes.fromhex(entry["parent_hash"]) + member_name.encode()).digest(), "<u4")
+    bits = positions.astype(np.uint32) + seed[0]
+    bits = (bits ^ bits >> 16) * 0x85EBCA6B + seed[1]
+    bits = (bits ^ bits >> 13) * 0xC2B2AE35
+    return np.asarray(bits ^ bits >> 16)
+
+
+def quantize_int2(entry: Mapping[str, Any], member_name: str, difference: Array, base: Array, position: int) -> Array:
+    """Estimate the partial block at each end by itself, and the whole blocks together."""
+    size = min(INT2_BLOCK_SIZE, 1024 // base.itemsize)
+    head_end = min(-position % size, base.size)
+    tail_start = base.size - (base.size - head_end) % size
+    estimates = []
+    for start, stop in itertools.pairwise(sorted({0, head_end, tail_start, base.size})):
+        count = min(size, stop - start)
+        words = hash_positions(entry, member_name, position + np.arange(start, stop, count) + np.arange(16)[:, None])
+        blocks, is_zero = (array[start:stop].reshape(-1, count).T.copy() for array in (difference, base == 0))
+        estimates.append(np.where(find_kept_elements(blocks == 0, is_zero), 0.0, estimate_blocks(blocks, words)).T)
+    return np.concatenate(estimates, axis=None)
+
+
+def estimate_blocks(blocks: Array, words: Array) -> Array:
+    """Each column of `blocks` is a block, and the same column of `words` has the 16 words of its signs."""
+    count = len(blocks)
+    size = 2 ** (count.bit_length() - 1)
+    indices = np.arange(count, dtype=np.uint32)
+    norm = np.float32(np.sqrt(1 / size))
+    steps = []
+    for first_bit in (0, 16):
+        multipliers = norm - 2 * norm * (words[indices % 16] >> first_bit + indices[:, None] // 16 & 1).astype("f4")
+        steps += [
+            (slice(start, start + size), multipliers[start : start + size]) for start in sorted({0, count - size})
+        ]
+    blocks = blocks.clip(-(2.0**200), 2.0**200)
+    amplitude = np.abs(blocks).max(axis=0)
+    unit = np.ldexp(0.5, np.frexp(amplitude)[1])
+    values = (blocks / unit).astype(np.float32)
+    for window, multipliers in steps:
+        values[window] = transform_columns(values[window] * multipliers)
+    energy = fold_columns(values * values)
+    is_large = values * values > energy * np.float32(0.9635) / np.float32(count)
+    levels = (3 + 7 * is_large.astype(np.float32)) * (1 - 2 * (values < 0).astype(np.float32))
+    ratio = np.divide(
+        energy, fold_columns(values * levels), np.zeros_like(unit), where=amplitude >= 2.0**-200, dtype="f8"
+    )
+    fraction, exponent = np.frexp(ratio * unit)
+    for window, multipliers in reversed(steps):
+        levels[window] = transform_columns(levels[window]) * multipliers
+    return np.asarray(levels * np.ldexp(np.floor(fraction * 128 + 0.5), exponent - 7))
+
+
+def find_kept_elements(is_unchanged: Array, is_zero: Array) -> Array:
+    """Return which elements of each column keep their bits under `int2`."""
+    if not is_unchanged.any():
+        return is_unchanged
+    padded = np.pad(is_unchanged, ((15, 15), (0, 0)), constant_values=True)
+    for width in (1, 2, 4, 8):
+        padded = padded[:-width] & padded[width:]
+    for width in (1, 2, 4, 8):
+        padded = padded[:-width] | padded[width:]
+    return np.asarray(padded | is_zero & (is_unchanged | ~is_zero).all(axis=0))
+
+
+def transform_columns(matrix: Array) -> Array:
+    """Return the Walsh-Hadamard transform of each column."""
+    matrix = matrix.copy()
+    for stage in range(len(matrix).bit_length() - 1):
+        first, second = matrix.reshape(-1, 2, 2**stage * matrix.shape[1]).swapaxes(0, 1)
+        first[:], second[:] = first + second, first - second
+    return matrix
+
+
+def fold_columns(terms: Array) -> Array:
+    terms = np.pad(terms, ((0, INT2_BLOCK_SIZE - len(terms)), (0, 0)))
+    while len(terms) > 1:
+        terms = terms[: len(terms) // 2] + terms[len(terms) // 2 :]
+    return np.asarray(terms[0])
 
 
 def select_median(values: Array, sample_counts: Sequence[int]) -> Array:

@@ -20,6 +20,7 @@ from harness.reference_merge import (
     needs_vote,
     quantize,
     sort_tensor_names,
+    transform_columns,
 )
 
 WIDE_CODE_UNIT = 2**41
@@ -146,7 +147,8 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     for window, multipliers in reversed(_list_windows(entry["parent_hash"], values.size)):
         values[window] = _apply_hadamard(values[window]) * multipliers
     mean = values.astype(np.float64) * (scale["steps"][run.segment] / total_sample_count)
-    return add_difference(base, quantize({"compression": "int8"}, "", mean, run.position))
+    encoding = entry if entry["compression"] == "int2" else {"compression": "int8"}
+    return add_difference(base, quantize(encoding, "", mean, base, run.position))
 
 
 def _split_runs(runs: list[Run], base: Array, values: Array) -> Iterator[tuple[Run, Array, Array]]:
@@ -164,12 +166,7 @@ def _list_windows(parent_hash: str, count: int) -> list[tuple[slice, Array]]:
 def _apply_hadamard(values: Array) -> Array:
     """Transform the rows of a matrix, then its columns. Transposing keeps NumPy's inner loops long."""
     matrix = values.reshape(-1, min(values.size, 256))
-    for _ in range(2):
-        matrix = matrix.T.copy()
-        for stage in range(len(matrix).bit_length() - 1):
-            first, second = matrix.reshape(-1, 2, 2**stage * matrix.shape[1]).swapaxes(0, 1)
-            first[:], second[:] = first + second, first - second
-    return matrix.reshape(-1)
+    return transform_columns(transform_columns(matrix.T).T).reshape(-1)
 
 
 def _create_dither(values: Array, noise_bytes: int) -> Array:

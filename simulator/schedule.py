@@ -24,7 +24,6 @@ _MEMBER_COUNT_WEIGHTS = {1: 3, 2: 9, 3: 50, 4: 17, 5: 13, 6: 3, 7: 2.5, 8: 1, 9:
 _INTERVAL_WEIGHTS = {0.2: 1.5, 1.0: 4, 2.0: 10, 4.0: 66, 10.0: 17, 60.0: 1.3, 600.0: 0.17, 7200.0: 0.03}
 _PARAMETER_COUNT_WEIGHTS = {200: 13, 500: 27, 700: 27, 1200: 14, 2000: 13, 12_000: 3, 40_000: 3}
 _DISK_LOSS_KINDS = ("wipe", "wipe", "restore_backup", "restore_snapshot", "roll_back", "corrupt_database")
-_COMPRESSIONS = ("lossless", "lossless", "int8", "int4")
 # Several groups are at least four, and secure aggregation needs three members in each.
 _MIN_SECURE_GROUPED_COUNT = 12
 _RETENTION_POLICIES = (
@@ -118,7 +117,8 @@ def create_schedule(seed: int) -> Schedule:
         del settings["min_updates"]
     if settings["merge"] != "median":
         encoding_generator = random.Random(f"{seed}/encoding")
-        settings["compression"], next_compression = encoding_generator.sample(_COMPRESSIONS, 2)
+        compressions = ("lossless", "lossless", "int8", random.Random(f"{seed}/bits").choice(("int4", "int2")))
+        settings["compression"], next_compression = encoding_generator.sample(compressions, 2)
         if (
             encoding_generator.random() < 0.15
             and interval_seconds <= 60

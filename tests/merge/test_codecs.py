@@ -19,6 +19,7 @@ from swarmledger.merge import layout as layout_module
 from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec, describe_savings
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.rules import RULE_NAMES
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError, TensorSpec
 from tests.merge.helpers import (
@@ -136,7 +137,7 @@ def test_both_implementations_match_the_reference(compression, rule, inputs, cli
 
 
 @requires_native
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", CODE_BITS)
 @seeded
 @given(inputs=draw_round())
 def test_native_and_numpy_codes_are_identical(compression, inputs):
@@ -193,7 +194,7 @@ def test_int4_rounding_is_unbiased_and_independent_between_sites_and_rounds():
     assert np.abs(np.corrcoef(samples) - np.eye(len(samples))).max() < 0.02
 
 
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", CODE_BITS)
 def test_result_is_independent_of_the_chunk_size_and_of_slicing(compression):
     base, updates = create_steps(3, shape=(70, 99))
     base, *updates = ({**model, "a": model["w"][0, :37]} for model in (base, *updates))
@@ -206,7 +207,7 @@ def test_result_is_independent_of_the_chunk_size_and_of_slicing(compression):
     assert merge_slice(entry, origin, values, 256, 2).tobytes() == expected.tobytes()
 
 
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", CODE_BITS)
 def test_vectors_stay_exact_and_frozen_tensors_keep_their_bits(compression):
     base, updates = create_steps(3, shape=(40, 50))
     frozen = np.where(base["w"] > 1, np.float32(-0.0), base["w"])
@@ -219,7 +220,7 @@ def test_vectors_stay_exact_and_frozen_tensors_keep_their_bits(compression):
     assert quantized["frozen"] == frozen.tobytes()
 
 
-@pytest.mark.parametrize(("compression", "fraction"), [("int8", 0.2542), ("int4", 0.1292)])
+@pytest.mark.parametrize(("compression", "fraction"), [("int8", 0.2542), ("int4", 0.1292), ("int2", 0.0647)])
 def test_encoded_size(compression, fraction):
     base, updates = create_steps(1, shape=(2048, 2048))
     changed, unchanged, merged = (sum(map(len, chunks)) for chunks in run_round(compression, base, [*updates, base])[2])
@@ -285,7 +286,9 @@ def test_wrong_sizes_are_refused(compression):
         codec.combine_sums(0, [partial[:-8]], 1, chunk)
 
 
-@pytest.mark.parametrize(("compression", "rule"), [("int8", "median"), ("int4", "median"), ("int2", "mean")])
+@pytest.mark.parametrize(
+    ("compression", "rule"), [("int8", "median"), ("int4", "median"), ("int2", "median"), ("int1", "mean")]
+)
 def test_unsupported_combination_is_refused(compression, rule):
     with pytest.raises(SwarmLedgerError, match=compression):
         create_codec(create_layout({"w": np.zeros(1)}), compression, rule, None, SEED)
@@ -306,7 +309,7 @@ def test_settings_accept_exactly_the_supported_combinations(compression, rule):
 
 
 @requires_native
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", CODE_BITS)
 def test_small_bfloat16_steps_take_no_more_bytes_than_lossless(compression):
     base, updates = create_steps(3, lambda generator, size: 0.2 * generator.normal(size=size))
     base, *updates = ({"w": model["w"].astype(ml_dtypes.bfloat16)} for model in (base, *updates))
@@ -333,7 +336,8 @@ def test_every_16_bit_value_is_widened_and_rounded_like_the_reference(dtype_name
         ("F32", (20_000, 10_000), "lossless", "mean", ["560.0 MB", '203.3 MB with compression = "int8"', "103.3 MB"]),
         ("F32", (20_000, 10_000), "int8", "clipped_mean", ["203.3 MB", 'to 103.3 MB with compression = "int4"']),
         ("BF16", (20_000, 10_000), "lossless", "mean", ["180.0 MB", 'to 103.3 MB with compression = "int4"']),
-        ("F32", (20_000, 10_000), "int4", "mean", None),
+        ("F32", (20_000, 10_000), "int4", "mean", ['to 51.7 MB with compression = "int2"']),
+        ("F32", (20_000, 10_000), "int2", "mean", None),
         ("F32", (20_000, 10_000), "lossless", "median", None),
         ("F32", (200_000_000,), "lossless", "mean", None),
     ],
@@ -343,7 +347,7 @@ def test_savings_name_only_settings_that_help(dtype_name, shape, compression, ru
     assert description is None if expected is None else all(part in description for part in expected)
 
 
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", CODE_BITS)
 @pytest.mark.parametrize(("name", "shape"), STATISTICS_TENSORS)
 def test_statistics_stay_exact_whatever_their_shape(compression, name, shape):
     base, updates = create_variance_models(name, shape)

@@ -7,7 +7,7 @@ from swarmledger.cli.output import print_json
 
 _ROUND_COUNT = click.IntRange(1, 2**40)
 _SEED = click.IntRange(0, 2**63 - 1)
-_COMPRESSION = click.Choice(["lossless", "int8", "int4"])
+_COMPRESSION = click.Choice(["lossless", "int8", "int4", "int2"])
 
 
 @click.command("demo")

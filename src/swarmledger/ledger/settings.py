@@ -56,7 +56,7 @@ class StudySettings(_Table, frozen=True):
     retention: Retention = Retention()
     training: dict[str, Any] = {}
     max_distance_ratio: Annotated[float, Meta(ge=0, le=1e100)] = 1000.0
-    compression: Literal["lossless", "int8", "int4"] = "lossless"
+    compression: Literal["lossless", "int8", "int4", "int2"] = "lossless"
     max_steps_per_round: Count | None = None
     secure_aggregation: bool = False
     max_sample_count_ratio: Annotated[float, Meta(ge=0, le=1e100)] | None = None
@@ -74,6 +74,11 @@ class StudySettings(_Table, frozen=True):
     def update_encoding(self) -> str:
         """Secure aggregation has its own encoding, which overrides `compression`."""
         return "masked" if self.secure_aggregation else self.compression
+
+    @property
+    def merged_encoding(self) -> str:
+        """The encoding of the merged difference. With secure aggregation it is `int8`, unless `int2` is set."""
+        return "int8" if self.secure_aggregation and self.compression != "int2" else self.compression
 
 
 def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT_VERSION) -> StudySettings:

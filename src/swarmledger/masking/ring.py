@@ -63,7 +63,9 @@ class RoundRing:
             known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
         code_bits = choose_code_bits(known_counts, self._groups)
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts)
-        self.codec = RingCodec(layout, settings.merge, settings.clip_distance, state.entry_hash, code_bits)
+        self.codec = RingCodec(
+            layout, settings.merge, settings.clip_distance, state.entry_hash, code_bits, settings.merged_encoding
+        )
         self.clip_distance = settings.effective_clip_distance
         self.chunk_count = layout.chunk_count
 

@@ -1,8 +1,9 @@
-"""The int8 and int4 kernels in NumPy. csrc/quantize.c has the same functions, and gives the same bytes.
+"""The int8, int4 and int2 kernels in NumPy. csrc/quantize.c has the same functions, and gives the same bytes.
 
-docs/merge-rules.md defines the values. A block is the elements of one run with the same `position // BLOCK_SIZE`.
-The encoding of a chunk's runs is a little-endian bitmap of the changed blocks, then a record for each changed block:
-2 bytes with bits 47 to 62 of its float64 step, and its two's complement codes, the lower half of a byte first.
+docs/merge-rules.md defines the values. A block is the elements of one run with the same `position // block size`.
+The encoding of a chunk's runs is a little-endian bitmap of the changed blocks, with int2 the 8-byte seed, and then a
+record for each changed block. int2.py describes its records. The others are 2 bytes with bits 47 to 62 of the block's
+float64 step, and its two's complement codes, the lower half of a byte first.
 
 A decoder returns None for malformed input.
 """
@@ -14,6 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger.merge import int2
+from swarmledger.merge.hadamard import hash_positions
 from swarmledger.merge.native import KERNEL_TYPES, KernelInputs
 from swarmledger.merge.rules.mean import round_once
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer, TensorSpec
@@ -22,7 +25,8 @@ from swarmledger.merge.validation import compute_value_limit
 # 128 float64 values fill the smallest chunk, so no block spans two chunks.
 BLOCK_SIZE = 128
 STEP_BYTES = 2
-CODE_BITS = {"int8": 8, "int4": 4}
+CODE_BITS = {"int8": 8, "int4": 4, "int2": 2}
+_SEED_BYTES = 8
 _STEP_SHIFT = 47
 _MIN_STEP, _MAX_STEP = 2.0**-1022, 2.0**1012
 _VARIANCE_NAME = re.compile(r"(^|[._/])var(iance)?\Z")
@@ -47,6 +51,10 @@ def is_quantized(spec: TensorSpec) -> bool:
     return is_matrix and NUMPY_DTYPES[spec.dtype] in FLOAT_DTYPES
 
 
+def get_block_size(code_bits: int, dtype: str = "F32") -> int:
+    return int2.BLOCK_SIZE if code_bits == 2 and dtype != "F64" else BLOCK_SIZE
+
+
 def quantize_update(
     quantization: Quantization, data: Buffer, base: Buffer, limit: float, seed: int, /
 ) -> tuple[bytes, float]:
@@ -55,36 +63,26 @@ def quantize_update(
         pairs = zip(_view_runs(quantization, data), _view_runs(quantization, base), strict=True)
         differences = np.concatenate([np.subtract(*pair, dtype=np.float64) for pair in pairs])
         squared_distance = float(np.square(differences).sum())
-        return quantize_differences(quantization, differences.clip(-limit, limit).data, seed), squared_distance
+        return quantize_differences(quantization, differences.clip(-limit, limit).data, base, seed), squared_distance
 
 
-def quantize_differences(quantization: Quantization, differences: Buffer, seed: int, /) -> bytes:
+def quantize_differences(quantization: Quantization, differences: Buffer, base: Buffer, seed: int, /) -> bytes:
     """Encode the float64 differences of all runs."""
     positions, counts = _find_blocks(quantization)
-    is_element = np.arange(BLOCK_SIZE) < counts[:, None]
-    blocks = np.zeros(is_element.shape)
-    blocks[is_element] = np.frombuffer(differences, np.float64)
-    amplitudes = np.abs(blocks).max(axis=1)
-    min_steps = np.maximum(amplitudes / (2 ** (quantization.code_bits - 1) - 1), _MIN_STEP)
-    step_bits = ((min_steps.view(np.uint64) + (2**_STEP_SHIFT - 1)) >> _STEP_SHIFT).astype("<u2")
-    blocks *= 1 / _decode_steps(step_bits)[:, None]
-    if quantization.code_bits == 4:
-        blocks += _compute_noise((positions[:, None] + np.arange(BLOCK_SIZE)).astype(np.uint32), seed)
-    codes: NDArray[Any] = np.rint(blocks).astype(np.int8).view(np.uint8)
-    if quantization.code_bits == 4:
-        codes = codes[:, ::2] & 15 | codes[:, 1::2] << 4
-    records = np.hstack([step_bits[:, None].view(np.uint8), codes])
-    is_changed = amplitudes != 0
-    is_stored = _mask_records(counts, is_changed, quantization.code_bits)
-    return np.packbits(is_changed, bitorder="little").tobytes() + bytes(records[is_stored])
+    blocks = _pad_blocks(np.frombuffer(differences, np.float64), counts, quantization.code_bits)
+    if quantization.code_bits == 2:
+        is_changed, records = int2.encode_records(_find_int2_blocks(quantization, base), blocks, seed)
+        records = seed.to_bytes(_SEED_BYTES, "little") + records
+    else:
+        is_changed, records = _encode_records(blocks, positions, counts, quantization.code_bits, seed)
+    return np.packbits(is_changed, bitorder="little").tobytes() + records
 
 
-def sum_codes(quantization: Quantization, inputs: KernelInputs, /) -> bytes | None:
+def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /) -> bytes | None:
     """Return the float64 sums of the weighted differences of all runs."""
-    counts = _find_blocks(quantization)[1]
-    sums = np.zeros(counts.sum())
+    sums = np.zeros(_find_blocks(quantization)[1].sum())
     for encoded, sample_count, scale in inputs:
-        differences = _decode_differences(encoded, counts, quantization.code_bits)
+        differences = _decode_differences(quantization, encoded, base)
         if differences is None:
             return None
         with np.errstate(all="ignore"):
@@ -94,7 +92,7 @@ def sum_codes(quantization: Quantization, inputs: KernelInputs, /) -> bytes | No
 
 def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact: Buffer, /) -> bytes | None:
     """Return the chunk: base plus the differences inside the runs, and the bytes of `exact` between them."""
-    differences = _decode_differences(encoded, _find_blocks(quantization)[1], quantization.code_bits)
+    differences = _decode_differences(quantization, encoded, base)
     if differences is None:
         return None
     chunk, is_exact = bytearray(base), bytearray(b"\1") * len(base)
@@ -119,12 +117,11 @@ def _view_runs(quantization: Quantization, chunk: Buffer) -> Iterator[NDArray[An
 
 def _find_blocks(quantization: Quantization) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return each block's first position and element count."""
-    bounds = [
-        np.arange(position - position % BLOCK_SIZE, position + count + BLOCK_SIZE, BLOCK_SIZE).clip(
-            position, position + count
-        )
-        for _, _, count, position in _get_runs(quantization).tolist()
-    ]
+    bounds = []
+    for element_type, _, count, position in _get_runs(quantization).tolist():
+        size = get_block_size(quantization.code_bits, KERNEL_TYPES[element_type])
+        starts = np.arange(position - position % size, position + count + size, size)
+        bounds.append(starts.clip(position, position + count))
     return np.concatenate([run[:-1] for run in bounds]), np.concatenate([np.diff(run) for run in bounds])
 
 
@@ -138,27 +135,68 @@ def _decode_steps(step_bits: NDArray[np.uint16]) -> NDArray[np.float64]:
     return (step_bits.astype(np.uint64) << np.uint64(_STEP_SHIFT)).view(np.float64)
 
 
-def _compute_noise(positions: NDArray[np.uint32], seed: int) -> NDArray[np.float64]:
-    """Return numbers that are uniform in (-0.5, 0.5)."""
-    bits = positions + seed % 2**32
-    bits = (bits ^ bits >> 16) * 0x85EBCA6B + (seed >> 32)
-    bits = (bits ^ bits >> 13) * 0xC2B2AE35
-    return np.asarray((bits ^ bits >> 16 | 1).view(np.int32) * 2.0**-32)
+def _pad_blocks(values: NDArray[Any], counts: NDArray[np.int64], code_bits: int) -> NDArray[Any]:
+    """Return a row for each block, padded with zeros."""
+    is_element = np.arange(get_block_size(code_bits)) < counts[:, None]
+    rows = np.zeros(is_element.shape, values.dtype)
+    rows[is_element] = values
+    return rows
 
 
-def _decode_differences(encoded: Buffer, counts: NDArray[np.int64], code_bits: int) -> NDArray[np.float64] | None:
-    data, bitmap_size = np.frombuffer(encoded, np.uint8), -(-len(counts) // 8)
-    if len(data) < bitmap_size:
-        return None
-    is_changed = np.unpackbits(data[:bitmap_size], count=len(counts), bitorder="little").view(bool)
+def _find_int2_blocks(quantization: Quantization, base: Buffer) -> int2.Blocks:
+    positions, counts = _find_blocks(quantization)
+    is_zero = np.concatenate([values == 0 for values in _view_runs(quantization, base)])
+    return int2.Blocks(positions, counts, _pad_blocks(is_zero, counts, quantization.code_bits))
+
+
+def _encode_records(
+    blocks: NDArray[np.float64], positions: NDArray[np.int64], counts: NDArray[np.int64], code_bits: int, seed: int
+) -> tuple[NDArray[np.bool], bytes]:
+    """Return which int8 or int4 blocks are changed, and their records."""
+    amplitudes = np.abs(blocks).max(axis=1)
+    min_steps = np.maximum(amplitudes / (2 ** (code_bits - 1) - 1), _MIN_STEP)
+    step_bits = ((min_steps.view(np.uint64) + (2**_STEP_SHIFT - 1)) >> _STEP_SHIFT).astype("<u2")
+    blocks *= 1 / _decode_steps(step_bits)[:, None]
+    if code_bits == 4:
+        # The noise is uniform in (-0.5, 0.5).
+        bits = hash_positions((positions[:, None] + np.arange(BLOCK_SIZE)).astype(np.uint32), seed)
+        blocks += (bits | 1).view(np.int32) * 2.0**-32
+    codes: NDArray[Any] = np.rint(blocks).astype(np.int8).view(np.uint8)
+    if code_bits == 4:
+        codes = codes[:, ::2] & 15 | codes[:, 1::2] << 4
+    records = np.hstack([step_bits[:, None].view(np.uint8), codes])
+    is_changed = amplitudes != 0
+    return is_changed, bytes(records[_mask_records(counts, is_changed, code_bits)])
+
+
+def _decode_records(
+    data: bytes, counts: NDArray[np.int64], is_changed: NDArray[np.bool], code_bits: int
+) -> NDArray[np.float64] | None:
+    """Return a row of differences for each int8 or int4 block."""
     is_stored = _mask_records(counts, is_changed, code_bits)
-    if len(data) != bitmap_size + np.count_nonzero(is_stored):
+    if len(data) != np.count_nonzero(is_stored):
         return None
     records = np.zeros(is_stored.shape, np.uint8)
-    records[is_stored] = data[bitmap_size:]
+    records[is_stored] = np.frombuffer(data, np.uint8)
     steps, codes = _decode_steps(records[:, :STEP_BYTES].view("<u2")), records[:, STEP_BYTES:].view(np.int8)
     if not np.all((steps[is_changed] >= _MIN_STEP) & (steps[is_changed] <= _MAX_STEP)):
         return None
     if code_bits == 4:
         codes = np.stack([codes << 4, codes], axis=2).reshape(-1, BLOCK_SIZE) >> 4
-    return np.asarray((codes * steps)[np.arange(BLOCK_SIZE) < counts[:, None]])
+    return np.asarray(codes * steps)
+
+
+def _decode_differences(quantization: Quantization, encoded: Buffer, base: Buffer) -> NDArray[np.float64] | None:
+    counts = _find_blocks(quantization)[1]
+    bitmap_size = -(-len(counts) // 8)
+    header_size = bitmap_size + (_SEED_BYTES if quantization.code_bits == 2 else 0)
+    if len(encoded) < header_size:
+        return None
+    is_changed = np.unpackbits(np.frombuffer(encoded, np.uint8), count=len(counts), bitorder="little").view(bool)
+    records = bytes(encoded[header_size:])
+    if quantization.code_bits == 2:
+        seed = int.from_bytes(encoded[bitmap_size:header_size], "little")
+        rows = int2.decode_records(_find_int2_blocks(quantization, base), is_changed, records, seed)
+    else:
+        rows = _decode_records(records, counts, is_changed, quantization.code_bits)
+    return None if rows is None else np.asarray(rows[np.arange(rows.shape[1]) < counts[:, None]])

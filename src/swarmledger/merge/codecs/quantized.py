@@ -1,4 +1,4 @@
-"""Quantized updates: float matrices, as `is_quantized` defines them, travel as int8 or int4 differences from the base.
+"""Quantized updates: float matrices, as `is_quantized` defines them, travel as rounded differences from the base.
 
 The other tensors of a chunk are joined into its exact part, which the lossless codec handles. An encoded chunk or a
 partial sum is the 4-byte length of the exact part's result, that result, and the result for the quantized runs.
@@ -128,7 +128,7 @@ class QuantizedCodec:
                 codes = self._kernels.quantize_update(runs, chunk, base, limit, seed)[0]
             exact_inputs.append(MergeInput(exact, sample_count, distance))
             quantized_inputs.append((codes, sample_count, self._rule.compute_scale(distance)))
-        sums = self._kernels.sum_codes(runs, tuple(quantized_inputs)) if runs else b""
+        sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base) if runs else b""
         if sums is None:
             raise SchemaError(f"an update's codes for chunk {index} are malformed")
         return _join_parts(self._exact_codec.sum_inputs(index, exact_inputs, exact_base) if exact_base else b"", sums)
@@ -176,7 +176,8 @@ class QuantizedCodec:
     def _join_merged(
         self, index: int, exact: Buffer, runs: Quantization, differences: NDArray[np.float64], base: Buffer
     ) -> bytes:
-        encoded = _join_parts(exact, self._kernels.quantize_differences(runs, differences.data, self._derive_seed("")))
+        codes = self._kernels.quantize_differences(runs, differences.data, base, self._derive_seed(""))
+        encoded = _join_parts(exact, codes)
         if self._exact_layout.parts[index].has_16_bit_runs:
             chunk = self.decode_merged(index, encoded, base)
             encoded = min(encoded, self._encode_as_delta(index, chunk, base, 0), key=len)

@@ -4,7 +4,7 @@ import functools
 import math
 
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.quantization import BLOCK_SIZE, CODE_BITS, STEP_BYTES, is_quantized
+from swarmledger.merge.quantization import CODE_BITS, STEP_BYTES, get_block_size, is_quantized
 from swarmledger.merge.ring.lanes import LANE_BYTES, NARROW_CODE_BITS
 from swarmledger.merge.ring.vectors import count_wide_lanes
 from swarmledger.merge.schema import NUMPY_DTYPES, compute_tensor_size
@@ -27,7 +27,9 @@ def estimate_update_size(layout: ModelLayout, encoding: str) -> int:
         elif encoding == "masked":
             size = LANE_BYTES * count_wide_lanes(NUMPY_DTYPES[spec.dtype], math.prod(spec.shape))
         elif encoding in CODE_BITS and is_quantized(spec):
-            bits_per_element = CODE_BITS[encoding] + (8 * STEP_BYTES + 1) / BLOCK_SIZE
+            bits_per_element = CODE_BITS[encoding] + (8 * STEP_BYTES + 1) / get_block_size(
+                CODE_BITS[encoding], spec.dtype
+            )
             size = min(size, math.prod(spec.shape) * bits_per_element / 8)
         total_size += size
     return math.ceil(total_size)

@@ -51,10 +51,10 @@ typedef struct {
 typedef struct {
     const Run *runs;
     size_t run_count;
-    int code_bits; /* 8 or 4 */
+    int code_bits; /* 8, 4 or 2 */
 } Quantization;
 
-enum { QUANTIZED_BLOCK_SIZE = 128, STEP_BYTES = 2, MAX_INPUT_COUNT = 2048 };
+enum { MAX_INPUT_COUNT = 2048 };
 enum { DELTA_OUTPUT_MARGIN = 4096 };
 
 /* encode_delta needs two regions for the streams of elements, and one for 11 bits per block. */
@@ -64,12 +64,12 @@ size_t encode_delta(uint8_t *output, const uint8_t *data, Bytes base, ElementTyp
 int decode_delta(uint8_t *output, Bytes encoded, Bytes base, ElementType type);
 int sum_deltas(double *sums, const Input *inputs, size_t input_count, Bytes base, ElementType type);
 
-size_t count_blocks(Quantization quantization);
+size_t get_quantized_capacity(Quantization quantization);
 size_t quantize(
-    uint8_t *output, Quantization quantization, const uint8_t *data, const uint8_t *base, double limit, uint64_t seed,
-    double *squared_distance
+    uint8_t *output, Quantization quantization, const uint8_t *data, int is_difference, const uint8_t *base,
+    double limit, uint64_t seed, double *squared_distance
 );
-int sum_codes(double *sums, Quantization quantization, const Input *inputs, size_t input_count);
+int sum_codes(double *sums, Quantization quantization, const Input *inputs, size_t input_count, const uint8_t *base);
 int apply_codes(uint8_t *output, Quantization quantization, Bytes encoded, const uint8_t *base);
 
 /* Buffers from Python have any alignment. */
@@ -106,6 +106,14 @@ INLINE void prefetch_ahead(const void *block, size_t size) {
 INLINE double clamp_magnitude(double value, double limit) {
     value = value < limit ? value : limit;
     return value > -limit ? value : -limit;
+}
+
+/* Returns 32 pseudorandom bits. */
+INLINE uint32_t hash_position(uint32_t position, uint64_t seed) {
+    uint32_t bits = position + (uint32_t)seed;
+    bits = (bits ^ bits >> 16) * 0x85EBCA6Bu + (uint32_t)(seed >> 32);
+    bits = (bits ^ bits >> 13) * 0xC2B2AE35u;
+    return bits ^ bits >> 16;
 }
 
 INLINE float widen_float16(uint32_t bits) {

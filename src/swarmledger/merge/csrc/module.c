@@ -122,7 +122,7 @@ static int parse_runs(PyObject *tuple, RunTable *table) {
     if (!PyArg_ParseTuple(tuple, "Si", &runs, &code_bits)) return 0;
     size_t run_count = PyBytes_GET_SIZE(runs) / sizeof(Run);
     *table = (RunTable){.quantization = {(const Run *)PyBytes_AS_STRING(runs), run_count, code_bits}};
-    int is_valid = code_bits == 8 || code_bits == 4;
+    int is_valid = code_bits == 8 || code_bits == 4 || code_bits == 2;
     for (size_t i = 0; is_valid && i < run_count; i++) {
         Run run = table->quantization.runs[i];
         is_valid = (uint64_t)run.type <= F16 && run.offset >= (int64_t)table->end_offset &&
@@ -135,13 +135,16 @@ static int parse_runs(PyObject *tuple, RunTable *table) {
 }
 
 static PyObject *run_quantize(
-    RunTable table, int is_valid, const void *data, const void *base, double limit, uint64_t seed
+    RunTable table, int is_valid, const void *data, int is_difference, const void *base, double limit, uint64_t seed
 ) {
-    size_t size = table.element_count + (STEP_BYTES + 1) * count_blocks(table.quantization);
+    size_t size = get_quantized_capacity(table.quantization);
     double squared_distance = 0;
     PyObject *result = allocate_result(is_valid, size);
     Py_BEGIN_ALLOW_THREADS
-    if (result) size = quantize(get_output(result), table.quantization, data, base, limit, seed, &squared_distance);
+    if (result)
+        size = quantize(
+            get_output(result), table.quantization, data, is_difference, base, limit, seed, &squared_distance
+        );
     Py_END_ALLOW_THREADS
     return finish_encoding(result, size, squared_distance);
 }
@@ -153,35 +156,39 @@ static PyObject *call_quantize_update(PyObject *module, PyObject *arguments) {
     unsigned long long seed;
     if (!PyArg_ParseTuple(arguments, "O&y*y*dK", parse_runs, &table, &data, &base, &limit, &seed)) return NULL;
     int is_valid = data.len == base.len && table.end_offset <= (size_t)base.len;
-    PyObject *result = run_quantize(table, is_valid, data.buf, base.buf, limit, seed);
+    PyObject *result = run_quantize(table, is_valid, data.buf, 0, base.buf, limit, seed);
     PyBuffer_Release(&data), PyBuffer_Release(&base);
     return result;
 }
 
 static PyObject *call_quantize_differences(PyObject *module, PyObject *arguments) {
     RunTable table;
-    Py_buffer differences;
+    Py_buffer differences, base;
     unsigned long long seed;
-    if (!PyArg_ParseTuple(arguments, "O&y*K", parse_runs, &table, &differences, &seed)) return NULL;
-    int is_valid = (size_t)differences.len == table.element_count * sizeof(double);
-    PyObject *pair = run_quantize(table, is_valid, differences.buf, NULL, 0, seed);
+    if (!PyArg_ParseTuple(arguments, "O&y*y*K", parse_runs, &table, &differences, &base, &seed)) return NULL;
+    int is_valid = (size_t)differences.len == table.element_count * sizeof(double) &&
+                   table.end_offset <= (size_t)base.len;
+    PyObject *pair = run_quantize(table, is_valid, differences.buf, 1, base.buf, 0, seed);
     PyObject *result = pair ? Py_NewRef(PyTuple_GET_ITEM(pair, 0)) : NULL;
     Py_XDECREF(pair);
-    PyBuffer_Release(&differences);
+    PyBuffer_Release(&differences), PyBuffer_Release(&base);
     return result;
 }
 
 static PyObject *call_sum_codes(PyObject *module, PyObject *arguments) {
     PyObject *tuple, *result = NULL;
     RunTable table;
+    Py_buffer base;
     InputList list = {0};
     int is_valid = 0;
-    if (!PyArg_ParseTuple(arguments, "O&O!", parse_runs, &table, &PyTuple_Type, &tuple)) return NULL;
-    if (parse_inputs(&list, tuple)) result = allocate_result(1, table.element_count * sizeof(double));
+    if (!PyArg_ParseTuple(arguments, "O&O!y*", parse_runs, &table, &PyTuple_Type, &tuple, &base)) return NULL;
+    if (parse_inputs(&list, tuple))
+        result = allocate_result(table.end_offset <= (size_t)base.len, table.element_count * sizeof(double));
     Py_BEGIN_ALLOW_THREADS
-    if (result) is_valid = sum_codes((double *)get_output(result), table.quantization, list.inputs, list.count);
+    if (result)
+        is_valid = sum_codes((double *)get_output(result), table.quantization, list.inputs, list.count, base.buf);
     Py_END_ALLOW_THREADS
-    release_inputs(&list);
+    release_inputs(&list), PyBuffer_Release(&base);
     return finish_decoding(result, is_valid);
 }
 

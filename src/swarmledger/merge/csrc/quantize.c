@@ -1,9 +1,10 @@
-/* The int8 and int4 encodings. quantization.py describes the format, and produces the same bytes in NumPy. */
+/* The int8, int4 and int2 encodings. quantization.py describes the format, and produces the same bytes in NumPy. */
 #include <float.h>
 
-#include "kernels.h"
+#include "int2.h"
 
-enum { BLOCK_SIZE = QUANTIZED_BLOCK_SIZE, STEP_SHIFT = 47, MIN_STEP_BITS = 1 << 5, MAX_STEP_BITS = (1023 + 1012) << 5 };
+enum { BLOCK_SIZE = 128, STEP_BYTES = 2, SEED_BYTES = 8 };
+enum { STEP_SHIFT = 47, MIN_STEP_BITS = 1 << 5, MAX_STEP_BITS = (1023 + 1012) << 5 };
 
 typedef struct {
     ElementType type;
@@ -19,6 +20,10 @@ typedef struct {
 #define FOR_EACH_BLOCK(block, quantization) \
     for (Block block = {.index = (size_t)-1}; advance_block(&block, quantization);)
 
+INLINE int get_block_size(int code_bits, ElementType type) {
+    return code_bits == 2 && type != F64 ? INT2_BLOCK_SIZE : BLOCK_SIZE;
+}
+
 INLINE int advance_block(Block *block, Quantization quantization) {
     if (block->count && block->run_end == quantization.runs[block->run_index].count)
         block->run_index++, block->run_end = 0;
@@ -29,17 +34,35 @@ INLINE int advance_block(Block *block, Quantization quantization) {
     block->type = (ElementType)run->type;
     block->offset = (size_t)(run->offset + block->run_end * get_width(block->type));
     block->position = (uint32_t)run->position + (uint32_t)block->run_end;
-    int64_t remaining_count = run->count - block->run_end, max_count = BLOCK_SIZE - block->position % BLOCK_SIZE;
+    uint32_t block_size = (uint32_t)get_block_size(quantization.code_bits, block->type);
+    int64_t remaining_count = run->count - block->run_end, max_count = block_size - (block->position & (block_size - 1));
     block->count = (int)(remaining_count < max_count ? remaining_count : max_count);
     block->run_end += block->count;
     return 1;
 }
 
-size_t count_blocks(Quantization quantization) {
+static size_t count_blocks(Quantization quantization) {
     size_t block_count = 0;
-    for (const Run *run = quantization.runs; run < quantization.runs + quantization.run_count; run++)
-        block_count += (size_t)((run->position % BLOCK_SIZE + run->count + BLOCK_SIZE - 1) / BLOCK_SIZE);
+    for (const Run *run = quantization.runs; run < quantization.runs + quantization.run_count; run++) {
+        int block_size = get_block_size(quantization.code_bits, (ElementType)run->type);
+        block_count += (size_t)((run->position % block_size + run->count + block_size - 1) / block_size);
+    }
     return block_count;
+}
+
+/* The header is the bitmap of the changed blocks, and with int2 the seed. */
+static size_t get_header_size(Quantization quantization) {
+    return (count_blocks(quantization) + 7) / 8 + (quantization.code_bits == 2 ? SEED_BYTES : 0);
+}
+
+INLINE uint64_t read_seed(Bytes encoded, size_t header_size, int is_int2) {
+    return is_int2 ? *(const Uint64 *)(encoded.data + header_size - SEED_BYTES) : 0;
+}
+
+/* No record is larger than that of a whole int8 block. */
+size_t get_quantized_capacity(Quantization quantization) {
+    _Static_assert(INT2_MAX_RECORD_SIZE <= STEP_BYTES + BLOCK_SIZE, "an int2 record must fit in an int8 record");
+    return get_header_size(quantization) + (STEP_BYTES + BLOCK_SIZE) * count_blocks(quantization);
 }
 
 INLINE size_t get_record_size(int count, int code_bits) { return STEP_BYTES + (size_t)(count * code_bits + 7) / 8; }
@@ -51,10 +74,7 @@ INLINE int32_t round_to_integer(double value) { return (int32_t)BIT_CAST(double,
 
 /* Returns a number that is uniform in (-0.5, 0.5). */
 INLINE double compute_noise(uint32_t position, uint64_t seed) {
-    uint32_t bits = position + (uint32_t)seed;
-    bits = (bits ^ bits >> 16) * 0x85EBCA6Bu + (uint32_t)(seed >> 32);
-    bits = (bits ^ bits >> 13) * 0xC2B2AE35u;
-    return (double)(int32_t)((bits ^ bits >> 16) | 1) * 0x1p-32;
+    return (double)(int32_t)(hash_position(position, seed) | 1) * 0x1p-32;
 }
 
 /* Adds the squared differences to `squares`, element by element, so that a chunk needs one horizontal sum. */
@@ -99,36 +119,56 @@ INLINE size_t write_record(
 }
 
 /* Evaluates `statement` with `count` as a compile-time constant for whole blocks, whose loops then have no tail. */
-#define SPECIALIZE_COUNT(block, statement)  \
-    if ((block).count == BLOCK_SIZE) {      \
-        const int count = BLOCK_SIZE;       \
-        statement;                          \
-    } else {                                \
-        const int count = (block).count;    \
-        statement;                          \
+#define SPECIALIZE_COUNT(block, is_int2, statement)                  \
+    if ((block).count == ((is_int2) ? INT2_BLOCK_SIZE : BLOCK_SIZE)) { \
+        const int count = (is_int2) ? INT2_BLOCK_SIZE : BLOCK_SIZE;  \
+        statement;                                                   \
+    } else {                                                         \
+        const int count = (block).count;                             \
+        statement;                                                   \
     }
 
-/* Returns the encoded size. If `base` is NULL, `data` holds the float64 differences of the runs, without gaps. */
-MULTIVERSION size_t quantize(
-    uint8_t *output, Quantization quantization, const uint8_t *data, const uint8_t *base, double limit, uint64_t seed,
-    double *squared_distance
+/* Calls `function` with its last argument, `is_int2`, as a compile-time constant. */
+#define DISPATCH_INT2(quantization, function, ...) \
+    ((quantization).code_bits == 2 ? function(__VA_ARGS__, 1) : function(__VA_ARGS__, 0))
+
+INLINE Int2Block describe_int2_block(Block block, int count, const uint8_t *base, uint64_t seed) {
+    return (Int2Block){base + block.offset, block.type, count, block.position, seed};
+}
+
+INLINE size_t quantize_blocks(
+    uint8_t *output, Quantization quantization, const uint8_t *data, int is_difference, const uint8_t *base,
+    double limit, uint64_t seed, double *squared_distance, int is_int2
 ) {
-    _Alignas(64) double differences[BLOCK_SIZE], squares[BLOCK_SIZE] = {0};
-    size_t size = (count_blocks(quantization) + 7) / 8, record_size;
+    _Alignas(64) double differences[INT2_BLOCK_SIZE], squares[INT2_BLOCK_SIZE] = {0};
+    size_t size = get_header_size(quantization), record_size;
     memset(output, 0, size);
+    if (is_int2) *(Uint64 *)(output + size - SEED_BYTES) = seed;
     FOR_EACH_BLOCK(block, quantization) {
-        SPECIALIZE_COUNT(block, {
-            if (!base) memcpy(differences, data + 8 * block.element_index, 8 * (size_t)count);
+        SPECIALIZE_COUNT(block, is_int2, {
+            if (is_difference) memcpy(differences, data + 8 * block.element_index, 8 * (size_t)count);
             else DISPATCH_FLOAT(block.type, subtract_base, differences, squares, data + block.offset,
                                 base + block.offset, count, limit);
-            record_size = write_record(output + size, differences, count, quantization.code_bits, block.position, seed);
+            record_size =
+                is_int2 ? write_int2_record(output + size, differences, describe_int2_block(block, count, base, seed))
+                        : write_record(output + size, differences, count, quantization.code_bits, block.position, seed);
         })
         output[block.index / 8] |= (record_size != 0) << block.index % 8;
         size += record_size;
     }
     *squared_distance = 0;
-    for (int i = 0; i < BLOCK_SIZE; i++) *squared_distance += squares[i];
+    for (int i = 0; i < INT2_BLOCK_SIZE; i++) *squared_distance += squares[i];
     return size;
+}
+
+/* Returns the encoded size. With `is_difference`, `data` holds the float64 differences of the runs, without gaps. */
+MULTIVERSION size_t quantize(
+    uint8_t *output, Quantization quantization, const uint8_t *data, int is_difference, const uint8_t *base,
+    double limit, uint64_t seed, double *squared_distance
+) {
+    return DISPATCH_INT2(
+        quantization, quantize_blocks, output, quantization, data, is_difference, base, limit, seed, squared_distance
+    );
 }
 
 INLINE int is_block_changed(Bytes encoded, Block block) { return encoded.data[block.index / 8] >> block.index % 8 & 1; }
@@ -155,21 +195,33 @@ INLINE void decode_record(double *restrict differences, const uint8_t *record, i
     for (int i = 0; i < count; i++) differences[i] = codes[i] * step;
 }
 
-/* Writes the sums of the weighted differences. Returns 0 if an input is malformed. */
-MULTIVERSION int sum_codes(double *sums, Quantization quantization, const Input *inputs, size_t input_count) {
-    _Alignas(64) double differences[BLOCK_SIZE];
-    size_t bitmap_size = (count_blocks(quantization) + 7) / 8, offsets[MAX_INPUT_COUNT];
+/* Decodes the record at `*offset` and advances `*offset`. Returns 0 if the record is malformed. */
+INLINE int read_differences(
+    double *restrict differences, Bytes encoded, size_t *offset, Int2Block block, int code_bits, int is_int2
+) {
+    if (is_int2) return read_int2_record(differences, encoded, offset, block);
+    const uint8_t *record = read_record(encoded, offset, block.count, code_bits);
+    if (record) decode_record(differences, record, block.count, code_bits);
+    return record != NULL;
+}
+
+INLINE int sum_blocks(
+    double *sums, Quantization quantization, const Input *inputs, size_t input_count, const uint8_t *base, int is_int2
+) {
+    _Alignas(64) double differences[INT2_BLOCK_SIZE], block_sums[INT2_BLOCK_SIZE];
+    size_t header_size = get_header_size(quantization), offsets[MAX_INPUT_COUNT];
     for (size_t j = 0; j < input_count; j++)
-        if ((offsets[j] = bitmap_size) > inputs[j].encoded.size) return 0;
+        if ((offsets[j] = header_size) > inputs[j].encoded.size) return 0;
     FOR_EACH_BLOCK(block, quantization) {
-        _Alignas(64) double block_sums[BLOCK_SIZE] = {0};
+        memset(block_sums, 0, sizeof(double) * (is_int2 ? INT2_BLOCK_SIZE : BLOCK_SIZE));
         for (size_t j = 0; j < input_count; j++) {
-            if (!is_block_changed(inputs[j].encoded, block)) continue;
-            const uint8_t *record = read_record(inputs[j].encoded, &offsets[j], block.count, quantization.code_bits);
-            if (!record) return 0;
+            Bytes encoded = inputs[j].encoded;
+            if (!is_block_changed(encoded, block)) continue;
             double weight = inputs[j].sample_count * (inputs[j].scale == NO_CLIPPING ? 1 : inputs[j].scale);
-            SPECIALIZE_COUNT(block, {
-                decode_record(differences, record, count, quantization.code_bits);
+            SPECIALIZE_COUNT(block, is_int2, {
+                Int2Block source = describe_int2_block(block, count, base, read_seed(encoded, header_size, is_int2));
+                if (!read_differences(differences, encoded, &offsets[j], source, quantization.code_bits, is_int2))
+                    return 0;
                 for (int i = 0; i < count; i++) block_sums[i] += weight * differences[i];
             })
         }
@@ -178,6 +230,13 @@ MULTIVERSION int sum_codes(double *sums, Quantization quantization, const Input 
     for (size_t j = 0; j < input_count; j++)
         if (offsets[j] != inputs[j].encoded.size) return 0;
     return 1;
+}
+
+/* Writes the sums of the weighted differences. Returns 0 if an input is malformed. */
+MULTIVERSION int sum_codes(
+    double *sums, Quantization quantization, const Input *inputs, size_t input_count, const uint8_t *base
+) {
+    return DISPATCH_INT2(quantization, sum_blocks, sums, quantization, inputs, input_count, base);
 }
 
 INLINE void add_to_base(
@@ -194,22 +253,26 @@ INLINE void add_to_base(
     }
 }
 
-/* Writes the runs of `output`. Returns 0 if the input is malformed. */
-MULTIVERSION int apply_codes(uint8_t *output, Quantization quantization, Bytes encoded, const uint8_t *base) {
-    _Alignas(64) double differences[BLOCK_SIZE];
-    size_t offset = (count_blocks(quantization) + 7) / 8;
+INLINE int apply_blocks(uint8_t *output, Quantization quantization, Bytes encoded, const uint8_t *base, int is_int2) {
+    _Alignas(64) double differences[INT2_BLOCK_SIZE];
+    size_t offset = get_header_size(quantization);
     if (offset > encoded.size) return 0;
+    uint64_t seed = read_seed(encoded, offset, is_int2);
     FOR_EACH_BLOCK(block, quantization) {
         if (!is_block_changed(encoded, block)) {
             memcpy(output + block.offset, base + block.offset, (size_t)(block.count * get_width(block.type)));
             continue;
         }
-        const uint8_t *record = read_record(encoded, &offset, block.count, quantization.code_bits);
-        if (!record) return 0;
-        SPECIALIZE_COUNT(block, {
-            decode_record(differences, record, count, quantization.code_bits);
+        SPECIALIZE_COUNT(block, is_int2, {
+            Int2Block source = describe_int2_block(block, count, base, seed);
+            if (!read_differences(differences, encoded, &offset, source, quantization.code_bits, is_int2)) return 0;
             DISPATCH_FLOAT(block.type, add_to_base, output + block.offset, base + block.offset, differences, count);
         })
     }
     return offset == encoded.size;
+}
+
+/* Writes the runs of `output`. Returns 0 if the input is malformed. */
+MULTIVERSION int apply_codes(uint8_t *output, Quantization quantization, Bytes encoded, const uint8_t *base) {
+    return DISPATCH_INT2(quantization, apply_blocks, output, quantization, encoded, base);
 }

@@ -1,11 +1,8 @@
 /* The kernels of secure aggregation. ring/rotation.py and ring/lanes.py describe them, and give the same results. */
-#include "kernels.h"
+#include "hadamard.h"
 
-enum { VECTOR_SIZE = 8, SUM_COUNT = 32, CACHE_BLOCK_SIZE = 4096 };
+enum { SUM_COUNT = 32 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
-#define MAX_DIFFERENCE 0x1p200
-
-typedef float Vector __attribute__((vector_size(4 * VECTOR_SIZE), aligned(1), may_alias));
 
 INLINE double sum_squares(const uint8_t *data, const uint8_t *base, size_t count, ElementType type) {
     double sums[SUM_COUNT] = {0}, total = 0;
@@ -29,59 +26,10 @@ MULTIVERSION double measure_run(const uint8_t *data, Bytes base, ElementType typ
     return DISPATCH_FLOAT(type, sum_squares, data, base.data, base.size / get_width(type));
 }
 
-/* The stages of strides 1, 2 and 4. Multiplying by -1 and adding gives the same bits as subtracting. */
-INLINE void transform_within_vectors(Vector *vectors, size_t count) {
-    for (size_t i = 0; i < count; i++) {
-        Vector v = vectors[i];
-        v = (Vector){v[1], v[0], v[3], v[2], v[5], v[4], v[7], v[6]} + v * (Vector){1, -1, 1, -1, 1, -1, 1, -1};
-        v = (Vector){v[2], v[3], v[0], v[1], v[6], v[7], v[4], v[5]} + v * (Vector){1, 1, -1, -1, 1, 1, -1, -1};
-        v = (Vector){v[4], v[5], v[6], v[7], v[0], v[1], v[2], v[3]} + v * (Vector){1, 1, 1, 1, -1, -1, -1, -1};
-        vectors[i] = v;
-    }
-}
-
-/* The stages from `stride` up, two at a time. `count` and `stride` are in vectors. */
-INLINE void transform_across_vectors(Vector *vectors, size_t count, size_t stride) {
-    for (; 4 * stride <= count; stride *= 4)
-        for (Vector *group = vectors; group < vectors + count; group += 4 * stride)
-            for (Vector *v = group; v < group + stride; v++) {
-                Vector a = v[0] + v[stride], b = v[0] - v[stride];
-                Vector c = v[2 * stride] + v[3 * stride], d = v[2 * stride] - v[3 * stride];
-                v[0] = a + c, v[stride] = b + d, v[2 * stride] = a - c, v[3 * stride] = b - d;
-            }
-    if (stride < count)
-        for (Vector *v = vectors; v < vectors + stride; v++) {
-            Vector a = v[0], b = v[stride];
-            v[0] = a + b, v[stride] = a - b;
-        }
-}
-
-/* `size` is a power of two. Every element passes the stages in ascending order of stride, which fixes the rounding. */
-INLINE void apply_hadamard(Float32 *values, size_t size) {
-    if (size < VECTOR_SIZE) {
-        for (size_t stride = 1; stride < size; stride *= 2)
-            for (size_t i = 0; i < size; i++)
-                if (!(i & stride)) {
-                    float a = values[i], b = values[i + stride];
-                    values[i] = a + b, values[i + stride] = a - b;
-                }
-        return;
-    }
-    Vector *vectors = (Vector *)values;
-    size_t count = size / VECTOR_SIZE, block_count = (size < CACHE_BLOCK_SIZE ? size : CACHE_BLOCK_SIZE) / VECTOR_SIZE;
-    for (Vector *block = vectors; block < vectors + count; block += block_count) {
-        transform_within_vectors(block, block_count);
-        transform_across_vectors(block, block_count, 1);
-    }
-    transform_across_vectors(vectors, count, block_count);
-}
-
 INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t size) {
     float norm = (float)sqrt(1.0 / (double)size);
     for (size_t i = 0; i < size; i++) values[i] *= signs[i] * norm;
 }
-
-INLINE size_t get_window_size(size_t count) { return (size_t)1 << (63 - __builtin_clzll(count)); }
 
 INLINE void scale_differences(
     float *restrict values, const uint8_t *data, const uint8_t *base, int count, double factor, ElementType type

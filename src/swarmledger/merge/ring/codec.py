@@ -1,7 +1,7 @@
 """Encodes updates as payloads that can be masked, and turns their unmasked sums into a merged chunk.
 
 A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, and a last lane of 0, which
-shows whether a sum's masks were removed. The merged chunk has the int8 format.
+shows whether a sum's masks were removed. The merged chunk has the format of `merged_encoding`, int8 or int2.
 """
 
 import functools
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
+from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring import lanes, rotation, vectors
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates
@@ -61,17 +62,24 @@ class RingCodec:
     """Immutable and thread-safe. `base` is always chunk `index` of the previous model, and `seed` its entry's hash."""
 
     def __init__(
-        self, layout: ModelLayout, rule_name: str, clip_distance: float | None, seed: bytes, code_bits: int
+        self,
+        layout: ModelLayout,
+        rule_name: str,
+        clip_distance: float | None,
+        seed: bytes,
+        code_bits: int,
+        merged_encoding: str = "int8",
     ) -> None:
         rule = create_rule(rule_name, clip_distance)
         if not isinstance(rule, MeanRule):
             raise SwarmLedgerError(f"merge rule {rule_name} needs each update, but secure aggregation gives their sum")
         self.code_bits = code_bits
+        self.merged_encoding = merged_encoding
         self._layout = layout
         self._rule = rule
         self._ring_layout = get_ring_layout(layout)
         self._exact_layout = get_exact_layout(layout)
-        self._merged_codec = QuantizedCodec(layout, rule, "int8", seed)
+        self._merged_codec = QuantizedCodec(layout, rule, merged_encoding, seed)
         self._kernels = native.kernels if native.IS_AVAILABLE else rotation
         self._signs = rotation.create_signs(seed, self._ring_layout.max_run_size)
 
@@ -194,7 +202,7 @@ class RingCodec:
         self, codes: NDArray[np.int32], kernel_input: _KernelInput, energy: float, factor: float | None
     ) -> float:
         """Return the peak of a run's rotated difference. With a `factor`, also fill `codes`."""
-        norm = min(math.sqrt(energy), rotation.MAX_DIFFERENCE)
+        norm = min(math.sqrt(energy), MAX_DIFFERENCE)
         if factor is not None:
             scaled_peak = self._encode_run(codes, kernel_input, factor)
             if 1 / _MAX_SCALED_NORM < norm * factor < _MAX_SCALED_NORM:

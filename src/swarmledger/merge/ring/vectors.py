@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.ring.lanes import MAX_WIDE_CODE
-from swarmledger.merge.ring.rotation import MAX_DIFFERENCE
 from swarmledger.merge.rules.mean import round_once
 from swarmledger.merge.schema import FLOAT_DTYPES
 from swarmledger.merge.validation import compute_value_limit

@@ -45,7 +45,7 @@ class MaskedAggregation:
         key = services.signer.key
         self._ring = ring = RoundRing(state, layout)
         self.update_bytes = ring.payload_bytes
-        self.merged_encoding = "int8"
+        self.merged_encoding = state.settings.merged_encoding
         self.scale = b""
         keyring = Keyring(services.signer, state, services.context.runtime.create_token)
         self._seeds = SeedExchange(
@@ -55,7 +55,7 @@ class MaskedAggregation:
             state=state,
             key=key,
             ring=ring,
-            difference_codec=create_codec(layout, "int8", "mean", None, b""),
+            difference_codec=create_codec(layout, self.merged_encoding, "mean", None, b""),
             inputs=inputs,
             seeds=self._seeds,
             get_decided_list=self._get_decided_list,

@@ -129,7 +129,8 @@ class MaskedReducer:
         data = self._round.ring.codec.combine_sums(
             index, sums, len(merge.updates), merge.sample_count, base, self._scale
         )
-        return EncodedChunk(data, hash_chunk(self._round.difference_codec.decode_merged(index, data, base)), "int8")
+        digest = hash_chunk(self._round.difference_codec.decode_merged(index, data, base))
+        return EncodedChunk(data, digest, self._round.ring.codec.merged_encoding)
 
     async def _unmask_sums(self, base: StoredModel) -> None:
         changed = self._round.inputs.changed
