@@ -1,7 +1,7 @@
 """Updates that can be regenerated from a seed.
 
 The float64 tensor exposes the order of summation, and the 16-bit tensors expose double rounding. Each float
-dtype has a matrix, which `int8` and `int4` quantize; `encoder.bias` stays exact.
+dtype has a matrix, which `int8`, `int4` and `int2` quantize; `encoder.bias` stays exact.
 """
 
 import hashlib

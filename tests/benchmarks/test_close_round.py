@@ -13,7 +13,7 @@ REPOSITORY = Path(__file__).parents[2]
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="the benchmark reads /proc")
-@pytest.mark.parametrize(("host_count", "compression"), [(1, "lossless"), (3, "int4")])
+@pytest.mark.parametrize(("host_count", "compression"), [(1, "lossless"), (3, "int4"), (2, "int2")])
 def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request, host_count, compression):
     ports = PortReservations()
     request.addfinalizer(ports.release)

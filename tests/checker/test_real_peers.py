@@ -38,7 +38,7 @@ def test_every_scenario_passes(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("compression", ["int8", "int4"])
+@pytest.mark.parametrize("compression", ["int8", "int4", "int2"])
 def test_quantized_study_with_groups_passes(tmp_path, compression):
     options = ["--study", f'compression="{compression}"', "--study", "max_group_size=3", "--seconds", 15]
     assert run_checker("run", "--directory", tmp_path, *options, "--faults", "kill,pause_leader,partition,wipe") == 0

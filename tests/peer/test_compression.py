@@ -34,6 +34,8 @@ def commit_round(cluster, round_number):
         ("lossless", {}, 1),
         ("int8", {}, 1),
         ("int4", {}, 1),
+        ("int2", {}, 1),
+        ("int2", {"max_group_size": 2, "merge": "clipped_mean", "clip_distance": 1.0}, 2),
         ("int8", {"max_group_size": 2}, 2),
         ("int4", {"max_group_size": 2, "merge": "clipped_mean", "clip_distance": 1.0}, 2),
     ],
@@ -63,7 +65,7 @@ def test_proposal_changes_the_compression_of_the_next_round(create_cluster):
         wait_until(is_merged, f"a merge with {compression}")
 
     wait_for_merge("int8")
-    for compression in ("int4", "lossless", "int8"):
+    for compression in ("int4", "int2", "lossless", "int8"):
         for peer in cluster[:2]:
             run_command("study", "set", peer.path, f'compression="{compression}"')
         wait_for_merge(compression)
@@ -75,9 +77,9 @@ def test_proposal_changes_the_compression_of_the_next_round(create_cluster):
             expected = change["settings"]["compression"]
 
 
-@pytest.mark.parametrize(("compression", "max_model_fraction"), [("int8", 0.56), ("int4", 0.31)])
+@pytest.mark.parametrize(("compression", "max_model_fraction"), [("int8", 0.56), ("int4", 0.31), ("int2", 0.19)])
 def test_peer_two_rounds_behind_fetches_the_merged_differences(create_cluster, compression, max_model_fraction):
-    """Two differences take 0.51 or 0.26 of a model. One lossless delta of this model takes more than 0.6."""
+    """Two differences take 0.51, 0.26 or 0.14 of a model. One lossless delta of this model takes more than 0.6."""
     cluster = create_cluster(3, weights=create_matrices(1000), compression=compression, min_updates=2, **SETTINGS)
     commit_round(cluster, 1)
     (returning_peer := cluster[2]).stop()

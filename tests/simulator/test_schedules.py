@@ -23,7 +23,7 @@ def test_quick_schedules_pass_and_reach_the_recovery_paths(first_seed):
     counters = assert_seeds_pass(range(first_seed, first_seed + 25))
     for name in ("commits", "re-proposals", "all-member ballots", "recorded incarnations", "applied RemoveMember"):
         assert counters[name] > 0, name
-    assert counters["int8 merges"] > 0 and counters["int4 merges"] > 0
+    assert counters["int8 merges"] > 0 and counters["int4 merges"] > 0 and counters["int2 merges"] > 0
 
 
 @pytest.mark.slow
