@@ -228,7 +228,8 @@ def test_encoded_size(compression, fraction):
     assert merged == pytest.approx(fraction * base["w"].nbytes, rel=0.001)
     assert unchanged < 0.0004 * base["w"].nbytes
     codec = create_codec(create_layout(base), compression, "mean", None, SEED)
-    assert codec.estimate_encoded_fraction() == pytest.approx(fraction, rel=0.001)
+    # The estimate leaves out each chunk's header.
+    assert codec.estimate_encoded_fraction() == pytest.approx(fraction, abs=0.0002)
 
 
 @pytest.mark.parametrize("compression", COMPRESSION_NAMES)
