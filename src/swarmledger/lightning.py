@@ -88,6 +88,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
                 raise SwarmLedgerError(f"{type(callback).__name__} {_PROBLEM_BY_CALLBACK[class_name]}")
         self._resumed_position = (trainer.current_epoch, trainer.global_step)
         self._adapter.add_override(_restore_stop_conditions(trainer))
+        self._override_sigterm_handler(trainer._signal_connector)
         if self._adapter.train_until_finished and not trainer.fast_dev_run:
             self._limits = _TrainerLimits(trainer, self._adapter.fetch_study_step_count())
             self._adapter.add_override(self._limits.override_step_estimate())
@@ -129,7 +130,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         # During gradient accumulation, the gradients belong to the current weights.
         if trainer.global_step != self._last_global_step:
             self._last_global_step = trainer.global_step
-            _exit_if_terminated(trainer)
+            _exit_if_terminated(trainer, self.swarm)
             self.swarm.on_batch_end()
         self._update_stop_conditions(trainer, self.swarm)
 
@@ -150,6 +151,18 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         """Lightning's `Tuner` ends its `fit` without another hook."""
         self._release_trainer()
 
+    def _override_sigterm_handler(self, connector: Any) -> None:
+        """Lightning's handler informs the other ranks with a broadcast, which blocks once all of them are exiting."""
+        notify_ranks = type(connector)._sigterm_notifier_fn
+
+        def handle_sigterm(connector: Any, *arguments: object) -> None:
+            if self.swarm is not None and self.swarm.is_terminated:
+                connector.received_sigterm = True
+            else:
+                notify_ranks(connector, *arguments)
+
+        self._adapter.add_override(override_members(connector, _sigterm_notifier_fn=handle_sigterm))
+
     def _release_trainer(self) -> None:
         self._is_in_fit = False
         self._limits = None
@@ -157,7 +170,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
 
     def _update_stop_conditions(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
         if swarm.should_stop:
-            _exit_if_terminated(trainer)
+            _exit_if_terminated(trainer, swarm)
             trainer.should_stop = True
             # The final model gets its validation and its checkpoint, in whichever epoch the study ends.
             trainer.check_val_every_n_epoch = trainer.check_val_every_n_epoch and 1
@@ -259,8 +272,8 @@ def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) 
             )
 
 
-def _exit_if_terminated(trainer: Any) -> None:
+def _exit_if_terminated(trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
     """Lightning would first wait for the next round, or validate."""
-    if trainer.received_sigterm:
+    if trainer.received_sigterm or swarm.is_terminated:
         package_name = type(trainer.fit_loop).__module__.rpartition(".loops")[0]
         raise importlib.import_module(f"{package_name}.utilities.exceptions").SIGTERMException

@@ -1,6 +1,10 @@
+import contextlib
 import importlib
 import json
+import os
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -241,6 +245,22 @@ def test_sigterm_during_a_wait_writes_the_shutdown_checkpoint(peer, create_train
         trainer.fit(CounterModule(), LOADER)
     assert torch.load(tmp_path / "shutdown.ckpt")["state_dict"]["weight"] == 0
     assert (type(trainer), trainer.max_epochs) == (lightning.Trainer, 1)
+
+
+@pytest.mark.parametrize("signals_all_ranks", [False, True])
+def test_sigterm_during_a_wait_ends_all_ranks(peer, signals_all_ranks):
+    peer.auto_commit = False
+    command = [sys.executable, "-m", "tests.client.lightning_trainer", peer.site_directory]
+    with subprocess.Popen(command, start_new_session=True) as process:
+        try:
+            with peer.changed:
+                assert peer.changed.wait_for(lambda: peer.updates, timeout=240)
+            (os.killpg if signals_all_ranks else os.kill)(process.pid, signal.SIGTERM)
+            assert process.wait(120) == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+    assert torch.load(peer.site_directory / "shutdown.ckpt")["state_dict"]["weight"] == 0
 
 
 def test_second_fit_continues_an_extended_study(peer, create_trainer):

@@ -99,6 +99,7 @@ class SwarmCallback:
         if proximal_mu and not optimizers:
             raise ValueError("proximal_mu needs the optimizer argument")
         self.should_stop = False
+        self.is_terminated = False
         self.round: int | None = None
         self.model_hash: str | None = None
         self.max_rounds: int | None = None
@@ -227,6 +228,7 @@ class SwarmCallback:
                 yield
             except WaitInterrupted:
                 logger.warning("SIGTERM ends this site's training; the module holds the last model that it received")
+                self.is_terminated = True
                 self.close()
 
     def _get_training(self) -> _Training:

@@ -71,9 +71,10 @@ def is_dense_tensor(value: object) -> bool:
 
 def sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
     """Return a float32 copy of evenly spaced elements, on the tensor's device."""
-    values = tensor.detach().reshape(-1)
-    values = values.real if values.is_complex() else values
-    return values[:: len(values) // _SAMPLE_LENGTH + 1].to(torch.float32, copy=True)
+    # `reshape` would copy a whole tensor in the channels-last format.
+    indexes = torch.arange(0, tensor.numel(), tensor.numel() // _SAMPLE_LENGTH + 1, device=tensor.device)
+    values = tensor.detach().take(indexes)
+    return (values.real if values.is_complex() else values).float()
 
 
 def map_parameters_to_state_names(module: torch.nn.Module) -> dict[torch.nn.Parameter, str]:
