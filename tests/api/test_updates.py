@@ -264,7 +264,8 @@ def round_once(values, dtype):
 
 
 def test_mixed_model_state_is_merged_exactly(create_cluster):
-    cluster = start_manual_cluster(create_cluster, 3, weights=create_mixed_state(0))
+    model = create_mixed_state(0)
+    cluster = start_manual_cluster(create_cluster, 3, weights=model)
     for round_number, sample_counts in enumerate([(1, 2**40, 2**40), (3, 1, 7)], 1):
         states = [create_mixed_state(3 * round_number + index) for index in range(3)]
         contents = [
@@ -277,12 +278,15 @@ def test_mixed_model_state_is_merged_exactly(create_cluster):
         cluster.wait_for_round(round_number)
         content = cluster[2].get_model(round_number)
         assert hashlib.sha256(content).hexdigest() == cluster[0].get_entry(round_number)["model_hash"]
-        model = decode_model(content)
+        base, model = model, decode_model(content)
         assert model.keys() == states[0].keys()
         for name, values in model.items():
             inputs = [state[name] for state in states]
-            if values.dtype.kind in "iub":
+            if name == "counter":
                 expected = np.max(inputs, axis=0)
+            elif values.dtype.kind in "iub":
+                changes = np.ma.masked_array(inputs, np.equal(inputs, base[name]))
+                expected = np.where(changes.count(axis=0) >= 2, changes.max(axis=0).data, base[name])
             else:
                 total = sum(count * item.astype(np.float64) for count, item in zip(sample_counts, inputs, strict=True))
                 expected = round_once(np.asarray(total / sum(sample_counts)), inputs[0].dtype)
