@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -9,15 +10,18 @@ import msgspec
 from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response, parse_query
+from swarmledger.api.handover import BODY_IDLE_TIMEOUT_SECONDS, CHANNELS
+from swarmledger.channels import CHANNEL_HEADER, HEADER_DIGEST_HEADER, UPDATE_LENGTH_HEADER
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT
+from swarmledger.merge.manifest import hash_chunk
 from swarmledger.peer import queries
 from swarmledger.peer.submission import get_update_outcome, submit_update
 from swarmledger.round.submit import UpdateRequest
-from swarmledger.storage.models import CorruptModelError
+from swarmledger.storage.disk import LocalFile
+from swarmledger.storage.models import CorruptModelError, StoredModel
 
 MAX_WAIT_SECONDS = 300.0
-_BODY_IDLE_TIMEOUT_SECONDS = 60.0
 ROUND_PATH = r"/v1/rounds/{round:0|[1-9][0-9]{0,17}}"
 
 
@@ -50,9 +54,19 @@ async def get_round(request: web.Request) -> web.Response:
 
 
 async def get_model(request: web.Request) -> web.StreamResponse:
-    """Corruption that is found after the first block aborts the connection, so a complete response is correct."""
     peer, query = request.app[PEER], parse_query(request, _RoundQuery)
     model = await queries.open_round_model(peer, query.round, query.wait_seconds)
+    if CHANNEL_HEADER not in request.headers or not isinstance(model.content.file, LocalFile):
+        return await _stream_model(request, model)
+    with request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel:
+        channel.send_file(model.content.file._descriptor)
+    headers = {"X-Model-Hash": model.model_hash.hex(), HEADER_DIGEST_HEADER: hash_chunk(peer.layout.header).hex()}
+    return web.Response(body=model.manifest, headers=headers)
+
+
+async def _stream_model(request: web.Request, model: StoredModel) -> web.StreamResponse:
+    """Corruption that is found after the first block aborts the connection, so a complete response is correct."""
+    peer = request.app[PEER]
     response = web.StreamResponse(
         headers={"Content-Type": "application/octet-stream", "X-Model-Hash": model.model_hash.hex()}
     )
@@ -75,6 +89,17 @@ async def get_model(request: web.Request) -> web.StreamResponse:
 
 
 async def put_update(request: web.Request) -> web.Response:
+    if CHANNEL_HEADER not in request.headers:
+        return await _submit_update(request, request.content_length, _read_body(request))
+    with request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel:
+        length_text = request.headers.get(UPDATE_LENGTH_HEADER, "")
+        if not re.fullmatch(r"[1-9][0-9]{0,17}", length_text):
+            raise RequestError("bad_request", f"the {UPDATE_LENGTH_HEADER} header must be a positive integer")
+        async with contextlib.aclosing(channel.read_blocks(int(length_text))) as body:
+            return await _submit_update(request, int(length_text), body)
+
+
+async def _submit_update(request: web.Request, content_length: int | None, body: AsyncIterator[bytes]) -> web.Response:
     query = parse_query(request, _UpdateQuery, "invalid_update")
     update = UpdateRequest(
         round=query.round,
@@ -84,9 +109,9 @@ async def put_update(request: web.Request) -> web.Response:
         metrics=_parse_metrics("metrics", query.metrics),
         base_model_metrics=_parse_metrics("base_model_metrics", query.base_model_metrics),
         evaluation_sample_count=query.evaluation_sample_count,
-        content_length=request.content_length,
+        content_length=content_length,
     )
-    update_hash = await submit_update(request.app[PEER], update, _read_body(request))
+    update_hash = await submit_update(request.app[PEER], update, body)
     return create_json_response({"update_hash": update_hash.hex()}, 202)
 
 
@@ -104,7 +129,7 @@ def _parse_metrics(name: str, text: str) -> dict[str, float]:
 async def _read_body(request: web.Request) -> AsyncIterator[bytes]:
     while not request.content.at_eof():
         try:
-            async with asyncio.timeout(_BODY_IDLE_TIMEOUT_SECONDS):
+            async with asyncio.timeout(BODY_IDLE_TIMEOUT_SECONDS):
                 data, _ = await request.content.readchunk()
         except (TimeoutError, ConnectionError, web.RequestPayloadError) as error:
             raise RequestError("upload_interrupted", "the request body ended early or stalled") from error

@@ -11,7 +11,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from swarmledger import tuning
-from swarmledger.api import dashboard, evaluations, governance, monitoring, rounds, trainer
+from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, trainer
 from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
 from swarmledger.api.dashboard_scores import ScoreCache
 from swarmledger.api.handling import PEER, create_json_response
@@ -39,7 +39,7 @@ _STATUS_CODES = {
     422: ("invalid_update", "invalid_proposal", "invalid_evaluation"),
     429: ("too_many_requests",),
     500: ("internal_error",),
-    503: ("no_quorum", "recovering", "catching_up", "paused"),
+    503: ("no_quorum", "recovering", "catching_up", "paused", "no_channel"),
     507: ("disk_full",),
 }
 _STATUS_BY_CODE = {code: status for status, codes in _STATUS_CODES.items() for code in codes}
@@ -51,8 +51,10 @@ _MAX_LINE_BYTES = 64 * 1024
 async def serve_api(peer: Peer, site: Site) -> AsyncIterator[None]:
     server_logger.addFilter(_redact_request_text)
     limiter = ConnectionLimiter()
+    application = create_application(peer, site.read_api_token(), site.read_read_token(), limiter)
+    application[handover.CHANNELS] = handover.ChannelTable(peer, site.path)
     runner = web.AppRunner(
-        create_application(peer, site.read_api_token(), site.read_read_token(), limiter),
+        application,
         access_log=None,
         handler_cancellation=True,
         shutdown_timeout=0.1,
@@ -72,6 +74,7 @@ async def serve_api(peer: Peer, site: Site) -> AsyncIterator[None]:
                 servers.callback(server.close)
             yield
     finally:
+        application[handover.CHANNELS].close()
         await runner.cleanup()
 
 
@@ -84,7 +87,7 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
         *evaluations.READ_ROUTES,
         *governance.READ_ROUTES,
     ]
-    full_routes = [*rounds.FULL_ROUTES, *evaluations.FULL_ROUTES, *trainer.FULL_ROUTES, *governance.FULL_ROUTES]
+    full_routes = [*rounds.FULL_ROUTES, *evaluations.FULL_ROUTES, *trainer.FULL_ROUTES, *handover.FULL_ROUTES, *governance.FULL_ROUTES]
     public_handlers = {route.handler for route in public_routes}
     full_handlers = {route.handler for route in full_routes}
 

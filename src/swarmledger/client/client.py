@@ -216,6 +216,7 @@ class Client:
     def _create_task(self, model: Model | None, status: Status) -> Task | None:
         if model is None or model.round != status["committed_round"] or not self._can_train(status):
             return None
+        model.prepare_next_download()
         return Task(self._connection, model, status, self.dry_run)
 
     def _can_train(self, status: Status) -> bool:

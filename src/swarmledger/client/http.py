@@ -9,12 +9,13 @@ import json
 import os
 import selectors
 import socket
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
 
+from swarmledger.client.handover import Channel, ChannelPool
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
 
@@ -41,9 +42,10 @@ class HttpStatusError(RequestError):
 class ApiConnection:
     """The address and bearer token of a peer's API. Timeouts limit inactivity, not total duration."""
 
-    def __init__(self, host: str, port: int, token: str) -> None:
+    def __init__(self, host: str, port: int, token: str, site_directory: Path | None = None) -> None:
         self.host = _LOOPBACK_BY_WILDCARD.get(host, host)
         self.port = port
+        self.channels = ChannelPool(site_directory and site_directory.absolute())
         self._token = token
 
     @classmethod
@@ -54,7 +56,7 @@ class ApiConnection:
         address = _parse_url(f"http://{api_listen}") if isinstance(api_listen, str) else None
         if address is None:
             raise SwarmLedgerError(f'api_listen in {settings_path} must be "HOST:PORT", got {api_listen!r}')
-        return cls(*address, read_token(site_directory / "api.token"))
+        return cls(*address, read_token(site_directory / "api.token"), site_directory)
 
     @classmethod
     def from_environment(cls) -> Self:
@@ -65,7 +67,7 @@ class ApiConnection:
         address = _parse_url(url.strip())
         if address is None:
             raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT, got {url!r}")
-        return cls(*address, read_token(Path(token_file)))
+        return cls(*address, read_token(Path(token_file)), Path(token_file).parent)
 
     @property
     def url(self) -> str:
@@ -88,6 +90,21 @@ class ApiConnection:
             raise SwarmLedgerError(f"{self.url} is not a swarmledger API: the response is not JSON") from error
 
     @contextmanager
+    def use_channel(self) -> Iterator[Channel | None]:
+        """Yield a shared-memory channel for one transfer, or None if the bytes must travel over HTTP."""
+        if (channel := self.channels.take_channel(self._request_channel)) is None:
+            yield None
+            return
+        try:
+            yield channel
+        except HttpStatusError as error:
+            if error.code == "no_channel":
+                raise PeerUnreachableError(f"the peer at {self.url} has closed the channel") from error
+            self.channels.return_channel(channel)
+            raise
+        self.channels.return_channel(channel)
+
+    @contextmanager
     def open_response(
         self,
         method: str,
@@ -95,8 +112,12 @@ class ApiConnection:
         headers: Mapping[str, str] | None = None,
         body_parts: Iterable[bytes | memoryview] = (),
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        on_sent: Callable[[socket.socket], None] | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
-        """Stream `body_parts` and yield the 2xx response. An `OSError` in the block counts as a connection failure."""
+        """Stream `body_parts`, call `on_sent` with the socket, and yield the 2xx response.
+
+        An `OSError` in the block counts as a connection failure.
+        """
         try:
             with closing(http.client.HTTPConnection(self.host, self.port, timeout=timeout_seconds)) as connection:
                 connection.putrequest(method, path)
@@ -106,6 +127,8 @@ class ApiConnection:
                 # A peer that refuses the request may close the connection; its response is still readable.
                 with suppress(ConnectionError):
                     _send_until_response(connection.sock, body_parts, timeout_seconds)
+                    if on_sent is not None:
+                        on_sent(connection.sock)
                 with connection.getresponse() as response:
                     if response.status >= 300:
                         raise self._read_error(response)
@@ -114,6 +137,12 @@ class ApiConnection:
             is_stopped = isinstance(error, ConnectionRefusedError)
             cause = "connection refused; start it with `swarmledger run`" if is_stopped else error
             raise PeerUnreachableError(f"cannot reach the peer at {self.url}: {cause}") from error
+
+    def _request_channel(self) -> dict[str, str]:
+        try:
+            return dict(self.request_json("POST", "/v1/trainer/channels"))
+        except HttpStatusError as error:
+            raise ConnectionRefusedError(str(error)) from error
 
     def _read_error(self, response: http.client.HTTPResponse) -> HttpStatusError:
         try:

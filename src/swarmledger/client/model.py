@@ -1,10 +1,12 @@
-"""Download of a committed model.
+"""Download of a committed model, into one buffer that backs all arrays. Weights are returned only once verified.
 
-The socket is read straight into the one buffer that backs all arrays, and a second thread hashes each block while the
-next one arrives. Weights are returned only if the whole file matches its hash.
+From a peer on this machine, several threads copy the model's file and check each chunk's digest. Over HTTP, the socket
+is read straight into the buffer, and a second thread computes the file's SHA-256 meanwhile.
 """
 
+import functools
 import hashlib
+import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
@@ -13,14 +15,29 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger.channels import HEADER_DIGEST_HEADER
+from swarmledger.client.buffers import allocate_buffer, prepare_spare_buffer
+from swarmledger.client.handover import Channel
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
+from swarmledger.client.retry import logger
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES, NUMPY_DTYPES, parse_header
+from swarmledger.merge.manifest import get_digest, hash_chunk
+from swarmledger.merge.schema import (
+    HEADER_PREFIX_BYTES,
+    NUMPY_DTYPES,
+    SchemaError,
+    compute_tensor_size,
+    parse_header,
+    parse_header_length,
+)
 
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _BLOCK_BYTES = 2 * 1024 * 1024
-_ALIGNMENT_BYTES = 64
+# Small enough to stay in the core's cache between the copy and the digest.
+_COPY_BYTES = 512 * 1024
+_MIN_BYTES_PER_THREAD = 4 * 1024 * 1024
+_MAX_THREAD_COUNT = 8
 
 Weights = dict[str, NDArray[Any]]
 
@@ -34,41 +51,112 @@ class Model:
     weights: Weights = field(repr=False)
     layout: ModelLayout = field(repr=False)
 
+    def prepare_next_download(self) -> None:
+        prepare_spare_buffer(self.layout.data_size)
+
+
+class _CorruptFileError(Exception):
+    """The peer's file is unreadable, or differs from its digests."""
+
 
 def download_model(connection: ApiConnection, round_number: int, wait_seconds: float) -> Model:
     """Make one attempt. A truncated or corrupt transfer raises PeerUnreachableError, so callers retry it."""
+    try:
+        with connection.use_channel() as channel:
+            return _request_model(connection, channel, round_number, wait_seconds)
+    except _CorruptFileError as error:
+        # The peer verifies what it streams, so this request makes it find the damage and repair the file.
+        logger.warning("the peer's file of round %d is damaged: %s", round_number, error)
+    return _request_model(connection, None, round_number, wait_seconds)
+
+
+def _request_model(connection: ApiConnection, channel: Channel | None, round_number: int, wait_seconds: float) -> Model:
     path = f"/v1/rounds/{round_number}/model?wait={wait_seconds:g}"
-    with connection.open_response("GET", path, timeout_seconds=wait_seconds + TRANSFER_TIMEOUT_SECONDS) as response:
-        expected_hash = response.getheader("X-Model-Hash")
-        if expected_hash is None or not response.length:
+    headers = channel.headers if channel else None
+    timeout_seconds = wait_seconds + TRANSFER_TIMEOUT_SECONDS
+    with connection.open_response("GET", path, headers, timeout_seconds=timeout_seconds) as response:
+        model_hash = response.getheader("X-Model-Hash")
+        if model_hash is None or not response.length:
             raise SwarmLedgerError(f"{connection.url}{path} answered without X-Model-Hash or Content-Length")
-        content, data_offset, actual_hash = _read_file(response, response.length)
-    if actual_hash != expected_hash:
-        raise PeerUnreachableError(f"the model of round {round_number} has hash {actual_hash}, not {expected_hash}")
-    tensors = parse_header(content[HEADER_PREFIX_BYTES:data_offset].tobytes())
-    weights = {
-        spec.name: content[data_offset + begin : data_offset + end].view(NUMPY_DTYPES[spec.dtype]).reshape(spec.shape)
-        for spec, begin, end in tensors
-    }
-    return Model(round_number, actual_hash, weights, ModelLayout(spec for spec, _, _ in tensors))
+        if channel and (header_digest := response.getheader(HEADER_DIGEST_HEADER)):
+            with channel.receive_descriptor() as descriptor:
+                layout, data = _copy_file(descriptor, header_digest, response.read())
+        else:
+            header, data, actual_hash = _read_stream(response, response.length)
+            if actual_hash != model_hash:
+                raise PeerUnreachableError(f"the model of round {round_number} has hash {actual_hash}, not {model_hash}")
+            layout = _parse_layout(header)
+    return Model(round_number, model_hash, _view_tensors(layout, data), layout)
 
 
-def _read_file(response: HTTPResponse, file_size: int) -> tuple[NDArray[np.uint8], int, str]:
-    """Return the file, the offset of its data section (which is aligned in memory) and its SHA-256."""
+@functools.lru_cache(maxsize=1)
+def _parse_layout(header: bytes) -> ModelLayout:
+    return ModelLayout(spec for spec, _, _ in parse_header(header[HEADER_PREFIX_BYTES:]))
+
+
+def _view_tensors(layout: ModelLayout, data: NDArray[np.uint8]) -> Weights:
+    weights = {}
+    begin = 0
+    for spec in layout.tensors:
+        end = begin + compute_tensor_size(spec)
+        weights[spec.name] = data[begin:end].view(NUMPY_DTYPES[spec.dtype]).reshape(spec.shape)
+        begin = end
+    return weights
+
+
+def _copy_file(descriptor: int, header_digest: str, manifest: bytes) -> tuple[ModelLayout, NDArray[np.uint8]]:
+    """Return the layout and a verified copy of the data section. A mapping would follow later changes of the file."""
+    try:
+        header_length = parse_header_length(os.pread(descriptor, HEADER_PREFIX_BYTES, 0))
+        header = os.pread(descriptor, HEADER_PREFIX_BYTES + header_length, 0)
+    except (OSError, SchemaError) as error:
+        raise _CorruptFileError(error) from error
+    if hash_chunk(header).hex() != header_digest:
+        raise _CorruptFileError("the header has another digest")
+    layout = _parse_layout(header)
+    data = allocate_buffer(layout.data_size)
+    core_count = len(os.sched_getaffinity(0))
+    thread_count = max(1, min(core_count, _MAX_THREAD_COUNT, layout.data_size // _MIN_BYTES_PER_THREAD))
+    bounds = [layout.chunk_count * index // thread_count for index in range(thread_count + 1)]
+    first_range, *other_ranges = map(range, bounds, bounds[1:])
+    copy_chunks = functools.partial(_copy_chunks, descriptor, layout, manifest, data.data)
+    with ThreadPoolExecutor(thread_count) as pool:
+        results = pool.map(copy_chunks, other_ranges)
+        copy_chunks(first_range)
+        list(results)
+    return layout, data
+
+
+def _copy_chunks(descriptor: int, layout: ModelLayout, manifest: bytes, data: memoryview, indices: range) -> None:
+    chunk_size = layout.chunk_size
+    step = max(1, _COPY_BYTES // chunk_size)
+    for first_index in indices[::step]:
+        end_index = min(first_index + step, indices.stop)
+        block = data[first_index * chunk_size : end_index * chunk_size]
+        try:
+            os.preadv(descriptor, [block], len(layout.header) + first_index * chunk_size)
+        except OSError as error:
+            raise _CorruptFileError(error) from error
+        for index in range(first_index, end_index):
+            if hash_chunk(data[index * chunk_size : (index + 1) * chunk_size]) != get_digest(manifest, index):
+                raise _CorruptFileError(f"chunk {index} has another digest")
+
+
+def _read_stream(response: HTTPResponse, file_size: int) -> tuple[bytes, NDArray[np.uint8], str]:
+    """Return the header with its length prefix, the data section and the SHA-256 of both."""
     prefix = bytearray(HEADER_PREFIX_BYTES)
     _read_exactly(response, memoryview(prefix))
-    data_offset = HEADER_PREFIX_BYTES + int.from_bytes(prefix, "little")
-    allocation = np.empty(file_size + _ALIGNMENT_BYTES, np.uint8)
-    padding = -(allocation.ctypes.data + data_offset) % _ALIGNMENT_BYTES
-    content = allocation[padding : padding + file_size]
-    content.data[:HEADER_PREFIX_BYTES] = prefix
-    digest = hashlib.sha256(prefix)
+    header_json = bytearray(min(int.from_bytes(prefix, "little"), file_size - HEADER_PREFIX_BYTES))
+    _read_exactly(response, memoryview(header_json))
+    header = bytes(prefix + header_json)
+    data = allocate_buffer(file_size - len(header))
+    digest = hashlib.sha256(header)
     with ThreadPoolExecutor(max_workers=1) as hasher:
-        for offset in range(HEADER_PREFIX_BYTES, file_size, _BLOCK_BYTES):
-            block = content.data[offset : offset + _BLOCK_BYTES]
+        for offset in range(0, len(data), _BLOCK_BYTES):
+            block = data.data[offset : offset + _BLOCK_BYTES]
             _read_exactly(response, block)
             hasher.submit(digest.update, block)
-    return content, data_offset, digest.hexdigest()
+    return header, data, digest.hexdigest()
 
 
 def _read_exactly(response: HTTPResponse, destination: memoryview) -> None:

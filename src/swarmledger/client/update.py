@@ -4,10 +4,11 @@ Contiguous little-endian arrays are never copied. The schema and the parameters 
 checks the values, and `check_values` applies the same rules for a dry run.
 """
 
+import functools
 import hashlib
 import operator
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any, SupportsFloat, SupportsIndex
 from urllib.parse import urlencode
 
@@ -15,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from swarmledger.channels import UPDATE_LENGTH_HEADER
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, Model
 from swarmledger.errors import RequestError
@@ -72,9 +74,21 @@ class Update:
     def upload(self, connection: ApiConnection) -> str:
         """Make one attempt, and return the update hash."""
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
-        headers = {"Content-Type": "application/octet-stream", "Content-Length": str(self._layout.file_size)}
-        with connection.open_response("PUT", path, headers, self._parts, TRANSFER_TIMEOUT_SECONDS) as response:
-            return str(connection.read_json(response)["update_hash"])
+        file_size = str(self._layout.file_size)
+        with connection.use_channel() as channel, ExitStack() as on_failure:
+            if channel is None:
+                headers = {"Content-Type": "application/octet-stream", "Content-Length": file_size}
+                request = connection.open_response("PUT", path, headers, self._parts, TRANSFER_TIMEOUT_SECONDS)
+            else:
+                # After a refusal, blocks of the update may be left in the channel.
+                on_failure.callback(channel.close)
+                headers = {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
+                send_update = functools.partial(channel.send_update, self._parts, TRANSFER_TIMEOUT_SECONDS)
+                request = connection.open_response("PUT", path, headers, (), TRANSFER_TIMEOUT_SECONDS, send_update)
+            with request as response:
+                update_hash = str(connection.read_json(response)["update_hash"])
+            on_failure.pop_all()
+        return update_hash
 
     def compute_hash(self) -> str:
         """Return the update hash of the arrays' current content."""

@@ -16,6 +16,7 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
@@ -24,6 +25,11 @@ from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
 from swarmledger.storage.scratch import Scratch
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+
+# The batches in flight are then a small part of a small model.
+_MIN_BATCH_COUNT = 32
+# One job hashes and one waits for it, so that the SHA-256 does not wait for the event loop.
+_MAX_HASH_JOB_COUNT = 2
 
 EncodeChunk = Callable[[int, Buffer, Buffer, int, str], tuple[Buffer, float]]
 """Has the arguments and the result of `Codec.encode_update`."""
@@ -44,7 +50,7 @@ class UpdateRequest:
 
 
 class Submission:
-    """One request body. Its SHA-256 is computed in a worker thread, beside the encoding."""
+    """One update, from any source of immutable blocks. Only its SHA-256 and its splitting into chunks are ordered."""
 
     def __init__(
         self,
@@ -75,13 +81,19 @@ class Submission:
         header, remainder = await _read_header(body)
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
-        encoder = OrderedConsumer(functools.partial(self._encode_batch, ChunkSplitter(layout, runs), base))
+        splitter = OrderedConsumer(functools.partial(_split_batch, ChunkSplitter(layout, runs)))
         hasher = OrderedConsumer(functools.partial(_hash_batch, self._body_hash.update))
-        batch_bytes = min(layout.data_size // 16, tuning.WORK_BATCH_BYTES)
+        hash_permits = asyncio.Semaphore(_MAX_HASH_JOB_COUNT)
+        batch_bytes = choose_batch_bytes(layout)
+
+        async def hash_batch(job: Callable[[], None]) -> None:
+            async with hash_permits:
+                await runtime.run_blocking(job)
 
         async def process_batch(batch: list[bytes]) -> None:
-            hashing = asyncio.ensure_future(runtime.run_blocking(hasher.create_job(batch)))
-            await self._store.run_with_models(batch_bytes, encoder.create_job(batch))
+            hashing = asyncio.ensure_future(hash_batch(hasher.create_job(batch)))
+            split_batch = splitter.create_job(batch)
+            await self._store.run_with_models(batch_bytes, lambda: self._encode_chunks(split_batch(), base))
             self.chunks.changed.notify()
             await hashing
 
@@ -90,8 +102,8 @@ class Submission:
             pass
         return self._create_header(request)
 
-    def _encode_batch(self, splitter: ChunkSplitter, base: StoredModel, batch: list[bytes]) -> None:
-        chunks = dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
+    def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
+        """Several threads call this at once. The sums of the distances are exact, so their order has no effect."""
         for indices in base.content.group_indices(chunks):
             for index, base_chunk in base.read_chunk_set(indices).items():
                 encoded, squared_distance = self._encode(
@@ -133,6 +145,16 @@ async def hash_body(body: AsyncIterator[bytes], runtime: Runtime) -> bytes:
     async for batch in _read_batches(b"", body, tuning.WORK_BATCH_BYTES):
         await runtime.run_blocking(functools.partial(_hash_batch, body_hash.update, batch))
     return body_hash.digest()
+
+
+def choose_batch_bytes(layout: ModelLayout) -> int:
+    """Return the size of one job's input, in whole chunks."""
+    byte_count = min(max(layout.data_size // _MIN_BATCH_COUNT, tuning.INLINE_WORK_BYTES), tuning.WORK_BATCH_BYTES)
+    return max(1, byte_count // layout.chunk_size) * layout.chunk_size
+
+
+def _split_batch(splitter: ChunkSplitter, batch: list[bytes]) -> dict[int, Buffer]:
+    return dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
 
 
 def _hash_batch(update_hash: Callable[[bytes], None], batch: list[bytes]) -> None:

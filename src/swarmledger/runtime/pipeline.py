@@ -32,18 +32,18 @@ async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> Asy
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-class OrderedConsumer(Generic[ItemT]):
+class OrderedConsumer(Generic[ItemT, ResultT]):
     """Passes items to `consume` one at a time and in order, even if their jobs overtake each other."""
 
-    def __init__(self, consume: Callable[[ItemT], None]) -> None:
+    def __init__(self, consume: Callable[[ItemT], ResultT]) -> None:
         self._consume = consume
         self._items = collections.deque[ItemT]()
         self._lock = threading.Lock()
 
-    def create_job(self, item: ItemT) -> Callable[[], None]:
+    def create_job(self, item: ItemT) -> Callable[[], ResultT]:
         self._items.append(item)
         return self._consume_next
 
-    def _consume_next(self) -> None:
+    def _consume_next(self) -> ResultT:
         with self._lock:
-            self._consume(self._items.popleft())
+            return self._consume(self._items.popleft())

@@ -1,0 +1,206 @@
+"""The peer's ends of the channels to trainers on its machine. swarmledger/channels.py has the protocol.
+
+Each channel has its own listening socket, which exists only until the trainer has connected, so that a copy of the
+site directory contains no special file. The peer never maps the ring: it reads a block once, into immutable bytes.
+"""
+
+import asyncio
+import collections
+import contextlib
+import fcntl
+import hmac
+import os
+import secrets
+import socket
+import weakref
+from collections.abc import AsyncGenerator, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from aiohttp import web
+
+from swarmledger import channels
+from swarmledger.api.handling import create_json_response
+from swarmledger.errors import RequestError
+from swarmledger.peer.peer import Peer
+from swarmledger.round.submit import choose_batch_bytes
+
+BODY_IDLE_TIMEOUT_SECONDS = 60.0
+_MAX_CHANNEL_COUNT = 8
+_READ_AHEAD_BLOCK_COUNT = 3
+
+
+class Channel:
+    """Carries one transfer at a time. Its descriptors close with the last reference, which a thread may hold."""
+
+    def __init__(self, stream: socket.socket, slot_bytes: int) -> None:
+        self.is_busy = False
+        self._stream = stream
+        self._slot_bytes = slot_bytes
+        self._slot_index = 0
+        self._remaining_byte_count = 0
+        weakref.finalize(self, stream.close)
+        self._ring = os.memfd_create("swarmledger-ring", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        weakref.finalize(self, os.close, self._ring)
+        os.fchmod(self._ring, 0o600)
+        os.posix_fallocate(self._ring, 0, channels.SLOT_COUNT * slot_bytes)
+        fcntl.fcntl(self._ring, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+        self._send_descriptor(self._ring)
+
+    @property
+    def is_disconnected(self) -> bool:
+        return channels.is_disconnected(self._stream)
+
+    def disconnect(self) -> None:
+        """End the trainer's transfer, and wake the thread that waits for a block."""
+        self._stream.shutdown(socket.SHUT_RDWR)
+
+    def send_file(self, descriptor: int) -> None:
+        """Send the file of `descriptor`, opened again for reading only."""
+        with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
+            self._send_descriptor(file.fileno())
+
+    async def read_blocks(self, byte_count: int) -> AsyncGenerator[bytes, None]:
+        """Yield an update of `byte_count` bytes. A thread of its own reads ahead, because it waits for the trainer."""
+        self._remaining_byte_count = byte_count
+        self._stream.settimeout(BODY_IDLE_TIMEOUT_SECONDS)
+        loop = asyncio.get_running_loop()
+        reader = ThreadPoolExecutor(1, "handover")
+        reads = collections.deque[asyncio.Future[bytes | None]]()
+        try:
+            while True:
+                while len(reads) < _READ_AHEAD_BLOCK_COUNT:
+                    reads.append(loop.run_in_executor(reader, self._read_block))
+                if (block := await reads.popleft()) is None:
+                    raise RequestError("upload_interrupted", "the update in shared memory ended early or stalled")
+                yield block
+                byte_count -= len(block)
+                if byte_count == 0:
+                    await asyncio.gather(*reads)
+                    return
+        finally:
+            reader.shutdown(wait=False, cancel_futures=True)
+
+    def _read_block(self) -> bytes | None:
+        """Return b"" after the last block, and None if the trainer has left, stalled or broken the protocol."""
+        if self._remaining_byte_count == 0:
+            return b""
+        try:
+            message = self._stream.recv(channels.BLOCK_LENGTH.size + 1)
+            (byte_count,) = channels.BLOCK_LENGTH.unpack(message) if len(message) == channels.BLOCK_LENGTH.size else (0,)
+            if not 0 < byte_count <= min(self._slot_bytes, self._remaining_byte_count):
+                return None
+            block = os.pread(self._ring, byte_count, self._slot_index * self._slot_bytes)
+            self._stream.send(channels.ACKNOWLEDGEMENT)
+        except OSError:
+            return None
+        self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
+        self._remaining_byte_count -= byte_count
+        return block
+
+    def _send_descriptor(self, descriptor: int) -> None:
+        self._stream.setblocking(False)
+        socket.send_fds(self._stream, [channels.ACKNOWLEDGEMENT], [descriptor])
+
+
+class ChannelTable:
+    """The open channels by their secret IDs, and the listeners that wait for their trainers."""
+
+    def __init__(self, peer: Peer, site_directory: Path) -> None:
+        self._peer = peer
+        self._directory = site_directory.absolute() / channels.SOCKET_DIRECTORY_NAME
+        self._channels: dict[str, Channel] = {}
+        self._listener_count = 0
+        with contextlib.suppress(OSError):
+            for path in self._directory.glob("*.sock"):
+                path.unlink()
+
+    async def offer_channel(self) -> tuple[str, Path]:
+        """Return the ID of a new channel, and the socket to which the trainer sends that ID."""
+        if self._listener_count >= _MAX_CHANNEL_COUNT:
+            raise RequestError("no_channel", f"{self._listener_count} channels are already waiting for their trainers")
+        channel_id = secrets.token_hex(16)
+        path = self._directory / f"{secrets.token_hex(16)}.sock"
+        is_listening = asyncio.get_running_loop().create_future()
+        self._listener_count += 1
+        self._peer.tasks.start_task(self._open_channel(channel_id, path, is_listening))
+        if (error := await asyncio.shield(is_listening)) is not None:
+            raise RequestError("no_channel", f"cannot create a socket in {self._directory}: {error.strerror}")
+        return channel_id, path
+
+    @contextlib.contextmanager
+    def use_channel(self, channel_id: str) -> Iterator[Channel]:
+        """An exception in the block ends the channel, because a part of the transfer may be left in it."""
+        channel = self._channels.get(channel_id)
+        if channel is None or channel.is_busy:
+            raise RequestError("no_channel", f"the {channels.CHANNEL_HEADER} header names no idle channel of this peer")
+        channel.is_busy = True
+        try:
+            yield channel
+        except BaseException:
+            self._channels.pop(channel_id).disconnect()
+            raise
+        channel.is_busy = False
+
+    def close(self) -> None:
+        for channel in self._channels.values():
+            channel.disconnect()
+
+    async def _open_channel(self, channel_id: str, path: Path, is_listening: asyncio.Future[OSError | None]) -> None:
+        try:
+            with await asyncio.to_thread(_create_listener, path) as listener:
+                is_listening.set_result(None)
+                try:
+                    async with asyncio.timeout(channels.CONNECT_TIMEOUT_SECONDS):
+                        stream = await _accept_trainer(listener, channel_id)
+                finally:
+                    await asyncio.to_thread(path.unlink, missing_ok=True)
+            self._remove_unused_channels()
+            self._channels[channel_id] = Channel(stream, choose_batch_bytes(self._peer.layout))
+        except OSError as error:
+            if not is_listening.done():
+                is_listening.set_result(error)
+        finally:
+            self._listener_count -= 1
+
+    def _remove_unused_channels(self) -> None:
+        """Remove the channels of trainers that have exited, and the oldest idle ones beyond the limit."""
+        for channel_id, channel in list(self._channels.items()):
+            if not channel.is_busy and (channel.is_disconnected or len(self._channels) >= _MAX_CHANNEL_COUNT):
+                self._channels.pop(channel_id).disconnect()
+
+
+CHANNELS = web.AppKey("channels", ChannelTable)
+
+
+def _create_listener(path: Path) -> socket.socket:
+    """Any user who can reach `path` may connect, because the channel's ID authenticates the trainer."""
+    path.parent.mkdir(exist_ok=True)
+    with contextlib.ExitStack() as stack, channels.shorten_socket_path(path) as address:
+        listener = stack.enter_context(channels.create_socket())
+        listener.bind(address)
+        path.chmod(0o666)
+        listener.listen()
+        listener.setblocking(False)
+        stack.pop_all()
+    return listener
+
+
+async def _accept_trainer(listener: socket.socket, channel_id: str) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    while True:
+        with contextlib.ExitStack() as stack:
+            stream = stack.enter_context((await loop.sock_accept(listener))[0])
+            if hmac.compare_digest(await loop.sock_recv(stream, len(channel_id) + 1), channel_id.encode()):
+                stack.pop_all()
+                return stream
+
+
+async def create_channel(request: web.Request) -> web.Response:
+    if not channels.IS_SUPPORTED:
+        raise RequestError("no_channel", "shared memory needs a peer on Linux")
+    channel_id, path = await request.app[CHANNELS].offer_channel()
+    return create_json_response({"channel": channel_id, "socket": os.fsencode(path).decode(errors="replace")}, 201)
+
+
+FULL_ROUTES = [web.post("/v1/trainer/channels", create_channel)]
