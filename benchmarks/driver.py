@@ -1,10 +1,11 @@
 """A site's stand-in trainer, as one thread that reports what it observes as events.
 
-Between the start of a submission and the end of the download, the thread only copies bytes between a socket and memory
-that is already allocated. That is why it uses the HTTP API directly: `Client` also allocates and hashes the model.
+It uses `Client.iter_tasks` and `Task.submit`, as a training script does, and only what every release's client offers.
+Updates are generated before the timed window, and models are checked after it.
 A site that was down rejoins by itself, from the newest model. Keys of events that end in `_time` are monotonic times.
 """
 
+import contextlib
 import hashlib
 import threading
 import time
@@ -14,14 +15,13 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.scenario import Scenario
-from benchmarks.workload import SHARED_VARIANT_COUNT, get_site_index
-from harness import HarnessError
+from benchmarks.workload import SHARED_VARIANT_COUNT, Weights, get_site_index
 from swarmledger import Client
-from swarmledger.client.http import ApiConnection, HttpStatusError, PeerUnreachableError
+from swarmledger.client.http import HttpStatusError, PeerUnreachableError
+from swarmledger.client.update import encode_weights
 
 _LONG_POLL_SECONDS = 5
 _RETRY_SECONDS = 0.1
-_DISCARD_BUFFER_BYTES = 2**20
 
 
 class Schedule:
@@ -48,7 +48,7 @@ class SharedVariants:
     def __init__(self) -> None:
         self.lock = threading.Lock()
         self.round = 0
-        self.files: list[np.ndarray] = []
+        self.values: list[np.ndarray] = []
 
 
 class SiteDriver:
@@ -57,20 +57,20 @@ class SiteDriver:
         scenario: Scenario,
         site_index: int,
         site_directory: Path,
-        model_size: int,
         schedule: Schedule,
         variants: SharedVariants,
         send_event: Callable[[dict], None],
     ) -> None:
         self._scenario, self._workload = scenario, scenario.workload
-        self._site_index, self._model_size = site_index, model_size
+        self._site_index = site_index
         self._schedule, self._variants, self._send_event = schedule, variants, send_event
         self._client = Client(site_directory)
-        self._connection = ApiConnection.from_site(site_directory)
+        self._tasks = self._client.iter_tasks()
+        self._task = None
+        self._weights: Weights = {}
         self._is_sampled = site_index in scenario.sampled_sites
-        self._model_file = np.empty(model_size if self._is_sampled else _DISCARD_BUFFER_BYTES, np.uint8)
-        self._update_file = None if self._workload.shares_variants else np.empty(model_size, np.uint8)
-        self._model_round, self._model_hash = 0, ""
+        self._update_values = None if self._workload.shares_variants else self._workload.allocate_values()
+        self._model_round = 0
         self._checked_round = -1
         self._base_blocks: dict[int, np.ndarray] = {}
         self._pending_checks: list[tuple[dict, str, dict, dict]] = []
@@ -111,7 +111,7 @@ class SiteDriver:
             self._report_event("deadline", round_number, deadline_time=deadline_time)
         self._submit_on_schedule(round_number, update, status, last_submit_time)
 
-    def _submit_on_schedule(self, round_number: int, update: list | None, status: dict, last_time: float) -> None:
+    def _submit_on_schedule(self, round_number: int, update: Weights | None, status: dict, last_time: float) -> None:
         if status["committed_round"] >= round_number or update is None:
             return
         fault, counts = self._scenario.get_fault(round_number), (self._scenario.peers, len(self._scenario.hosts))
@@ -122,113 +122,78 @@ class SiteDriver:
         submit_time = last_time - self._scenario.get_lead_seconds(round_number, self._site_index)
         time.sleep(max(0, submit_time - time.monotonic()))
         start_time = time.monotonic()
-        self._upload_update(round_number, update)
+        self._task.submit(update, self._scenario.site_sample_counts[self._site_index])
         self._report_event("submitted", round_number, start_time=start_time, end_time=time.monotonic())
 
-    def _upload_update(self, round_number: int, update: list[memoryview]) -> None:
-        """Return once the peer has taken the update or the round no longer can."""
-        sample_count = self._scenario.site_sample_counts[self._site_index]
-        path = f"/v1/rounds/{round_number}/update?base_model_hash={self._model_hash}&sample_count={sample_count}"
-        headers = {"Content-Type": "application/octet-stream", "Content-Length": str(self._model_size)}
-        while True:
-            try:
-                with self._connection.open_response("PUT", path, headers, update, self._scenario.timeout_seconds):
-                    return
-            except HttpStatusError as error:
-                if error.code == "stale_round":
-                    return
-                if error.status_code not in (408, 503) and error.code != "future_round":
-                    raise
-            except PeerUnreachableError:
-                pass
-            time.sleep(_RETRY_SECONDS)
-
     def _adopt_model(self, round_number: int) -> None:
-        """Download the model of `round_number`, or a newer one if the peer has skipped it."""
-        commit_times = {}
-        while True:
-            try:
-                if self._is_sampled and round_number not in commit_times:
-                    self._wait_for_commit(round_number)
-                    commit_times[round_number] = time.monotonic()
-                self._model_hash, first_byte_time = self._download_model(round_number, self._model_file)
-                break
-            except HttpStatusError as error:
-                if error.status_code not in (404, 410, 503):
-                    raise
-                if error.status_code == 404:
-                    continue
-            except PeerUnreachableError:
-                pass
-            time.sleep(_RETRY_SECONDS)
-            round_number = max(round_number, retry_request(self._client.get_status)["committed_round"])
-        self._model_round = round_number
+        """Obtain the model of `round_number`, or a newer one if the peer has skipped it, and read all its bytes."""
+        commit_time = self._wait_for_commit(round_number) if self._is_sampled else None
+        self._weights = {}
+        self._task = task = next(self._tasks, None)
+        if task is None:
+            model = self._client.get_model(timeout_seconds=None)
+            self._weights, self._model_round, model_hash = model.weights, model.round, model.model_hash
+        else:
+            self._weights, self._model_round, model_hash = task.weights, task.round - 1, task.base_model_hash
+        for array in self._weights.values():
+            array.view(np.uint32).max(initial=0)
+        end_time = time.monotonic()
+        if not self._is_sampled:
+            self._weights.clear()
+        if commit_time is None or self._model_round != round_number:
+            commit_time = end_time
         self._report_event(
-            "adopted",
-            round_number,
-            commit_time=commit_times.get(round_number, first_byte_time),
-            first_byte_time=first_byte_time,
-            end_time=time.monotonic(),
-            model_hash=self._model_hash,
+            "adopted", self._model_round, commit_time=commit_time, end_time=end_time, model_hash=model_hash
         )
 
-    def _wait_for_commit(self, round_number: int) -> None:
-        with self._connection.open_response("GET", f"/v1/rounds/{round_number}?wait={_LONG_POLL_SECONDS}") as response:
-            response.read()
+    def _wait_for_commit(self, round_number: int) -> float | None:
+        """Return None after an outage, which the client then waits through."""
+        with contextlib.suppress(HttpStatusError, PeerUnreachableError):
+            while self._client.get_entry(round_number, _LONG_POLL_SECONDS) is None:
+                pass
+            return time.monotonic()
+        return None
 
-    def _download_model(self, round_number: int, buffer: np.ndarray) -> tuple[str, float]:
-        """Return the hash that the peer states and the time of its response. A short `buffer` is overwritten."""
-        path = f"/v1/rounds/{round_number}/model?wait={_LONG_POLL_SECONDS}"
-        with self._connection.open_response("GET", path, timeout_seconds=self._scenario.timeout_seconds) as response:
-            first_byte_time = time.monotonic()
-            if response.length != self._model_size:
-                raise HarnessError(f"{path} has {response.length} bytes, expected {self._model_size}")
-            offset = 0
-            while offset < self._model_size:
-                byte_count = response.readinto(buffer.data[offset % len(buffer) :])
-                if byte_count == 0:
-                    raise ConnectionError("the model download was truncated")
-                offset += byte_count
-            return response.headers["X-Model-Hash"], first_byte_time
-
-    def _prepare_update(self, round_number: int) -> list[memoryview] | None:
+    def _prepare_update(self, round_number: int) -> Weights | None:
         """Check the base model and generate the update. Return None if a later round is already open."""
         self._check_model()
-        if self._update_file is not None:
-            self._workload.fill_variant(self._model_file, round_number, self._site_index, self._update_file)
-            return [self._update_file.data]
+        if self._update_values is not None:
+            self._workload.fill_variant(self._weights, round_number, self._site_index, self._update_values)
+            return self._workload.view_tensors(self._update_values)
         with self._variants.lock:
             if self._variants.round < round_number:
                 self._generate_variants(round_number)
-            round_of_files, files = self._variants.round, self._variants.files
-        is_current = round_of_files == round_number
-        return self._workload.assemble_update(files, round_number, self._site_index) if is_current else None
+            round_of_values, values = self._variants.round, self._variants.values
+        is_current = round_of_values == round_number
+        return self._workload.assemble_update(values, round_number, self._site_index) if is_current else None
 
     def _generate_variants(self, round_number: int) -> None:
-        base_file, *files = (np.empty(self._model_size, np.uint8) for _ in range(1 + SHARED_VARIANT_COUNT))
         try:
-            self._download_model(round_number - 1, base_file)
+            base = self._client.get_model(round_number - 1, _LONG_POLL_SECONDS).weights
         except (HttpStatusError, PeerUnreachableError):
             return
-        for variant, file in enumerate(files):
-            self._workload.fill_variant(base_file, round_number, variant, file)
-        self._variants.round, self._variants.files = round_number, files
+        variants = [self._workload.allocate_values() for _ in range(SHARED_VARIANT_COUNT)]
+        for variant, values in enumerate(variants):
+            self._workload.fill_variant(base, round_number, variant, values)
+        self._variants.round, self._variants.values = round_number, variants
 
     def _check_model(self) -> None:
         """Report the entries since the last check, and the hash and this site's blocks of the downloaded model."""
         for round_number in range(self._checked_round + 1, self._model_round + 1):
-            entry = retry_request(lambda path=f"/v1/rounds/{round_number}": self._connection.request_json("GET", path))
+            entry = retry_request(lambda round_number=round_number: self._client.get_entry(round_number))
             summary = _summarize_entry(entry) if self._is_sampled else None
             hashes = {name: entry[name] for name in ("entry_hash", "model_hash")}
             self._report_event("entry", round_number, **hashes, summary=summary)
         if self._is_sampled:
             base_blocks = self._base_blocks if self._checked_round == self._model_round - 1 else {}
             self._base_blocks = {
-                index: self._workload.view_block(self._model_file, index).copy()
+                index: self._workload.copy_block(self._weights, index)
                 for index in self._scenario.get_checked_blocks(self._site_index)
             }
-            model_hash = hashlib.sha256(self._model_file).hexdigest()
-            self._pending_checks.append((entry, model_hash, base_blocks, self._base_blocks))
+            model_hash = hashlib.sha256()
+            for part in encode_weights(self._weights)[1]:
+                model_hash.update(part)
+            self._pending_checks.append((entry, model_hash.hexdigest(), base_blocks, self._base_blocks))
         self._checked_round = self._model_round
         # With deadlines or a recovering site the next round does not wait, so this is left to the end of the run.
         if self._scenario.is_synchronized and not self._scenario.faults:
@@ -265,10 +230,11 @@ def _summarize_entry(entry: dict) -> dict:
     }
 
 
-def retry_request(send_request: Callable[[], dict]) -> dict:
+def retry_request(send_request: Callable[[], dict | None]) -> dict:
     while True:
         try:
-            return send_request()
+            if (response := send_request()) is not None:
+                return response
         except HttpStatusError as error:
             if error.status_code not in (404, 503):
                 raise

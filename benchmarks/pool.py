@@ -1,9 +1,14 @@
 """The processes that run a host's site drivers, one per core at most. They exit when their pipe closes."""
 
+import contextlib
+import functools
 import multiprocessing
 import os
+import subprocess
+import sys
 import threading
 import traceback
+from collections.abc import Iterator
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Self
@@ -25,9 +30,10 @@ class DriverPool:
         self._pipes, self._processes = [], []
         for index in range(process_count):
             pipe, child_pipe = context.Pipe()
-            arguments = (child_pipe, scenario, sites[index::process_count], cluster.model_size)
+            arguments = (child_pipe, scenario, sites[index::process_count])
             process = context.Process(target=_run_drivers, args=arguments, daemon=True)
-            process.start()
+            with _prefer_client_of(scenario.program):
+                process.start()
             child_pipe.close()
             self._pipes.append(pipe)
             self._processes.append(process)
@@ -59,7 +65,24 @@ class DriverPool:
         return sum(read_cpu_seconds(process.pid) for process in self._processes)
 
 
-def _run_drivers(pipe: Connection, scenario: Scenario, sites: list[tuple], model_size: int) -> None:
+@contextlib.contextmanager
+def _prefer_client_of(program: Path | None) -> Iterator[None]:
+    """Make spawned processes, which inherit `sys.path`, import `swarmledger` from the installation of `program`."""
+    directories = [] if program is None else [_find_package_directory(program)]
+    sys.path[:0] = directories
+    try:
+        yield
+    finally:
+        del sys.path[: len(directories)]
+
+
+@functools.cache
+def _find_package_directory(program: Path) -> str:
+    command = [program.with_name("python"), "-c", "import swarmledger; print(swarmledger.__file__)"]
+    return str(Path(subprocess.check_output(command, text=True).strip()).parents[1])
+
+
+def _run_drivers(pipe: Connection, scenario: Scenario, sites: list[tuple]) -> None:
     schedule, variants, send_lock = Schedule(), SharedVariants(), threading.Lock()
 
     def send_event(event: dict) -> None:
@@ -70,7 +93,7 @@ def _run_drivers(pipe: Connection, scenario: Scenario, sites: list[tuple], model
         try:
             if namespace:
                 namespace.enter()
-            SiteDriver(scenario, site_index, site_directory, model_size, schedule, variants, send_event).run_rounds()
+            SiteDriver(scenario, site_index, site_directory, schedule, variants, send_event).run_rounds()
         except Exception:
             send_event({"type": "error", "site": site_index, "traceback": traceback.format_exc()})
 

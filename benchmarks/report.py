@@ -206,13 +206,7 @@ class Report:
         description = {
             "commit_seconds": commit_time - origin_time,
             **_describe_values("adoption_seconds", [event["end_time"] - origin_time for event in adoptions], "last"),
-            **_describe_values(
-                "first_byte_seconds", [event["first_byte_time"] - origin_time for event in adoptions], "last"
-            ),
             **_describe_values("submit_seconds", [event["end_time"] - event["start_time"] for event in submissions]),
-            **_describe_values(
-                "download_seconds", [event["end_time"] - event["first_byte_time"] for event in adoptions]
-            ),
             "adopting_sites": len(adoptions),
         }
         if rates_mbit := self._scenario.link_mbit:

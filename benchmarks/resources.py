@@ -15,6 +15,7 @@ import psutil
 
 _MIN_SAMPLING_INTERVAL_SECONDS = 0.05
 _SAMPLING_SECONDS_PER_PROCESS = 0.001
+_STAT_BLOCK_BYTES = 512
 _TCP_ESTABLISHED = "01"
 
 
@@ -36,9 +37,12 @@ class MemorySampler:
         self._thread.join()
 
     def collect_peaks(self) -> dict[int, int]:
-        """Return each process's peak in bytes since the previous call."""
+        """Return each process's peak in bytes since the previous call, plus the shared memory that it holds now."""
         self._sample_processes()
         peaks, self._peak_bytes = self._peak_bytes, {}
+        for key, process_id in self._get_process_ids().items():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, KeyError):
+                peaks[key] += read_shared_memory_bytes(process_id)
         return peaks
 
     def _sample_until_stopped(self) -> None:
@@ -56,6 +60,17 @@ class MemorySampler:
 def read_anonymous_bytes(process_id: int) -> int:
     _, resident_pages, shared_pages, *_ = Path(f"/proc/{process_id}/statm").read_bytes().split()
     return (int(resident_pages) - int(shared_pages)) * os.sysconf("SC_PAGE_SIZE")
+
+
+def read_shared_memory_bytes(process_id: int) -> int:
+    """Return the allocated size of the process's memory files, which its RSS omits unless it maps them."""
+    byte_counts = {}
+    for descriptor in os.scandir(f"/proc/{process_id}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(descriptor).startswith("/memfd:"):
+                status = descriptor.stat()
+                byte_counts[status.st_ino] = status.st_blocks * _STAT_BLOCK_BYTES
+    return sum(byte_counts.values())
 
 
 def is_running(process: psutil.Process) -> bool:

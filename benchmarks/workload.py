@@ -2,8 +2,8 @@
 
 An update is its base model plus Gaussian noise. Each block's noise is a slice of one pool, at an offset derived from
 (round, variant, block), so any process can regenerate any block of any update with one addition. A site's variant is
-its index. With `shares_variants`, each block of a site's update comes from one of a few variants instead: updates still
-differ, and a process that drives many sites needs only a few model-sized buffers.
+its index. With `shares_variants`, each tensor of a site's update comes from one of a few variants instead: updates
+still differ, and a process that drives many sites needs only a few model-sized buffers.
 """
 
 import functools
@@ -25,6 +25,8 @@ SHARED_VARIANT_COUNT = 4
 WEIGHT_SCALE = 0.02
 _POOL_LENGTH = 2**22
 _LAYER_COUNT = 12
+
+Weights = dict[str, np.ndarray]
 
 
 def get_site_index(site_name: str) -> int:
@@ -72,36 +74,39 @@ class Workload:
     def write_initial_model(self, path: Path) -> None:
         values = np.random.default_rng([self.seed, 0]).standard_normal(self.parameter_count, np.float32)
         values *= np.float32(WEIGHT_SCALE)
-        save_file({name: values[begin:end].reshape(shape) for name, begin, end, shape in self._tensors}, path)
+        save_file(self.view_tensors(values), path)
 
-    def view_values(self, model_file: np.ndarray) -> np.ndarray:
-        """Return the data section of a model file as one flat array."""
-        return model_file[-4 * self.parameter_count :].view(np.float32)
+    def allocate_values(self) -> np.ndarray:
+        return np.empty(self.parameter_count, np.float32)
 
-    def view_block(self, model_file: np.ndarray, block_index: int) -> np.ndarray:
-        return self.view_values(model_file)[block_index * BLOCK_LENGTH : (block_index + 1) * BLOCK_LENGTH]
+    def view_tensors(self, values: np.ndarray) -> Weights:
+        return {name: values[begin:end].reshape(shape) for name, begin, end, shape in self._tensors}
 
-    def fill_variant(self, base_file: np.ndarray, round_number: int, variant: int, output_file: np.ndarray) -> None:
-        header_size = len(base_file) - 4 * self.parameter_count
-        output_file[:header_size] = base_file[:header_size]
+    def copy_block(self, weights: Weights, block_index: int) -> np.ndarray:
+        offset = block_index * BLOCK_LENGTH
+        parts = [
+            weights[name].reshape(-1)[max(0, offset - begin) : max(0, offset + BLOCK_LENGTH - begin)]
+            for name, begin, _, _ in self._tensors
+        ]
+        return np.concatenate(parts)
+
+    def fill_variant(self, base: Weights, round_number: int, variant: int, output_values: np.ndarray) -> None:
+        np.concatenate([base[name].reshape(-1) for name, _, _, _ in self._tensors], out=output_values)
         for block_index in range(self.block_count):
-            base = self.view_block(base_file, block_index)
-            noise = self.get_noise(round_number, variant, block_index, len(base))
-            np.add(base, noise, out=self.view_block(output_file, block_index))
+            block = output_values[block_index * BLOCK_LENGTH : (block_index + 1) * BLOCK_LENGTH]
+            block += self.get_noise(round_number, variant, block_index, len(block))
 
-    def assemble_update(self, variant_files: list[np.ndarray], round_number: int, site_index: int) -> list[memoryview]:
-        """Return a site's update file as views of the shared variants."""
-        parts = [variant_files[0][: -4 * self.parameter_count].data]
-        for block_index in range(self.block_count):
-            variant_file = variant_files[self._select_variant(round_number, site_index, block_index)]
-            parts.append(self.view_block(variant_file, block_index).view(np.uint8).data)
-        return parts
+    def assemble_update(self, variants: list[np.ndarray], round_number: int, site_index: int) -> Weights:
+        """Return a site's update as views of the shared variants."""
+        return {
+            name: variants[self._select_variant(round_number, site_index, name)][begin:end].reshape(shape)
+            for name, begin, end, shape in self._tensors
+        }
 
     def merge_block(self, base: np.ndarray, block_index: int, entry: dict) -> np.ndarray:
         """Return one block of the model that the updates listed in `entry` must produce."""
         site_indices = [get_site_index(update["member"]) for update in entry["updates"]]
-        variants = [self._select_variant(entry["round"], site_index, block_index) for site_index in site_indices]
-        noises = [self.get_noise(entry["round"], variant, block_index, len(base)) for variant in variants]
+        noises = [self._get_site_noise(entry["round"], index, block_index, len(base)) for index in site_indices]
         offset, merged = block_index * BLOCK_LENGTH, np.empty_like(base)
         if entry.get("ring_scale") and entry["updates"]:
             for run in self._runs[block_index]:
@@ -119,10 +124,20 @@ class Workload:
                 merged[part] = merge_slice(entry, base[part], updates, offset + part.start, len(shape))
         return merged
 
-    def _select_variant(self, round_number: int, site_index: int, block_index: int) -> int:
+    def _get_site_noise(self, round_number: int, site_index: int, block_index: int, length: int) -> np.ndarray:
         if not self.shares_variants:
-            return site_index
-        return self._derive_integer("variant", round_number, site_index, block_index) % SHARED_VARIANT_COUNT
+            return self.get_noise(round_number, site_index, block_index, length)
+        offset = block_index * BLOCK_LENGTH
+        parts = []
+        for name, begin, end, _ in self._tensors:
+            if max(begin, offset) < min(end, offset + length):
+                variant = self._select_variant(round_number, site_index, name)
+                noise = self.get_noise(round_number, variant, block_index, length)
+                parts.append(noise[max(0, begin - offset) : end - offset])
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+    def _select_variant(self, round_number: int, site_index: int, tensor_name: str) -> int:
+        return self._derive_integer("variant", round_number, site_index, tensor_name) % SHARED_VARIANT_COUNT
 
     def get_noise(self, round_number: int, variant: int, block_index: int, length: int) -> np.ndarray:
         offset = self._derive_integer("noise", round_number, variant, block_index) % _POOL_LENGTH

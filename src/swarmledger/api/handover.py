@@ -87,7 +87,9 @@ class Channel:
             return b""
         try:
             message = self._stream.recv(channels.BLOCK_LENGTH.size + 1)
-            (byte_count,) = channels.BLOCK_LENGTH.unpack(message) if len(message) == channels.BLOCK_LENGTH.size else (0,)
+            (byte_count,) = (
+                channels.BLOCK_LENGTH.unpack(message) if len(message) == channels.BLOCK_LENGTH.size else (0,)
+            )
             if not 0 < byte_count <= min(self._slot_bytes, self._remaining_byte_count):
                 return None
             block = os.pread(self._ring, byte_count, self._slot_index * self._slot_bytes)

@@ -87,7 +87,13 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
         *evaluations.READ_ROUTES,
         *governance.READ_ROUTES,
     ]
-    full_routes = [*rounds.FULL_ROUTES, *evaluations.FULL_ROUTES, *trainer.FULL_ROUTES, *handover.FULL_ROUTES, *governance.FULL_ROUTES]
+    full_routes = [
+        *rounds.FULL_ROUTES,
+        *evaluations.FULL_ROUTES,
+        *trainer.FULL_ROUTES,
+        *handover.FULL_ROUTES,
+        *governance.FULL_ROUTES,
+    ]
     public_handlers = {route.handler for route in public_routes}
     full_handlers = {route.handler for route in full_routes}
 

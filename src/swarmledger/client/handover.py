@@ -13,8 +13,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from swarmledger import channels
 
 _RECONNECT_SECONDS = 60.0
@@ -34,8 +32,8 @@ class Channel:
             self._stream.connect(address)
         self._stream.send(channel_id.encode())
         with self.receive_descriptor() as descriptor:
-            ring = mmap.mmap(descriptor, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-        self._slots = np.frombuffer(ring, np.uint8).reshape(channels.SLOT_COUNT, -1)
+            self._ring = memoryview(mmap.mmap(descriptor, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE))
+        self._slot_bytes = len(self._ring) // channels.SLOT_COUNT
 
     @property
     def is_usable(self) -> bool:
@@ -57,7 +55,6 @@ class Channel:
 
         The header, which is the first part, has blocks of its own, so that no chunk spans two blocks.
         """
-        slot_bytes = self._slots.shape[1]
         poller = select.poll()
         for stream in (self._stream, request):
             poller.register(stream, select.POLLIN)
@@ -69,7 +66,7 @@ class Channel:
 
         filled_slot_count = 0
         for section in (parts[:1], parts[1:]):
-            for block in _split_blocks(section, slot_bytes):
+            for block in _split_blocks(section, self._slot_bytes):
                 if filled_slot_count < channels.SLOT_COUNT:
                     filled_slot_count += 1
                 elif not wait_for_slot():
@@ -79,20 +76,16 @@ class Channel:
             filled_slot_count -= 1
 
     def _send_block(self, pieces: list[memoryview]) -> None:
-        byte_count = 0
+        offset = self._slot_index * self._slot_bytes
         for piece in pieces:
-            # NumPy copies without the GIL.
-            self._slots[self._slot_index, byte_count : byte_count + len(piece)] = np.frombuffer(piece, np.uint8)
-            byte_count += len(piece)
-        self._stream.send(channels.BLOCK_LENGTH.pack(byte_count))
+            self._ring[offset : offset + len(piece)] = piece
+            offset += len(piece)
+        self._stream.send(channels.BLOCK_LENGTH.pack(sum(map(len, pieces))))
         self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
 
 
 class ChannelPool:
-    """Keeps one idle channel, so that its pages are ready for the next transfer. Threads can share an instance.
-
-    `request_channel` returns the response of POST /v1/trainer/channels, or raises ConnectionRefusedError.
-    """
+    """Keeps one idle channel, so that its pages are ready for the next transfer. Threads can share an instance."""
 
     def __init__(self, site_directory: Path | None) -> None:
         self.failure = ""
@@ -106,7 +99,10 @@ class ChannelPool:
         return ChannelPool, (self._site_directory,)
 
     def take_channel(self, request_channel: Callable[[], dict[str, str]]) -> Channel | None:
-        """Return None if the peer is on another machine, or its socket is out of this process's reach."""
+        """Return None if the peer is on another machine, or its socket is out of this process's reach.
+
+        `request_channel` returns the response of POST /v1/trainer/channels, or raises ConnectionRefusedError.
+        """
         with contextlib.suppress(IndexError):
             if (channel := self._idle_channels.pop()).is_usable:
                 return channel

@@ -84,7 +84,9 @@ def _request_model(connection: ApiConnection, channel: Channel | None, round_num
         else:
             header, data, actual_hash = _read_stream(response, response.length)
             if actual_hash != model_hash:
-                raise PeerUnreachableError(f"the model of round {round_number} has hash {actual_hash}, not {model_hash}")
+                raise PeerUnreachableError(
+                    f"the model of round {round_number} has hash {actual_hash}, not {model_hash}"
+                )
             layout = _parse_layout(header)
     return Model(round_number, model_hash, _view_tensors(layout, data), layout)
 
