@@ -139,6 +139,9 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_body(200, body, {"X-Model-Hash": hash_bytes(model)}, -3 if fault == "truncate" else None)
 
     def do_POST(self):
+        if self.path == "/v1/trainer/channels":
+            self.send_refusal(503, "no_channel")
+            return
         self.server.peer.trainer_requests.append(self.path.rpartition("/")[2])
         self.send_json({})
 
