@@ -36,14 +36,15 @@ class Workload:
         values = self.pool[offset : offset + self.parameter_count] * np.float32(generator.uniform(0.5, 2))
         if update_seed >= FIRST_OUTLIER_SEED:
             values *= np.float32(_OUTLIER_SCALE)
-        split_index = self.parameter_count // 10 + 1
+        matrix_size = 2 * (9 * self.parameter_count // 20)
+        split_index = self.parameter_count - matrix_size
         return {
             "encoder.bias": values[:split_index],
-            "decoder.weight": values[None, split_index:],
+            "decoder.weight": values[split_index:].reshape(2, -1),
             "float64": generator.standard_normal((7, 11)),
             "float16": generator.standard_normal((3, 43)).astype(np.float16),
             # Releases of ml_dtypes round float64 differently, and the analysis must regenerate the same bytes.
-            "bfloat16": round_to_dtype(generator.standard_normal((131, 1)), np.dtype(ml_dtypes.bfloat16)),
+            "bfloat16": round_to_dtype(generator.standard_normal((131, 2)), np.dtype(ml_dtypes.bfloat16)),
             "batch_count": np.array(generator.integers(2**40), dtype=np.int64),
             "mask": generator.random(33) < 0.05,
         }
@@ -52,9 +53,8 @@ class Workload:
         """Return the request body. A `kind` that names a defect of the body has that defect."""
         tensors = self.generate_tensors(update_seed)
         if kind == "non_finite":
-            tensors["decoder.weight"][0, update_seed % tensors["decoder.weight"].size] = (np.nan, np.inf)[
-                update_seed % 2
-            ]
+            matrix = tensors["decoder.weight"]
+            matrix.flat[update_seed % matrix.size] = (np.nan, np.inf)[update_seed % 2]
         elif kind == "wrong_shape":
             tensors["float64"] = tensors["float64"].reshape(11, 7)
         elif kind == "missing_tensor":

@@ -30,6 +30,7 @@ def describe_encoding(entry: dict[str, Any]) -> str:
 
 
 def reads_base_model(entry: dict[str, Any]) -> bool:
+    """Return whether the floats depend on the previous model. The vote on `mask` always does."""
     return entry["merge"] == "clipped_mean" or describe_encoding(entry) != "lossless"
 
 
@@ -198,10 +199,19 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
             compare_hash(entry, hash_model(model))
             entries.append(entry)
     else:
+        # The masks are cheap to recompute in order, so that the other tensors can be sampled and run in parallel.
+        masks, bases = {hash_model(initial_model): initial_model["mask"]}, {}
+        for entry in entries:
+            if (mask := masks.get(timeline.entries[entry["round"] - 1]["model_hash"])) is None:
+                report.coverage["merges not recomputed for lack of the base model"] += 1
+                continue
+            bases[entry["round"]] = initial_model | {"mask": mask}
+            masks[entry["model_hash"]] = recompute_model(entry, {"mask": mask})["mask"]
+        entries = [entry for entry in entries if entry["round"] in bases]
         if merge_limit is not None and merge_limit < len(entries):
             entries = [entries[(index + 1) * len(entries) // merge_limit - 1] for index in range(merge_limit)]
         with ThreadPoolExecutor(job_count) as executor:
-            hashes = executor.map(lambda entry: hash_model(recompute_model(entry, initial_model)), entries)
+            hashes = executor.map(lambda entry: hash_model(recompute_model(entry, bases[entry["round"]])), entries)
             for entry, expected_hash in zip(entries, hashes, strict=True):
                 compare_hash(entry, expected_hash)
     report.coverage["merges recomputed"] = len(entries)
