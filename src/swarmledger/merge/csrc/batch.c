@@ -1,0 +1,151 @@
+/* The Python module `_batch`: each function processes many buffers and releases the GIL once.
+ *
+ * Taking the GIL back often makes two threads sleep, which costs as much as reading or hashing a chunk.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <errno.h>
+#include <unistd.h>
+
+#include "batch.h"
+
+#ifdef HAS_VECTOR_KERNELS
+#include <cpuid.h>
+#endif
+
+/* A buffer, and for I/O its position in the file. */
+typedef struct {
+    Py_buffer buffer;
+    long long offset;
+    size_t transferred_size;
+} Range;
+
+typedef struct {
+    Range *ranges;
+    Py_ssize_t count;
+} RangeList;
+
+static void release_ranges(RangeList *list) {
+    while (list->count) PyBuffer_Release(&list->ranges[--list->count].buffer);
+    PyMem_Free(list->ranges);
+}
+
+/* Parses each item of `tuple` with `format`, which has a buffer and optionally an offset. The caller releases `list`
+ * even after a failure.
+ */
+static int parse_ranges(RangeList *list, PyObject *tuple, const char *format) {
+    list->ranges = PyMem_Calloc(PyTuple_GET_SIZE(tuple), sizeof(Range));
+    if (!list->ranges) return !!PyErr_NoMemory();
+    for (; list->count < PyTuple_GET_SIZE(tuple); list->count++) {
+        Range *range = &list->ranges[list->count];
+        if (!PyArg_Parse(PyTuple_GET_ITEM(tuple, list->count), format, &range->buffer, &range->offset)) return 0;
+    }
+    return 1;
+}
+
+/* Returns the error number, or 0. A read may end early, at the end of the file. */
+static int transfer_range(int descriptor, Range *range, int is_write) {
+    while (range->transferred_size < (size_t)range->buffer.len) {
+        uint8_t *data = (uint8_t *)range->buffer.buf + range->transferred_size;
+        size_t size = range->buffer.len - range->transferred_size;
+        off_t offset = range->offset + range->transferred_size;
+        ssize_t result = is_write ? pwrite(descriptor, data, size, offset) : pread(descriptor, data, size, offset);
+        if (result < 0 && errno != EINTR) return errno;
+        if (result == 0) return is_write ? EIO : 0;
+        range->transferred_size += result > 0 ? result : 0;
+    }
+    return 0;
+}
+
+/* Takes a descriptor and a tuple of (buffer, offset). Returns the list of the transferred sizes. */
+static PyObject *transfer_ranges(PyObject *arguments, int is_write) {
+    PyObject *tuple, *sizes = NULL;
+    RangeList list = {0};
+    int descriptor, error = 0;
+    if (!PyArg_ParseTuple(arguments, "iO!", &descriptor, &PyTuple_Type, &tuple)) return NULL;
+    if (parse_ranges(&list, tuple, is_write ? "(y*L)" : "(w*L)")) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t i = 0; i < list.count && !error; i++)
+            error = transfer_range(descriptor, &list.ranges[i], is_write);
+        Py_END_ALLOW_THREADS
+        errno = error;
+        sizes = error ? PyErr_SetFromErrno(PyExc_OSError) : PyList_New(list.count);
+    }
+    for (Py_ssize_t i = 0; sizes && i < list.count; i++) {
+        PyObject *size = PyLong_FromSize_t(list.ranges[i].transferred_size);
+        if (size) PyList_SET_ITEM(sizes, i, size);
+        else Py_CLEAR(sizes);
+    }
+    release_ranges(&list);
+    return sizes;
+}
+
+static PyObject *call_read_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, 0); }
+
+static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, 1); }
+
+static PyMethodDef methods[] = {
+    {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
+    {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
+    {NULL},
+};
+
+#ifdef HAS_VECTOR_KERNELS
+/* Takes a tuple of buffers. Returns their concatenated digests. */
+static PyObject *call_compute_digests(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *digests = NULL;
+    RangeList list = {0};
+    uint8_t *work_space = NULL;
+    if (!PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple)) return NULL;
+    if (parse_ranges(&list, tuple, "y*")) {
+        Py_ssize_t max_size = 0;
+        for (Py_ssize_t i = 0; i < list.count; i++) max_size = Py_MAX(max_size, list.ranges[i].buffer.len);
+        work_space = PyMem_Malloc(get_digest_work_size(max_size));
+        digests = work_space ? PyBytes_FromStringAndSize(NULL, DIGEST_BYTES * list.count) : PyErr_NoMemory();
+    }
+    if (digests) {
+        uint8_t *output = (uint8_t *)PyBytes_AS_STRING(digests);
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t i = 0; i < list.count; i++)
+            compute_digest(output + DIGEST_BYTES * i, list.ranges[i].buffer.buf, list.ranges[i].buffer.len, work_space);
+        Py_END_ALLOW_THREADS
+    }
+    PyMem_Free(work_space);
+    release_ranges(&list);
+    return digests;
+}
+
+/* Takes a payload, its chunk index, the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
+static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
+    Py_buffer payload, seeds, is_added;
+    unsigned int chunk_index;
+    if (!PyArg_ParseTuple(arguments, "w*Iy*y*", &payload, &chunk_index, &seeds, &is_added)) return NULL;
+    int is_valid = payload.len % PAYLOAD_LANE_BYTES == 0 && payload.len <= INT32_MAX &&
+                   seeds.len == SEED_BYTES * is_added.len;
+    Py_BEGIN_ALLOW_THREADS
+    if (is_valid) add_keystreams(payload.buf, payload.len, chunk_index, seeds.buf, is_added.buf, is_added.len);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&payload), PyBuffer_Release(&seeds), PyBuffer_Release(&is_added);
+    return is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the payload or the seeds have a wrong size");
+}
+
+static PyMethodDef vector_methods[] = {
+    {"compute_digests", call_compute_digests, METH_VARARGS, NULL},
+    {"add_keystreams", call_add_keystreams, METH_VARARGS, NULL},
+    {NULL},
+};
+#endif
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_batch", NULL, -1, methods};
+
+/* The module has the vector kernels only if this CPU can run them. */
+PyMODINIT_FUNC PyInit__batch(void) {
+    PyObject *module = PyModule_Create(&definition);
+#ifdef HAS_VECTOR_KERNELS
+    int has_avx512 = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl");
+    unsigned int eax, ebx, ecx, edx;
+    int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
+    if (module && has_avx512 && has_vaes && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
+#endif
+    return module;
+}
