@@ -3,6 +3,7 @@
 A random schedule corrupts no message and interleaves no thread, so tests/simulator/test_guards.py catches these.
 """
 
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -10,8 +11,9 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.peer.driver import Driver
 from swarmledger.round import inputs
 from swarmledger.round.aggregation import PlainAggregation
+from swarmledger.storage.extents import ExtentAllocator
+from swarmledger.storage.scratch import ChunkHandle, Scratch
 from swarmledger.transfer import decoding
-from swarmledger.transfer.chunks import ChunkSet
 
 
 class _AnyDigest(bytes):
@@ -27,19 +29,32 @@ def _replace_attribute(owner: object, name: str, value: object) -> None:
 
 
 def delete_input_digest_check() -> None:
-    _replace_attribute(inputs, "hash_chunk", lambda data: _AnyDigest())
+    _replace_attribute(inputs, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
 
 
 def delete_download_digest_check() -> None:
-    _replace_attribute(decoding, "hash_chunk", lambda data: _AnyDigest())
+    _replace_attribute(decoding, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
 
 
 def delete_update_origin_check() -> None:
     _replace_attribute(inputs.Inputs, "_check_origin", lambda *arguments: None)
 
 
-def delete_reused_buffer_check() -> None:
-    _replace_attribute(ChunkSet, "check_usable", lambda chunks: None)
+def delete_buffer_reference_count() -> None:
+    """Free a chunk's space with its handle, although a reader may still have a view of it."""
+    free_chunks = Scratch.free_chunks
+    finalizers: dict[int, Callable[[], None]] = {}
+
+    def record_owner(allocator: ExtentAllocator, owner: object, offset: int, byte_count: int) -> None:
+        finalizers[id(owner)] = functools.partial(allocator.free_extent, offset, byte_count)
+
+    def free_at_once(scratch: Scratch, handles: list[ChunkHandle]) -> None:
+        for chunk in map(scratch.get_chunk, handles):
+            finalizers.pop(id(chunk.obj if isinstance(chunk, memoryview) else chunk))()
+        free_chunks(scratch, handles)
+
+    _replace_attribute(ExtentAllocator, "free_with_owner", record_owner)
+    _replace_attribute(Scratch, "free_chunks", free_at_once)
 
 
 def delete_merge_before_the_seal() -> None:
@@ -61,7 +76,7 @@ DELETED_GUARDS: dict[str, Callable[[], None]] = {
     "no_input_digest_check": delete_input_digest_check,
     "no_download_digest_check": delete_download_digest_check,
     "no_update_origin_check": delete_update_origin_check,
-    "no_reused_buffer_check": delete_reused_buffer_check,
+    "no_buffer_reference_count": delete_buffer_reference_count,
     "no_merge_before_the_seal": delete_merge_before_the_seal,
     "no_pin_before_a_vote": delete_pin_before_a_vote,
 }

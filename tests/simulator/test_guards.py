@@ -9,6 +9,7 @@ from simulator.loop import Violation
 from swarmledger.protocol.messages import ModelChunkRequest, RoundChunkRequest
 from swarmledger.replica.actions import Write
 from swarmledger.round.reduce import PlainReducer
+from swarmledger.transfer.chunks import EncodedChunk
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -77,22 +78,27 @@ async def check_updates_are_not_passed_on(study):
             check_guard(False, f"the owner served an update that was requested {description} it pulled it")
 
 
-async def check_released_input_is_not_merged(study):
-    """The event loop releases an input while a worker thread merges its chunk."""
+async def check_released_input_keeps_its_bytes(study):
+    """The event loop releases an input, and stores other chunks, while a worker thread merges that input."""
     await wait_for_more_rounds(study, 1)
-    combine_sums = PlainReducer.combine_sums
-    overwritten_chunks = []
+    sum_inputs = PlainReducer.sum_inputs
+    comparisons = []
 
-    def release_and_combine(reducer, index, *arguments):
-        if not overwritten_chunks:
-            reducer._inputs.get_chunks(reducer.merge.updates[0].update_id).release_chunks()
-            overwritten_chunks.append((reducer.merge.difference.chunks, index))
-        return combine_sums(reducer, index, *arguments)
+    def release_and_sum(reducer, index, inputs, base):
+        if not comparisons:
+            expected_inputs = [bytes(data) for data in inputs]
+            for update in reducer.merge.updates:
+                if update.update_id in reducer._inputs._fetched_ids:
+                    reducer._inputs.get_chunks(update.update_id).release_chunks()
+            other_chunk = EncodedChunk(b"\xff" * max(map(len, inputs)), b"")
+            reducer._inputs.get_chunks(b"other").store_chunks(dict.fromkeys(range(len(inputs)), other_chunk))
+            comparisons.append([bytes(data) for data in inputs] == expected_inputs)
+            return sum_inputs(reducer, index, expected_inputs, base)
+        return sum_inputs(reducer, index, inputs, base)
 
-    PlainReducer.combine_sums = release_and_combine
-    await wait_until(study, lambda: overwritten_chunks, "a merge")
-    ((merged_chunks, index),) = overwritten_chunks
-    check_guard(index not in merged_chunks, "a chunk was merged from a released buffer")
+    PlainReducer.sum_inputs = release_and_sum
+    await wait_until(study, lambda: comparisons, "a merge")
+    check_guard(comparisons[0], "an input was overwritten while it was merged")
 
 
 async def check_merge_precedes_the_seal(study):
@@ -136,7 +142,7 @@ SCENARIOS = {
     "no_input_digest_check": check_input_digests,
     "no_download_digest_check": check_download_digests,
     "no_update_origin_check": check_updates_are_not_passed_on,
-    "no_reused_buffer_check": check_released_input_is_not_merged,
+    "no_buffer_reference_count": check_released_input_keeps_its_bytes,
     "no_merge_before_the_seal": check_merge_precedes_the_seal,
     "no_pin_before_a_vote": check_voted_model_is_pinned,
 }

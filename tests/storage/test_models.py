@@ -75,7 +75,7 @@ def test_chunks_that_are_kept_after_a_failed_fsync_become_durable(files):
 
 
 @pytest.mark.parametrize("indices", [[4, 0, 1, 3], [2], [0, 1, 2, 3, 4]])
-def test_coalesced_reads_and_writes_equal_those_of_single_chunks(files, indices):
+def test_batched_reads_and_writes_equal_those_of_single_chunks(files, indices):
     model, content = files.open_model(MODEL_HASH), files.open_partial("copy")
     chunks = model.read_chunk_set(indices)
     assert chunks == {index: model.read_chunks(index) for index in indices}

@@ -59,7 +59,7 @@ async def get_model(request: web.Request) -> web.StreamResponse:
     if CHANNEL_HEADER not in request.headers or not isinstance(model.content.file, LocalFile):
         return await _stream_model(request, model)
     with request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel:
-        channel.send_file(model.content.file._descriptor)
+        channel.send_file(model.content.file.descriptor)
     headers = {"X-Model-Hash": model.model_hash.hex(), HEADER_DIGEST_HEADER: hash_chunk(peer.layout.header).hex()}
     return web.Response(body=model.manifest, headers=headers)
 

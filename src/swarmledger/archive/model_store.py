@@ -22,6 +22,7 @@ from swarmledger.merge.manifest import hash_manifest
 from swarmledger.protocol.messages import ModelId
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.differences import DifferenceWriter
+from swarmledger.storage.disk import File
 from swarmledger.storage.models import (
     ChunkFile,
     CorruptModelError,
@@ -95,6 +96,11 @@ class ModelStore:
     def list_current_hashes(self) -> tuple[bytes, ...]:
         """Return the verified models that other peers may need for the open round."""
         return tuple(value for value in self._open_models if value == self._newest_hash or value in self._pinned_rounds)
+
+    def list_superseded_files(self) -> list[File]:
+        """Return the files of the open models that the open round does not need."""
+        current_hashes = self.list_current_hashes()
+        return [model.content.file for key, (model, _) in self._open_models.items() if key not in current_hashes]
 
     async def open_model(self, model_hash: bytes) -> StoredModel:
         """Return a held model, verifying it on first use, or raise CorruptModelError."""

@@ -1,4 +1,4 @@
-"""The optional native module, built from csrc/. Without it, NumPy gives the same models, more slowly."""
+"""The optional native modules, built from csrc/. Without them, libraries give the same models, more slowly."""
 
 import importlib.util
 from typing import TypeAlias
@@ -9,7 +9,14 @@ IS_AVAILABLE = importlib.util.find_spec("swarmledger.merge._native") is not None
 if IS_AVAILABLE:
     from swarmledger.merge import _native as kernels
 
-__all__ = ["IS_AVAILABLE", "KERNEL_TYPES", "KernelInputs", "kernels"]
+HAS_BATCH_IO = importlib.util.find_spec("swarmledger.merge._batch") is not None
+if HAS_BATCH_IO:
+    from swarmledger.merge import _batch as batch
+
+# The digests and the keystreams of `batch` need AVX-512 with VAES.
+HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "compute_digests")
+
+__all__ = ["HAS_BATCH_IO", "HAS_BATCH_KERNELS", "IS_AVAILABLE", "KERNEL_TYPES", "KernelInputs", "batch", "kernels"]
 
 # A kernel's element type is an index into this tuple.
 KERNEL_TYPES = ("F64", "F32", "BF16", "F16", "I32", "I16", "I8")

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+from collections.abc import Mapping
 
 from swarmledger import tuning
 from swarmledger.archive.model_server import ModelServer
@@ -31,20 +32,20 @@ class Difference:
     model_hash: bytes | None = None
     """Set once the merged model is stored."""
 
-    def keep_chunk(self, index: int, chunk: EncodedChunk) -> None:
-        """Keep a quantized chunk, which cannot be computed from the two models. Failing to costs only traffic.
+    def keep_chunks(self, chunks: Mapping[int, EncodedChunk]) -> None:
+        """Keep the quantized chunks, which cannot be computed from the two models. Failing to costs only traffic.
 
         The difference file gets a chunk in any encoding, and then also serves the quantized one.
         """
         writer = self.writer
-        offset = writer.add_chunk(index, chunk.data, chunk.encoding, chunk.digest) if writer else None
-        if chunk.encoding in ("", "lossless"):
-            return
+        offsets = writer.add_chunks(chunks) if writer else {}
+        quantized = {index: chunk for index, chunk in chunks.items() if chunk.encoding not in ("", "lossless")}
+        written = {index: quantized.pop(index) for index in offsets if index in quantized}
         with contextlib.suppress(OSError, ScratchReleasedError):
-            if writer is None or offset is None:
-                self.chunks.store_chunk(index, chunk, is_rarely_read=True)
-            else:
-                self.chunks.share_chunk(index, chunk, writer.file, offset)
+            if writer and written:
+                self.chunks.share_chunks(written, writer.file, offsets)
+            if quantized:
+                self.chunks.store_chunks(quantized, is_rarely_read=True)
 
     def set_model_hash(self, model_hash: bytes) -> None:
         self.model_hash = model_hash

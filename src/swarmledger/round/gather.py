@@ -73,12 +73,14 @@ class _MergePlan:
         if source == self._services.signer.key:
             if not await difference.chunks.wait_for_chunks(indices, None):
                 raise RpcError(f"this peer has not merged the chunks {indices}")
-            chunks = [difference.chunks.load_chunk(index) for index in indices]
+            chunks = await self._services.context.runtime.run_compute(
+                difference.chunks.count_spilled_bytes(indices), lambda: difference.chunks.load_chunks(indices)
+            )
         else:
             model_hash = download.target.model_hash if download.target else b""
             request = ModelChunkRequest(difference.merge_id, model_hash, indices, base.model_hash if base else b"")
             chunks = await self._services.client.fetch_chunks(source, request)
-        byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunk))
+        byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks))
         difference.chunks.changed.notify()
         writer = difference.writer
         if writer and writer.unflushed_bytes >= tuning.WRITEBACK_WINDOW_BYTES and self._writeback_job.is_idle:

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
-from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.protocol.messages import ChunkRequest, ModelChunkRequest, RoundChunkRequest
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import Signal
@@ -150,10 +150,11 @@ class Inputs:
         chunks = await self._client.fetch_chunks(source, request)
 
         def store_chunks() -> None:
-            for index, chunk in zip(indices, chunks, strict=True):
-                if not is_merged and hash_chunk(chunk.data) != chunk.digest:
+            digests = [] if is_merged else hash_chunks([chunk.data for chunk in chunks])
+            for index, chunk, digest in zip(indices, chunks, digests, strict=not is_merged):
+                if digest != chunk.digest:
                     raise RpcError(f"chunk {index} of the object {object_id.hex()} has another digest")
-                fetch_spec.chunks.store_chunk(index, chunk)
+            fetch_spec.chunks.store_chunks(dict(zip(indices, chunks, strict=True)))
 
         byte_count = sum(len(chunk.data) for chunk in chunks)
         await self._runtime.run_compute(0 if self._scratch.has_memory_for(byte_count) else byte_count, store_chunks)

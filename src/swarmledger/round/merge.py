@@ -18,7 +18,7 @@ from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.storage.models import CorruptModelError, StoredModel
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets
 from swarmledger.transfer.scheduler import Priority
 
 ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
@@ -124,18 +124,19 @@ class Merge:
             return list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
 
         def compute_and_store(batch: list[int]) -> None:
-            for index in batch:
-                result = compute(index, [chunks.load_chunk(index).data for chunks in inputs], base.read_chunks(index))
-                for chunks in inputs:
-                    chunks.check_usable()
-                output.store_chunk(index, result)
+            rows = load_chunk_sets(inputs, batch)
+            base_chunks = base.read_chunk_set(batch)
+            results = {}
+            for index, *chunks in zip(batch, *rows, strict=True):
+                results[index] = compute(index, [chunk.data for chunk in chunks], base_chunks[index])
+            output.store_chunks(results)
 
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
         while await self._inputs.changed.wait_until(list_ready_indices):
             batch = list_ready_indices(max_batch_count)
             try:
-                # Use a blocking thread, because the compute thread may have a queue of this peer's gather.
+                # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
                 await self._runtime.run_blocking(functools.partial(compute_and_store, batch))
             except CorruptModelError as error:
                 if error.model_hash in self._store.held:

@@ -17,7 +17,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import hash_chunk, hash_manifest
+from swarmledger.merge.manifest import hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.runtime.pipeline import OrderedConsumer, run_pipeline
@@ -104,17 +104,18 @@ class Submission:
 
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The sums of the distances are exact, so their order has no effect."""
-        for indices in base.content.group_indices(chunks):
-            for index, base_chunk in base.read_chunk_set(indices).items():
-                encoded, squared_distance = self._encode(
-                    index, chunks[index], base_chunk, self.sample_count, self._member_name
-                )
-                self._squared_distances.append(squared_distance)
-                self._squared_matrix_distances.append(
-                    subtract_vector_distance(self._layout, index, chunks[index], base_chunk, squared_distance)
-                )
-                self._digests[index] = hash_chunk(encoded)
-                self.chunks.store_chunk(index, EncodedChunk(encoded, self._digests[index]))
+        encodings = {}
+        for index, base_chunk in base.read_chunk_set(chunks).items():
+            encodings[index], squared_distance = self._encode(
+                index, chunks[index], base_chunk, self.sample_count, self._member_name
+            )
+            self._squared_distances.append(squared_distance)
+            self._squared_matrix_distances.append(
+                subtract_vector_distance(self._layout, index, chunks[index], base_chunk, squared_distance)
+            )
+        digests = dict(zip(encodings, hash_chunks([*encodings.values()]), strict=True))
+        self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in encodings.items()})
+        self._digests.update(digests)
 
     def _create_header(self, request: UpdateRequest) -> UpdateHeader:
         layout = self._layout

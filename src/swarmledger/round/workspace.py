@@ -7,7 +7,8 @@ from typing import NamedTuple
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.disk import Disk, load_page_cache
+from swarmledger.storage.disk import Disk
+from swarmledger.storage.ranges import load_page_cache
 from swarmledger.storage.scratch import Scratch
 
 
@@ -79,11 +80,16 @@ class Workspace:
         for scratch, byte_count in zip(scratches, sizes, strict=True):
             if scratch is not None:
                 await run_blocking(functools.partial(scratch.prepare_space, byte_count))
-        files = [content.file]
+
+        def is_file_current() -> bool:
+            return self.file_name == name
+
+        await run_blocking(
+            functools.partial(load_page_cache, content.file, is_file_current, self._store.list_superseded_files())
+        )
         if difference_capacity_bytes:
-            files.append((await self._store.open_difference(name, difference_capacity_bytes, b"")).file)
-        for file in files:
-            await run_blocking(functools.partial(load_page_cache, file, lambda: self.file_name == name))
+            writer = await self._store.open_difference(name, difference_capacity_bytes, b"")
+            await run_blocking(functools.partial(load_page_cache, writer.file, is_file_current))
 
     def close_round(self, *, was_file_used: bool, has_next_merge: bool) -> None:
         self.input_scratch = self.input_scratch.reuse_buffers()

@@ -8,6 +8,7 @@ import errno
 import functools
 import struct
 import threading
+from collections.abc import Mapping
 from typing import NoReturn
 
 from swarmledger import tuning
@@ -16,6 +17,7 @@ from swarmledger.merge.codecs import create_codec, estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File
+from swarmledger.storage.ranges import write_ranges
 
 _MAGIC = b"swldiff1"
 _PREFIX = struct.Struct("<8s32s")
@@ -40,7 +42,7 @@ def read_base_hash(file: File) -> bytes | None:
 
 
 class DifferenceWriter:
-    """Fills the partial file `name`, whose space is reserved. `add_chunk` is safe to call from several threads."""
+    """Fills the partial file `name`, whose space is reserved. `add_chunks` is safe to call from several threads."""
 
     def __init__(self, name: str, file: File, capacity_bytes: int, layout: ModelLayout, base_hash: bytes) -> None:
         self.name = name
@@ -60,24 +62,27 @@ class DifferenceWriter:
     def unflushed_bytes(self) -> int:
         return self._end_offset - self._writeback_offset
 
-    def add_chunk(self, index: int, data: Buffer, encoding: str, digest: bytes) -> int | None:
-        """Write a chunk whose decoded bytes have `digest`. Return its offset, or None if it was not written."""
+    def add_chunks(self, chunks: Mapping[int, tuple[Buffer, bytes, str]]) -> dict[int, int]:
+        """Write each index's (data, digest of the decoded bytes, encoding). Return the offsets of the written ones."""
+        offsets = {}
         with self._lock:
-            if index in self._records and self._records[index][1] == digest:
-                return None
-            offset = self._end_offset
-            self._end_offset += len(data)
+            for index, (data, digest, _) in chunks.items():
+                if index not in self._records or self._records[index][1] != digest:
+                    offsets[index] = self._end_offset
+                    self._end_offset += len(data)
             if self._end_offset > self._capacity_bytes:
                 self.is_writable = False
         if not self.is_writable:
-            return None
+            return {}
         try:
-            self.file.write(offset, data)
+            write_ranges(self.file, [(offset, chunks[index][0]) for index, offset in offsets.items()])
         except OSError:
             self.is_writable = False
-            return None
-        self._records[index] = _RECORD.pack(offset, len(data), encoding.encode()), digest
-        return offset
+            return {}
+        for index, offset in offsets.items():
+            data, digest, encoding = chunks[index]
+            self._records[index] = _RECORD.pack(offset, len(data), encoding.encode()), digest
+        return offsets
 
     def start_writeback(self) -> None:
         offset = self._writeback_offset

@@ -12,7 +12,6 @@ import os
 import sqlite3
 import tempfile
 import weakref
-from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -28,7 +27,6 @@ _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _LOG_INDEX_STRIDE_BYTES = 4096
 # The index takes 32 KiB, and the file system needs blocks to describe its extents.
 _LOG_INDEX_SPACE_BYTES = 64 * 1024
-_CACHE_LOAD_BYTES = 256 * 1024
 _DIRECTORIES = ("masked", "models", "partial", "scratch")
 
 
@@ -82,42 +80,34 @@ def is_disk_full(error: BaseException) -> bool:
     return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
-def load_page_cache(file: File, should_continue: Callable[[], bool]) -> None:
-    """Read a newly reserved file, which gives it cached pages without any disk I/O."""
-    for offset in range(0, file.get_size(), _CACHE_LOAD_BYTES):
-        if not should_continue():
-            return
-        file.read(offset, _CACHE_LOAD_BYTES)
-
-
 class LocalFile:
     def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
+        self.descriptor = descriptor
         # An explicit close could race with a worker thread, which would then use a reassigned descriptor.
         weakref.finalize(self, os.close, descriptor)
 
     def read(self, offset: int, byte_count: int) -> bytes:
-        return os.pread(self._descriptor, byte_count, offset)
+        return os.pread(self.descriptor, byte_count, offset)
 
     def write(self, offset: int, data: Buffer) -> None:
         view = memoryview(data)
         written_count = 0
         while written_count < len(view):
-            written_count += os.pwrite(self._descriptor, view[written_count:], offset + written_count)
+            written_count += os.pwrite(self.descriptor, view[written_count:], offset + written_count)
 
     def resize(self, byte_count: int) -> None:
         # Allocating first keeps a file from having the full size without the space.
         if byte_count and hasattr(os, "posix_fallocate"):
             try:
-                os.posix_fallocate(self._descriptor, 0, byte_count)
+                os.posix_fallocate(self.descriptor, 0, byte_count)
             except OSError as error:
                 # Some file systems cannot preallocate, and only glibc emulates it.
                 if error.errno not in (errno.EOPNOTSUPP, errno.EINVAL):
                     raise
-        os.ftruncate(self._descriptor, byte_count)
+        os.ftruncate(self.descriptor, byte_count)
 
     def get_size(self) -> int:
-        return os.fstat(self._descriptor).st_size
+        return os.fstat(self.descriptor).st_size
 
     def start_writeback(self, offset: int, byte_count: int) -> None:
         self._sync_range(offset, byte_count, _SYNC_FILE_RANGE_WRITE)
@@ -129,13 +119,18 @@ class LocalFile:
             raise OSError(code, os.strerror(code))
 
     def sync(self) -> None:
-        os.fsync(self._descriptor)
+        os.fsync(self.descriptor)
+
+    def drop_cached_pages(self, offset: int, byte_count: int) -> None:
+        """Free the range's pages that are clean and that no process maps."""
+        if hasattr(os, "posix_fadvise"):
+            os.posix_fadvise(self.descriptor, offset, byte_count, os.POSIX_FADV_DONTNEED)
 
     def _sync_range(self, offset: int, byte_count: int, flags: int) -> int:
         """Return the error number of `sync_file_range`, or 0."""
         if not hasattr(_LIBC, "sync_file_range"):
             return errno.ENOSYS
-        result = _LIBC.sync_file_range(self._descriptor, ctypes.c_int64(offset), ctypes.c_int64(byte_count), flags)
+        result = _LIBC.sync_file_range(self.descriptor, ctypes.c_int64(offset), ctypes.c_int64(byte_count), flags)
         return ctypes.get_errno() if result else 0
 
 

@@ -1,7 +1,9 @@
 """First-fit allocation of byte ranges in a memory mapping or a file. No I/O and no locking."""
 
 import bisect
+import collections
 import math
+import weakref
 
 
 class ExtentAllocator:
@@ -15,9 +17,12 @@ class ExtentAllocator:
         self._capacity_bytes = capacity_bytes
         self._freed: list[tuple[int, int]] = []
         """The start and the end of each free extent below `end_offset`."""
+        self._unowned = collections.deque[tuple[int, int]]()
+        """The extents whose owners were destroyed. That happens in any thread, also while the caller holds its lock."""
 
     def allocate_extent(self, byte_count: int) -> int | None:
         """Return the offset of `byte_count` unused bytes, or None if the capacity has no such range."""
+        self._free_unowned_extents()
         for index, (start, end) in enumerate(self._freed):
             if end - start >= byte_count:
                 self._freed[index : index + 1] = [(start + byte_count, end)] if end - start > byte_count else []
@@ -28,6 +33,14 @@ class ExtentAllocator:
         self.end_offset += byte_count
         self.peak_offset = max(self.peak_offset, self.end_offset)
         return offset
+
+    def free_with_owner(self, owner: object, offset: int, byte_count: int) -> None:
+        """Free an allocated range when the last reference to `owner` is gone."""
+        weakref.finalize(owner, self._unowned.append, (offset, byte_count))
+
+    def reset_peak(self) -> None:
+        self._free_unowned_extents()
+        self.peak_offset = self.end_offset
 
     def free_extent(self, offset: int, byte_count: int) -> None:
         """Free a range that `allocate_extent` returned."""
@@ -45,3 +58,7 @@ class ExtentAllocator:
             self.end_offset = start
         else:
             self._freed.insert(index, (start, end))
+
+    def _free_unowned_extents(self) -> None:
+        while self._unowned:
+            self.free_extent(*self._unowned.popleft())

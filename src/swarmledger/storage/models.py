@@ -13,18 +13,17 @@ from typing import NamedTuple
 from swarmledger.errors import TransientError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunk
+from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
 from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
 from swarmledger.storage.disk import Disk, File
+from swarmledger.storage.ranges import read_ranges, write_ranges
 
 LOST_MODELS_NAME = "lost_models"
 """The database value that lists the retained models that no member holds."""
 _MODEL_NAME = re.compile(r"([0-9a-f]{64})\.safetensors")
 _DIFFERENCE_NAME = re.compile(r"([0-9a-f]{64})\.difference")
 _READ_BYTES = 1024 * 1024
-# Below this size, a system call and its GIL handover cost more than a copy.
-_MAX_COALESCED_BYTES = 64 * 1024
 
 
 class CorruptModelError(TransientError):
@@ -76,19 +75,13 @@ class ChunkFile:
     def write_chunk(self, index: int, data: Buffer) -> None:
         self.file.write(len(self.layout.header) + self.layout.get_chunk_range(index)[0], data)
 
-    def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:
-        for run in self.group_indices(chunks):
-            self.write_chunk(run[0], b"".join(chunks[index] for index in run) if len(run) > 1 else chunks[run[0]])
+    def read_chunk_list(self, indices: Iterable[int]) -> list[Buffer]:
+        ranges = map(self.layout.get_chunk_range, indices)
+        return read_ranges(self.file, [(len(self.layout.header) + offset, size) for offset, size in ranges])
 
-    def group_indices(self, indices: Iterable[int]) -> list[range]:
-        """Return the runs of consecutive small chunks that one system call should cover."""
-        runs, max_count = list[range](), _MAX_COALESCED_BYTES // self.layout.chunk_size
-        for index in sorted(set(indices)):
-            if runs and runs[-1].stop == index and len(runs[-1]) < max_count:
-                runs[-1] = range(runs[-1].start, index + 1)
-            else:
-                runs.append(range(index, index + 1))
-        return runs
+    def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:
+        header_size, get_range = len(self.layout.header), self.layout.get_chunk_range
+        write_ranges(self.file, [(header_size + get_range(index)[0], data) for index, data in chunks.items()])
 
     def iterate_blocks(self, first_index: int = 0, end_index: int | None = None) -> Iterator[bytes]:
         """Yield the chunks of the range, several at a time."""
@@ -115,7 +108,7 @@ class ChunkFile:
 
     def hash_chunks(self, block: bytes) -> list[bytes]:
         view, size = memoryview(block), self.layout.chunk_size
-        return [hash_chunk(view[offset : offset + size]) for offset in range(0, len(view), size)]
+        return hash_chunks([view[offset : offset + size] for offset in range(0, len(view), size)])
 
 
 class StoredModel(NamedTuple):
@@ -140,13 +133,15 @@ class StoredModel(NamedTuple):
             raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {first_index}")
         return block
 
-    def read_chunk_set(self, indices: Iterable[int]) -> dict[int, bytes]:
+    def read_chunk_set(self, indices: Iterable[int]) -> dict[int, Buffer]:
         """Return verified chunks by their index, or raise CorruptModelError."""
-        chunks, size = dict[int, bytes](), self.content.layout.chunk_size
-        for run in self.content.group_indices(indices):
-            block = self.read_chunks(run[0], len(run))
-            chunks |= {index: block[number * size : (number + 1) * size] for number, index in enumerate(run)}
-        return chunks
+        sorted_indices = sorted(set(indices))
+        with _detect_unreadable_file(self.model_hash):
+            chunks = self.content.read_chunk_list(sorted_indices)
+        for index, digest in zip(sorted_indices, hash_chunks(chunks), strict=True):
+            if digest != get_digest(self.manifest, index):
+                raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {index}")
+        return dict(zip(sorted_indices, chunks, strict=True))
 
 
 class ModelFiles:

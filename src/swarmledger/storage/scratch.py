@@ -1,26 +1,30 @@
 """Temporary chunks of one round. They can be recomputed, so they are never synced.
 
-Chunks go to one memory mapping up to a budget, and to an unnamed file beyond it. Both reuse the space of freed chunks.
+Chunks go to one memory mapping up to a budget, and to an unnamed file beyond it. Their space is reference-counted: it
+is reused only when the chunk is freed and no view of it is left, so a reply or a worker thread needs no copy.
 
 In a virtual machine the first write to a page can be a hundred times slower than later ones, so the pages are touched
 while the site trains (`prepare_space`) and then pass from round to round (`reuse_buffers`).
 """
 
 import contextlib
+import dataclasses
+import itertools
 import mmap
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swarmledger.errors import TransientError
-from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
-from swarmledger.storage.disk import Disk, File, load_page_cache
+from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.extents import ExtentAllocator
-from swarmledger.storage.models import CorruptModelError
+from swarmledger.storage.ranges import load_page_cache, read_ranges, write_ranges
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _ALIGNMENT_BYTES = 8
@@ -31,153 +35,201 @@ class ScratchReleasedError(TransientError):
     """Work on a round's chunks was overtaken by their release, or by the end of that round."""
 
 
-class ChunkHandle(NamedTuple):
-    """`digest` is empty for a chunk in memory. `shared_index` is set for one in a file from `share_chunk`."""
+@dataclasses.dataclass(eq=False)
+class FileChunk:
+    """A chunk in a file. `digest` is that of its bytes."""
 
+    file: File
     offset: int
     byte_count: int
-    digest: bytes = b""
-    shared_index: int | None = None
+    digest: bytes
 
 
-class Scratch:
-    """Safe to call from several threads."""
+StoredChunk = Buffer | FileChunk
+
+
+class ChunkHandle(NamedTuple):
+    """Names a chunk of a scratch, without keeping its space allocated."""
+
+    number: int
+    byte_count: int
+    is_spilled: bool
+
+
+class _Space:
+    """The memory and the file that successive scratches share. `lock` guards all other fields."""
 
     def __init__(self, disk: Disk, memory_budget_bytes: int) -> None:
+        self.lock = threading.Lock()
+        self.memory_budget_bytes = memory_budget_bytes
+        self.memory_extents = ExtentAllocator(memory_budget_bytes)
+        self.file_extents = ExtentAllocator()
         self._disk = disk
-        self._memory_budget_bytes = memory_budget_bytes
-        self._lock = threading.Lock()
-        self.is_released = False
-        self._memory: memoryview | None = None
+        self._mapping: mmap.mmap | None = None
         self._file: File | None = None
-        self._shared_files: list[File] = []
-        self._memory_extents = ExtentAllocator(memory_budget_bytes)
-        self._file_extents = ExtentAllocator()
+        self._touched_offset = 0
+        """The end of the pages that `touch_pages` has written, or that chunks of earlier scratches have used."""
 
-    def prepare_space(self, byte_count: int) -> None:
-        """Fault in the memory and the page cache for `byte_count` bytes. This stops when the first chunk is stored."""
-        memory_byte_count = min(byte_count, self._memory_budget_bytes)
-        for offset in range(0, memory_byte_count, WORK_BATCH_BYTES):
-            with self._lock:
-                if self.is_released or self._memory_extents.peak_offset:
-                    return
-                pages = self._get_memory()[offset : min(offset + WORK_BATCH_BYTES, memory_byte_count)]
-                # NumPy releases the GIL while the pages fault.
-                np.frombuffer(pages, np.uint8)[:: mmap.PAGESIZE] = 0
-            time.sleep(0)
-        with self._lock:
-            if self.is_released or self._memory_extents.peak_offset or byte_count == memory_byte_count:
-                return
-            file = self._get_file()
-            if file.get_size() >= byte_count - memory_byte_count:
-                return
-            file.resize(byte_count - memory_byte_count)
-        load_page_cache(file, lambda: not self.is_released and not self._file_extents.peak_offset)
-
-    def has_memory_for(self, byte_count: int) -> bool:
-        return self._memory_extents.end_offset + byte_count <= self._memory_budget_bytes
-
-    def store_chunk(self, data: Buffer, digest: bytes = b"", is_rarely_read: bool = False) -> ChunkHandle:
-        """`digest` is that of `data`, if the caller has it. A rarely read chunk leaves the memory to the others."""
-        with self._lock:
-            self.check_usable()
-            offset = None if is_rarely_read else self._memory_extents.allocate_extent(_align_size(len(data)))
-            if offset is not None:
-                self._get_memory()[offset : offset + len(data)] = data
-                return ChunkHandle(offset, len(data))
-            file = self._get_file()
-            offset = self._file_extents.allocate_extent(len(data))
-            assert offset is not None
-        handle = ChunkHandle(offset, len(data), digest or hash_chunk(data))
-        try:
-            file.write(offset, data)
-        except OSError:
-            self.free_chunks([handle])
-            raise
-        return handle
-
-    def share_chunk(self, data: Buffer, file: File, offset: int) -> ChunkHandle:
-        """Return a handle for `data`, which the caller has written to `file`. That stays open until `reuse_buffers`."""
-        digest = hash_chunk(data)
-        with self._lock:
-            self.check_usable()
-            if file not in self._shared_files:
-                self._shared_files.append(file)
-            return ChunkHandle(offset, len(data), digest, self._shared_files.index(file))
-
-    def free_chunks(self, handles: Iterable[ChunkHandle]) -> None:
-        """Let later chunks overwrite these, also while a reader still holds a view of them."""
-        with self._lock:
-            for handle in handles:
-                if handle.shared_index is not None:
-                    continue
-                if handle.digest:
-                    self._file_extents.free_extent(handle.offset, handle.byte_count)
-                else:
-                    self._memory_extents.free_extent(handle.offset, _align_size(handle.byte_count))
-
-    def load_chunk(self, handle: ChunkHandle) -> Buffer:
-        with self._lock:
-            self.check_usable()
-            memory = self._memory
-            file = self._file if handle.shared_index is None else self._shared_files[handle.shared_index]
-        if handle.digest:
-            assert file is not None
-            if hash_chunk(data := file.read(handle.offset, handle.byte_count)) != handle.digest:
-                raise CorruptModelError(None, f"the chunk at offset {handle.offset} changed after it was written")
-            return data
-        assert memory is not None
-        return memory[handle.offset : handle.offset + handle.byte_count]
-
-    def reuse_buffers(self) -> "Scratch":
-        """Return an empty scratch with this one's memory and file. This one becomes unusable.
-
-        Chunks that were loaded earlier may be overwritten, so cancel all work that uses them first.
-        """
-        successor = Scratch(self._disk, self._memory_budget_bytes)
-        with self._lock:
-            self.is_released = True
-            if self._memory is not None and self._memory_extents.peak_offset:
-                _release_pages(self._memory, self._memory_extents.peak_offset)
-            successor._memory, successor._file = self._memory, self._file
-            self._memory = self._file = None
-            self._shared_files = []
-        return successor
-
-    def check_usable(self) -> None:
-        if self.is_released:
-            raise ScratchReleasedError("the round's temporary chunks were discarded")
-
-    def _get_memory(self) -> memoryview:
-        if self._memory is None:
-            self._memory = _map_memory(self._memory_budget_bytes)
-        return self._memory
-
-    def _get_file(self) -> File:
+    def get_file(self) -> File:
         if self._file is None:
             name = f"scratch/{id(self)}"
             self._file = self._disk.open_file(name, create=True)
             self._disk.remove_file(name)
         return self._file
 
+    def allocate_memory(self, byte_count: int) -> memoryview | None:
+        aligned_count = byte_count + -byte_count % _ALIGNMENT_BYTES
+        if (offset := self.memory_extents.allocate_extent(aligned_count)) is None:
+            return None
+        # Every view of the result refers to this array.
+        array = self._view_memory(offset, byte_count)
+        self.memory_extents.free_with_owner(array, offset, aligned_count)
+        return array.data
 
-def _align_size(byte_count: int) -> int:
-    return byte_count + -byte_count % _ALIGNMENT_BYTES
+    def allocate_file_chunk(self, byte_count: int, digest: bytes) -> FileChunk:
+        file = self.get_file()
+        offset = self.file_extents.allocate_extent(byte_count)
+        assert offset is not None
+        chunk = FileChunk(file, offset, byte_count, digest)
+        self.file_extents.free_with_owner(chunk, offset, byte_count)
+        return chunk
+
+    def touch_pages(self, end_offset: int) -> bool:
+        """Fault in the next batch of pages that no chunk has used. Return whether any was left below `end_offset`."""
+        offset = max(self._touched_offset, self.memory_extents.peak_offset)
+        if offset >= end_offset:
+            return False
+        self._touched_offset = min(offset + WORK_BATCH_BYTES, end_offset)
+        # NumPy releases the GIL while the pages fault.
+        self._view_memory(offset, self._touched_offset - offset)[:: mmap.PAGESIZE] = 0
+        return True
+
+    def release_unused_pages(self) -> None:
+        """Free the pages above the chunks so far, because a first round prepares for an update of the model's size."""
+        peak_offset = self.memory_extents.peak_offset
+        self._touched_offset = peak_offset + -peak_offset % _HUGE_PAGE_BYTES
+        if self._mapping is not None and self._touched_offset < self.memory_budget_bytes:
+            self._mapping.madvise(mmap.MADV_DONTNEED, self._touched_offset)
+        self.memory_extents.reset_peak()
+        self.file_extents.reset_peak()
+
+    def _view_memory(self, offset: int, byte_count: int) -> NDArray[np.uint8]:
+        if self._mapping is None:
+            self._mapping = mmap.mmap(-1, max(1, self.memory_budget_bytes), flags=mmap.MAP_PRIVATE)
+            if hasattr(mmap, "MADV_HUGEPAGE") and self.memory_budget_bytes >= 2 * _HUGE_PAGE_BYTES:
+                with contextlib.suppress(OSError):
+                    self._mapping.madvise(mmap.MADV_HUGEPAGE)
+        return np.frombuffer(self._mapping, np.uint8, byte_count, offset)
 
 
-def _map_memory(byte_count: int) -> memoryview:
-    mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
-    if hasattr(mmap, "MADV_HUGEPAGE") and byte_count >= 2 * _HUGE_PAGE_BYTES:
-        with contextlib.suppress(OSError):
-            mapping.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(mapping)
+class Scratch:
+    """Safe to call from several threads."""
+
+    def __init__(self, disk: Disk, memory_budget_bytes: int) -> None:
+        self.is_released = False
+        self._disk = disk
+        self._space = _Space(disk, memory_budget_bytes)
+        self._chunks: dict[int, StoredChunk] = {}
+        self._numbers = itertools.count()
+        self._is_used = False
+
+    def prepare_space(self, byte_count: int) -> None:
+        """Fault in the memory and the page cache for `byte_count` bytes. This stops when the first chunk is stored."""
+        space = self._space
+        memory_byte_count = min(byte_count, space.memory_budget_bytes)
+        file_byte_count = byte_count - memory_byte_count
+        while True:
+            with space.lock:
+                if self.is_released or self._is_used:
+                    return
+                if not space.touch_pages(memory_byte_count):
+                    if not file_byte_count or (file := space.get_file()).get_size() >= file_byte_count:
+                        return
+                    file.resize(file_byte_count)
+                    break
+            time.sleep(0)
+        load_page_cache(file, lambda: not self.is_released and not space.file_extents.peak_offset)
+
+    def has_memory_for(self, byte_count: int) -> bool:
+        return self._space.memory_extents.end_offset + byte_count <= self._space.memory_budget_bytes
+
+    def store_chunks(self, chunks: Sequence[tuple[Buffer, bytes]], is_rarely_read: bool = False) -> list[ChunkHandle]:
+        """Copy each (data, digest of the data or b""). Rarely read chunks leave the memory to the others."""
+        space = self._space
+        stored: list[StoredChunk] = []
+        spilled: list[tuple[FileChunk, Buffer]] = []
+        for data, digest in chunks:
+            with space.lock:
+                self._check_usable()
+                self._is_used = True
+                if is_rarely_read or (view := space.allocate_memory(len(data))) is None:
+                    spilled.append((space.allocate_file_chunk(len(data), digest), data))
+                    stored.append(spilled[-1][0])
+                    continue
+            view[:] = data
+            stored.append(view.toreadonly())
+        unhashed = [(chunk, data) for chunk, data in spilled if not chunk.digest]
+        for (chunk, _), digest in zip(unhashed, hash_chunks([data for _, data in unhashed]), strict=True):
+            chunk.digest = digest
+        if spilled:
+            write_ranges(spilled[0][0].file, [(chunk.offset, data) for chunk, data in spilled])
+        return self._add_chunks(stored)
+
+    def share_chunks(self, file: File, ranges: Sequence[tuple[int, Buffer]]) -> list[ChunkHandle]:
+        """Return a handle for each (offset, data) that the caller has written to `file`, which they keep open."""
+        pairs = zip(ranges, hash_chunks([data for _, data in ranges]), strict=True)
+        return self._add_chunks([FileChunk(file, offset, len(data), digest) for (offset, data), digest in pairs])
+
+    def get_chunk(self, handle: ChunkHandle) -> StoredChunk:
+        """The result keeps its bytes for as long as the caller refers to it."""
+        if (chunk := self._chunks.get(handle.number)) is None:
+            raise ScratchReleasedError("the chunks of an ended round, or of an abandoned update or merge, were freed")
+        return chunk
+
+    def free_chunks(self, handles: Iterable[ChunkHandle]) -> None:
+        for handle in handles:
+            self._chunks.pop(handle.number, None)
+
+    def reuse_buffers(self) -> "Scratch":
+        """Free all chunks, and return an empty scratch with this one's memory and file. This one becomes unusable."""
+        successor = Scratch(self._disk, self._space.memory_budget_bytes)
+        with self._space.lock:
+            self.is_released = True
+            self._chunks.clear()
+            if self._is_used:
+                self._space.release_unused_pages()
+        # A reference cycle may keep this scratch, but must not keep the memory and the file.
+        successor._space, self._space = self._space, successor._space
+        return successor
+
+    def _add_chunks(self, chunks: Sequence[StoredChunk]) -> list[ChunkHandle]:
+        handles = []
+        with self._space.lock:
+            self._check_usable()
+            for chunk in chunks:
+                byte_count = chunk.byte_count if isinstance(chunk, FileChunk) else len(chunk)
+                handles.append(ChunkHandle(next(self._numbers), byte_count, isinstance(chunk, FileChunk)))
+                self._chunks[handles[-1].number] = chunk
+        return handles
+
+    def _check_usable(self) -> None:
+        if self.is_released:
+            raise ScratchReleasedError("the round's temporary chunks were discarded")
 
 
-def _release_pages(memory: memoryview, used_byte_count: int) -> None:
-    """Free the unused pages, because the first round prepares for an update that does not compress."""
-    offset = used_byte_count + -used_byte_count % _HUGE_PAGE_BYTES
-    if offset < len(memory) and isinstance(memory.obj, mmap.mmap):
-        memory.obj.madvise(mmap.MADV_DONTNEED, offset)
+def read_stored_chunks(chunks: Sequence[StoredChunk]) -> list[Buffer | None]:
+    """Return the bytes of each chunk, or None for one that changed in its file."""
+    by_file: dict[File, list[FileChunk]] = {}
+    for chunk in chunks:
+        if isinstance(chunk, FileChunk):
+            by_file.setdefault(chunk.file, []).append(chunk)
+    intact: dict[FileChunk, Buffer] = {}
+    for file, file_chunks in by_file.items():
+        buffers = read_ranges(file, [(chunk.offset, chunk.byte_count) for chunk in file_chunks])
+        for chunk, data, digest in zip(file_chunks, buffers, hash_chunks(buffers), strict=True):
+            if digest == chunk.digest:
+                intact[chunk] = data
+    return [intact.get(chunk) if isinstance(chunk, FileChunk) else chunk for chunk in chunks]
 
 
 def clear_scratch(disk: Disk) -> None:

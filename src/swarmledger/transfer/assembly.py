@@ -3,21 +3,18 @@
 import asyncio
 import functools
 import hashlib
+import itertools
 from collections.abc import Callable
 
 from swarmledger import tuning
-from swarmledger.merge.manifest import hash_chunk
-from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.context import TaskContext
-from swarmledger.runtime.tasks import Signal
+from swarmledger.runtime.tasks import Job, Signal
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.decoding import DecodedChunks
 
 
 class ModelAssembly:
-    """SHA-256 needs the chunks in order. Those that arrive nearly in order are hashed from memory, and the others are
-    read back and verified again.
-    """
+    """SHA-256 needs the chunks in order, so they are read back from the page cache and verified again."""
 
     def __init__(
         self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext, defers_writeback: bool = False
@@ -26,12 +23,12 @@ class ModelAssembly:
         self.digests = digests
         self.hashed_count = 0
         self._content = content
-        self._layout = layout = content.layout
+        self._layout = content.layout
         self._context = context
-        self._unhashed: dict[int, Buffer] = {}
-        self._max_unhashed_count = min(layout.data_size, tuning.MAX_WINDOW_BYTES) // 2 // layout.chunk_size
         self._writes: set[asyncio.Task[None]] = set()
         self._defers_writeback = defers_writeback
+        self._writeback_job = Job(context.tasks)
+        self._writeback_offset = 0
         self._is_closed = False
         self._chunks_written = Signal()
 
@@ -44,53 +41,55 @@ class ModelAssembly:
 
     async def close(self) -> None:
         """Return when nothing writes to the file any more, so that it can be synced or used for another model."""
-        self._is_closed, self._unhashed = True, {}
+        self._is_closed = True
         if self._writes:
             await asyncio.wait(self._writes)
 
     async def hash_model(self) -> StoredModel:
         """Return the model when all its chunks are written."""
-        layout, run_blocking = self._layout, self._context.runtime.run_blocking
-        file_hash, synced_count = hashlib.sha256(layout.header), 0
+        layout = self._layout
+        runtime = self._context.runtime
+        file_hash = hashlib.sha256(layout.header)
         batch_count = max(1, tuning.WORK_BATCH_BYTES // layout.chunk_size)
-        writeback: asyncio.Task[None] | None = None
-        while (end_index := self.hashed_count) < layout.chunk_count:
-            max_index = min(end_index + 4 * batch_count, layout.chunk_count)
-            await self._wait_for_chunks(range(end_index, min(end_index + batch_count // 2 + 1, max_index)))
-            while end_index < max_index and end_index in self.digests:
-                end_index += 1
-            chunks = {index: self._unhashed.pop(index, None) for index in range(self.hashed_count, end_index)}
-            self.hashed_count = end_index
-            if not self._defers_writeback and (writeback is None or writeback.done()):
-                byte_range = synced_count * layout.chunk_size, (end_index - synced_count) * layout.chunk_size
-                start_writeback = functools.partial(self._content.file.start_writeback, *byte_range)
-                writeback, synced_count = self._context.tasks.start_task(run_blocking(start_writeback)), end_index
-            await run_blocking(functools.partial(self._hash_chunks, file_hash, chunks))
+        batches = [
+            range(layout.chunk_count)[index:][:batch_count] for index in range(0, layout.chunk_count, batch_count)
+        ]
+        reading = self._context.tasks.start_task(self._read_batch(batches[0]))
+        try:
+            for batch, next_batch in itertools.zip_longest(batches, batches[1:]):
+                block = await reading
+                if next_batch is not None:
+                    # Reading ahead leaves only the SHA-256 itself sequential.
+                    reading = self._context.tasks.start_task(self._read_batch(next_batch))
+                await runtime.run_blocking(functools.partial(file_hash.update, block))
+                self.hashed_count = batch.stop
+        finally:
+            reading.cancel()
         manifest = b"".join(self.digests[index] for index in range(layout.chunk_count))
         return StoredModel(file_hash.digest(), manifest, self._content)
 
     async def _write_chunks(self, decode_chunks: Callable[[], DecodedChunks]) -> None:
-        def decode_and_write() -> DecodedChunks:
+        def decode_and_write() -> dict[int, bytes]:
             chunks = {} if self._is_closed else decode_chunks()
             self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
-            return chunks
+            return {index: digest for index, (_, digest) in chunks.items()}
 
-        for index, (data, digest) in (
-            await self._context.runtime.run_compute(self._layout.data_size, decode_and_write)
-        ).items():
-            self.digests[index] = digest
-            if 0 <= index - self.hashed_count < self._max_unhashed_count and not self._is_closed:
-                self._unhashed[index] = data
+        self.digests.update(await self._context.runtime.run_compute(self._layout.data_size, decode_and_write))
         self._chunks_written.notify()
 
-    async def _wait_for_chunks(self, indices: range) -> None:
+    async def _read_batch(self, indices: range) -> bytes:
+        """Return the chunks at `indices` once they are written, and start their writeback."""
+        run_blocking = self._context.runtime.run_blocking
         await self._chunks_written.wait_until(lambda: all(map(self.digests.__contains__, indices)))
+        if not self._defers_writeback and self._writeback_job.is_idle:
+            end_offset = indices.stop * self._layout.chunk_size
+            byte_range = self._writeback_offset, end_offset - self._writeback_offset
+            self._writeback_job.start(run_blocking(functools.partial(self._content.file.start_writeback, *byte_range)))
+            self._writeback_offset = end_offset
+        return await run_blocking(functools.partial(self._read_chunks, indices))
 
-    def _hash_chunks(self, file_hash: "hashlib._Hash", chunks: dict[int, Buffer | None]) -> None:
-        for index, data in chunks.items():
-            file_hash.update(self._read_chunk(index) if data is None else data)
-
-    def _read_chunk(self, index: int) -> bytes:
-        if hash_chunk(data := self._content.read_chunks(index)) != self.digests[index]:
-            raise CorruptModelError(None, f"chunk {index} changed after it was written")
-        return data
+    def _read_chunks(self, indices: range) -> bytes:
+        block = self._content.read_chunks(indices.start, len(indices))
+        if self._content.hash_chunks(block) != [self.digests[index] for index in indices]:
+            raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
+        return block

@@ -2,7 +2,7 @@
 
 import itertools
 import threading
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.merge.schema import Buffer
@@ -10,7 +10,7 @@ from swarmledger.protocol.messages import ChunkReply
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.disk import File
 from swarmledger.storage.models import CorruptModelError
-from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError
+from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError, StoredChunk, read_stored_chunks
 from swarmledger.transport.rpc import BulkReply
 
 RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, Buffer]]], Awaitable[tuple[ChunkReply, Buffer]]]
@@ -28,7 +28,7 @@ class EncodedChunk(NamedTuple):
 
 
 def pack_chunks(chunks: Sequence[EncodedChunk]) -> tuple[ChunkReply, Buffer]:
-    """Return the header and the payload of a reply. The payload is a copy, so the chunks' memory may be reused."""
+    """Return the header and the payload of a reply."""
     header = ChunkReply([(len(chunk.data), chunk.digest, chunk.encoding) for chunk in chunks])
     return header, b"".join([chunk.data for chunk in chunks])
 
@@ -41,22 +41,31 @@ def unpack_chunks(header: ChunkReply, payload: Buffer) -> list[EncodedChunk]:
     return chunks
 
 
+class ChunkReference(NamedTuple):
+    """An `EncodedChunk` whose data may still be in a file."""
+
+    data: StoredChunk
+    digest: bytes
+    encoding: str = ""
+
+
 class ChunkSet:
     """The chunks that this peer holds of one update, partial sum or merged difference.
 
-    `store_chunk` and `load_chunk` may run in worker threads. A chunk that was corrupted on the disk leaves the set.
+    Worker threads may store and load chunks. Loaded data never changes, even after a release. A chunk that was
+    corrupted on the disk leaves the set.
     """
 
     def __init__(self, scratch: Scratch) -> None:
         self.changed = Signal()
-        """Notify it on the event loop after `store_chunk`."""
+        """Notify it on the event loop after `store_chunks`."""
         self.has_lost_chunks = False
         self._scratch = scratch
         self._entries: dict[int, tuple[ChunkHandle, bytes, str]] = {}
         self._is_final = False
         self._is_released = False
         self._lock = threading.Lock()
-        """Orders the additions to `_entries` and its release, so that each handle is freed exactly once."""
+        """Orders the additions to `_entries` and its release, so that each handle is freed."""
 
     def __contains__(self, index: object) -> bool:
         return index in self._entries
@@ -71,53 +80,52 @@ class ChunkSet:
         return sum(entry[0].byte_count for entry in map(self._entries.get, indices) if entry)
 
     def count_spilled_bytes(self, indices: Iterable[int]) -> int:
-        return sum(entry[0].byte_count for entry in map(self._entries.get, indices) if entry and entry[0].digest)
+        return sum(entry[0].byte_count for entry in map(self._entries.get, indices) if entry and entry[0].is_spilled)
 
-    def check_usable(self) -> None:
-        """Raise ScratchReleasedError if the chunks that were loaded may have been overwritten since."""
-        self._scratch.check_usable()
-        if self._is_released:
-            raise ScratchReleasedError("the chunks of an abandoned update or merge were discarded")
+    def store_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        self.store_chunks({index: chunk})
 
-    def store_chunk(self, index: int, chunk: EncodedChunk, *, is_rarely_read: bool = False) -> None:
-        if index in self._entries:
-            return
-        handle = self._scratch.store_chunk(chunk.data, b"" if chunk.encoding else chunk.digest, is_rarely_read)
-        self._add_entry(index, chunk, handle)
+    def store_chunks(self, chunks: Mapping[int, EncodedChunk], *, is_rarely_read: bool = False) -> None:
+        """Copy those of `chunks` that the set lacks."""
+        chunks = {index: chunks[index] for index in self.find_missing(chunks)}
+        pairs = [(chunk.data, b"" if chunk.encoding else chunk.digest) for chunk in chunks.values()]
+        self._add_entries(chunks, self._scratch.store_chunks(pairs, is_rarely_read))
 
-    def share_chunk(self, index: int, chunk: EncodedChunk, file: File, offset: int) -> None:
-        """Add a chunk without a copy, because the caller has written it to `file` at `offset`."""
-        if index not in self._entries:
-            self._add_entry(index, chunk, self._scratch.share_chunk(chunk.data, file, offset))
+    def share_chunks(self, chunks: Mapping[int, EncodedChunk], file: File, offsets: Mapping[int, int]) -> None:
+        """Add `chunks` without a copy, because the caller has written them to `file` at `offsets`."""
+        chunks = {index: chunks[index] for index in self.find_missing(chunks)}
+        ranges = [(offsets[index], chunk.data) for index, chunk in chunks.items()]
+        self._add_entries(chunks, self._scratch.share_chunks(file, ranges))
 
-    def _add_entry(self, index: int, chunk: EncodedChunk, handle: ChunkHandle) -> None:
-        with self._lock:
-            is_added = not self._is_released and index not in self._entries
-            if is_added:
-                self._entries[index] = handle, chunk.digest, chunk.encoding
-        if not is_added:
-            self._scratch.free_chunks([handle])
-            self.check_usable()
+    def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
+        references = []
+        for index in indices:
+            if (entry := self._entries.get(index)) is None:
+                self._check_usable()
+                raise self.discard_chunk(index)
+            references.append(ChunkReference(self._scratch.get_chunk(entry[0]), *entry[1:]))
+        return references
 
     def load_chunk(self, index: int) -> EncodedChunk:
-        """The data may be a view of reusable memory, so call `check_usable` after the last read of it."""
-        try:
-            if (entry := self._entries.get(index)) is None:
-                raise CorruptModelError(None, f"chunk {index} was lost")
-            return EncodedChunk(self._scratch.load_chunk(entry[0]), *entry[1:])
-        except CorruptModelError:
-            self.check_usable()
-            self._entries.pop(index, None)
-            self.has_lost_chunks = True
-            raise
+        return self.load_chunks([index])[0]
+
+    def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
+        return load_chunk_sets([self], indices)[0]
+
+    def discard_chunk(self, index: int) -> CorruptModelError:
+        """Remove a corrupt chunk, so that it is fetched or computed again, and return the error to raise."""
+        if entry := self._entries.pop(index, None):
+            self._scratch.free_chunks([entry[0]])
+        self.has_lost_chunks = True
+        return CorruptModelError(None, f"chunk {index} changed after it was written")
 
     def release_chunks(self) -> None:
-        """Return the chunks' space to the scratch. The set stays empty, and work that still uses it fails."""
+        """Return the chunks' space to the scratch. The set stays empty, and later stores and loads fail."""
         with self._lock:
             self._is_released = True
             entries = self._entries
             self._entries = {}
-        self._scratch.free_chunks([handle for handle, _, _ in entries.values()])
+        self._scratch.free_chunks([handle for handle, _, _ in list(entries.values())])
         self.mark_final()
 
     def mark_final(self) -> None:
@@ -129,16 +137,39 @@ class ChunkSet:
         await self.changed.wait_until(lambda: self._is_final or self.has_chunks(indices), timeout_seconds)
         return self.has_chunks(indices)
 
+    def _add_entries(self, chunks: Mapping[int, EncodedChunk], handles: Sequence[ChunkHandle]) -> None:
+        with self._lock:
+            for (index, chunk), handle in zip(chunks.items(), handles, strict=True):
+                if self._is_released or index in self._entries:
+                    self._scratch.free_chunks([handle])
+                else:
+                    self._entries[index] = handle, chunk.digest, chunk.encoding
+        self._check_usable()
+
+    def _check_usable(self) -> None:
+        if self._is_released:
+            raise ScratchReleasedError("the chunks of an abandoned update or merge were discarded")
+
+
+def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> list[list[EncodedChunk]]:
+    """Return each set's chunks at `indices`. Those in one file are read and verified together."""
+    references = [chunks.refer_to_chunks(indices) for chunks in chunk_sets]
+    buffers = iter(read_stored_chunks([reference.data for row in references for reference in row]))
+    rows = []
+    for chunks, row in zip(chunk_sets, references, strict=True):
+        loaded = []
+        for index, reference in zip(indices, row, strict=True):
+            if (data := next(buffers)) is None:
+                raise chunks.discard_chunk(index)
+            loaded.append(EncodedChunk(data, reference.digest, reference.encoding))
+        rows.append(loaded)
+    return rows
+
 
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:
     """Return the reply with the stored chunks at `indices`, which are loaded when the link can send them."""
 
-    def copy_chunks() -> tuple[ChunkReply, Buffer]:
-        reply = pack_chunks([*map(chunks.load_chunk, indices)])
-        chunks.check_usable()
-        return reply
-
     async def load_chunks() -> tuple[ChunkReply, Buffer]:
-        return await run_compute(chunks.count_spilled_bytes(indices), copy_chunks)
+        return await run_compute(chunks.count_spilled_bytes(indices), lambda: pack_chunks(chunks.load_chunks(indices)))
 
     return BulkReply(load_chunks)

@@ -2,12 +2,12 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunk
+from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer, SchemaError
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import EncodedChunk
@@ -20,13 +20,13 @@ DecodedChunks = dict[int, tuple[Buffer, bytes]]
 class ChunkBatch(NamedTuple):
     """The chunks of one reply, which are the unit of decoding and writing. They are encoded against `base`.
 
-    `on_verified` gets each chunk whose decoded bytes have the expected digest, in the thread that decodes it.
+    `on_verified` gets the chunks once their decoded bytes have the expected digests, in the thread that decodes them.
     """
 
     indices: Sequence[int]
     chunks: Sequence[EncodedChunk]
     base: StoredModel | None
-    on_verified: Callable[[int, EncodedChunk], None] = lambda index, chunk: None
+    on_verified: Callable[[Mapping[int, EncodedChunk]], None] = lambda chunks: None
 
 
 class ChunkDecoder:
@@ -37,16 +37,18 @@ class ChunkDecoder:
 
     def decode_batch(self, batch: ChunkBatch, manifest: bytes) -> DecodedChunks:
         """Raise RpcError unless each chunk has its digest: that in `manifest`, or if that is empty its sender's."""
-        decoded: DecodedChunks = {}
-        for index, chunk in zip(batch.indices, batch.chunks, strict=True):
-            data = chunk.data
-            digest = get_digest(manifest, index) if manifest else chunk.digest
-            if chunk.encoding and batch.base is not None:
-                base_data = batch.base.content.read_chunks(index)
+        chunks = dict(zip(batch.indices, batch.chunks, strict=True))
+        buffers = {index: chunk.data for index, chunk in chunks.items()}
+        if batch.base is not None and (indices := [index for index, chunk in chunks.items() if chunk.encoding]):
+            for index, base_data in zip(indices, batch.base.content.read_chunk_list(indices), strict=True):
+                codec = self._get_codec(chunks[index].encoding)
                 with contextlib.suppress(SchemaError):
-                    data = self._get_codec(chunk.encoding).decode_merged(index, data, base_data)
-            if len(data) != self._layout.get_chunk_range(index)[1] or hash_chunk(data) != digest:
+                    buffers[index] = codec.decode_merged(index, buffers[index], base_data)
+        decoded: DecodedChunks = {}
+        for (index, data), actual_digest in zip(buffers.items(), hash_chunks([*buffers.values()]), strict=True):
+            digest = get_digest(manifest, index) if manifest else chunks[index].digest
+            if len(data) != self._layout.get_chunk_range(index)[1] or actual_digest != digest:
                 raise RpcError(f"chunk {index} of a model does not have the digest {digest.hex()}")
             decoded[index] = data, digest
-            batch.on_verified(index, chunk)
+        batch.on_verified(chunks)
         return decoded

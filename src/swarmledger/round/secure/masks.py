@@ -1,10 +1,11 @@
 """Expands seeds into masks for the payload of one chunk."""
 
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Keyring, Mask, write_keystream
+from swarmledger.merge import native
 from swarmledger.merge.ring.lanes import add_payload, subtract_payload
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.scratch import Scratch
@@ -14,7 +15,10 @@ from swarmledger.tuning import WORK_BATCH_BYTES
 _CIPHER_BLOCK_BYTES = 16
 
 
-def apply_masks(payload: bytearray, index: int, masks: Iterable[Mask], *, is_removal: bool = False) -> None:
+def apply_masks(payload: bytearray, index: int, masks: Sequence[Mask], *, is_removal: bool = False) -> None:
+    if native.HAS_BATCH_KERNELS:
+        seeds = b"".join(mask.seed for mask in masks)
+        return native.batch.add_keystreams(payload, index, seeds, bytes(mask.is_added != is_removal for mask in masks))
     zeros, keystream = bytes(len(payload)), bytearray(len(payload) + _CIPHER_BLOCK_BYTES)
     for mask in masks:
         write_keystream(mask.seed, index, zeros, keystream)
@@ -43,7 +47,6 @@ class PairMasks:
         """Safe to call from several threads."""
         self._store_masks([index])
         add_payload(payload, self._chunks.load_chunk(index).data)
-        self._chunks.check_usable()
 
     def _store_masks(self, indices: Iterable[int]) -> None:
         for index in self._chunks.find_missing(indices):

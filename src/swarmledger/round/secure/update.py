@@ -5,7 +5,7 @@ Only `MaskedChunks` is registered for serving, so no request can name the staged
 
 import contextlib
 import math
-from collections.abc import AsyncIterator, Collection, Iterable, Iterator
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -13,7 +13,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask, round_up_distance
-from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
@@ -22,7 +22,7 @@ from swarmledger.round.submit import Submission, UpdateRequest
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+from swarmledger.transfer.chunks import ChunkReference, ChunkSet, EncodedChunk
 
 
 class StagedSubmission(Submission):
@@ -73,15 +73,11 @@ class StagedSubmission(Submission):
         request, distance = self._request, self.distance
         assert request is not None and distance is not None
         if index in self._codes and scale == self._expected_scale and distance <= self._clip_distance:
-            codes = bytearray(self._codes.load_chunk(index).data)
-            self._codes.check_usable()
-            return codes
+            return bytearray(self._codes.load_chunk(index).data)
         if (base := self._store.get_model(request.base_model_hash)) is None:
             raise CorruptModelError(None, f"the base model of round {request.round} is being repaired")
         chunk, base_chunk = self.chunks.load_chunk(index).data, base.read_chunks(index)
-        codes = self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
-        self.chunks.check_usable()
-        return codes
+        return self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
 
     def _measure_chunk(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, _: str
@@ -123,8 +119,12 @@ class MaskedChunks(ChunkSet):
         """Masking a chunk is more work than reading it from the disk."""
         return self._submission.chunks.count_bytes(indices)
 
-    def load_chunk(self, index: int) -> EncodedChunk:
+    def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
+        payloads = [self._mask_chunk(index) for index in indices]
+        return [ChunkReference(*pair) for pair in zip(payloads, hash_chunks(payloads), strict=True)]
+
+    def _mask_chunk(self, index: int) -> bytearray:
         payload = self._submission.compute_codes(index, self._scale)
         self._pair_masks.add_masks(payload, index)
         apply_masks(payload, index, [self._self_mask])
-        return EncodedChunk(payload, hash_chunk(payload))
+        return payload

@@ -1,0 +1,50 @@
+"""Reads and writes of many ranges of a file, which take one native call on a real file."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from swarmledger.merge import native
+from swarmledger.merge.schema import Buffer
+from swarmledger.storage.disk import File, LocalFile
+from swarmledger.tuning import WORK_BATCH_BYTES
+
+# The reads that fill the page cache go to a buffer that stays in the processor's cache.
+_CACHE_LOAD_BYTES = 256 * 1024
+
+
+def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
+    """Return the bytes of each (offset, byte count). A range that passes the end of the file is shorter."""
+    if not (native.HAS_BATCH_IO and isinstance(file, LocalFile)):
+        return [file.read(offset, byte_count) for offset, byte_count in ranges]
+    # Unlike a bytearray, these buffers are not zeroed first.
+    targets = tuple((np.empty(byte_count, np.uint8).data, offset) for offset, byte_count in ranges)
+    byte_counts = native.batch.read_ranges(file.descriptor, targets)
+    return [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
+
+
+def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:
+    """Write each (offset, data) in order. After an OSError, any prefix may have been written."""
+    if native.HAS_BATCH_IO and isinstance(file, LocalFile):
+        native.batch.write_ranges(file.descriptor, tuple((data, offset) for offset, data in ranges))
+    else:
+        for offset, data in ranges:
+            file.write(offset, data)
+
+
+def load_page_cache(file: File, should_continue: Callable[[], bool], stale_files: Sequence[File] = ()) -> None:
+    """Read a newly reserved file, which gives it cached pages without any disk I/O.
+
+    The same ranges of `stale_files` leave the cache first, so that the kernel reuses their pages. A page that has been
+    free for a few seconds costs 15 times as much if a hypervisor has reclaimed it (journal/native-batches.md).
+    """
+    if not isinstance(file, LocalFile):
+        return
+    for offset in range(0, file.get_size(), WORK_BATCH_BYTES):
+        if not should_continue():
+            return
+        for stale_file in stale_files:
+            if isinstance(stale_file, LocalFile):
+                stale_file.drop_cached_pages(offset, WORK_BATCH_BYTES)
+        for block_offset in range(offset, offset + WORK_BATCH_BYTES, _CACHE_LOAD_BYTES):
+            file.read(block_offset, _CACHE_LOAD_BYTES)
