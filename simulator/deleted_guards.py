@@ -14,6 +14,7 @@ from swarmledger.round.aggregation import PlainAggregation
 from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.scratch import ChunkHandle, Scratch
 from swarmledger.transfer import decoding
+from swarmledger.transfer.assembly import ModelAssembly
 
 
 class _AnyDigest(bytes):
@@ -32,7 +33,16 @@ def delete_input_digest_check() -> None:
     _replace_attribute(inputs, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
 
 
+def delete_read_back_check() -> None:
+    def read_chunks(assembly: Any, indices: range) -> Any:
+        return assembly._content.read_chunks(indices.start, len(indices))
+
+    _replace_attribute(ModelAssembly, "_read_chunks", read_chunks)
+
+
 def delete_download_digest_check() -> None:
+    """The read-back compares the same digests, so it has to go too."""
+    delete_read_back_check()
     _replace_attribute(decoding, "hash_chunks", lambda chunks: [_AnyDigest()] * len(chunks))
 
 
@@ -75,6 +85,7 @@ def delete_pin_before_a_vote() -> None:
 DELETED_GUARDS: dict[str, Callable[[], None]] = {
     "no_input_digest_check": delete_input_digest_check,
     "no_download_digest_check": delete_download_digest_check,
+    "no_read_back_check": delete_read_back_check,
     "no_update_origin_check": delete_update_origin_check,
     "no_buffer_reference_count": delete_buffer_reference_count,
     "no_merge_before_the_seal": delete_merge_before_the_seal,

@@ -9,6 +9,8 @@ from simulator.loop import Violation
 from swarmledger.protocol.messages import ModelChunkRequest, RoundChunkRequest
 from swarmledger.replica.actions import Write
 from swarmledger.round.reduce import PlainReducer
+from swarmledger.storage.models import ChunkFile
+from swarmledger.transfer.assembly import ModelAssembly
 from swarmledger.transfer.chunks import EncodedChunk
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (
@@ -56,6 +58,33 @@ async def check_input_digests(study):
 
 async def check_download_digests(study):
     await check_corrupt_reply_is_fetched_again(study, ModelChunkRequest)
+
+
+async def check_chunks_are_verified_when_read_back(study):
+    """The disk changes a chunk of a merged model before its SHA-256 is computed."""
+    await wait_for_more_rounds(study, 1)
+    write_chunks = ChunkFile.write_chunks
+    hash_model = ModelAssembly.hash_model
+    corrupt_files = []
+    hashed_files = []
+
+    def write_and_corrupt(content, chunks):
+        write_chunks(content, chunks)
+        if chunks and not corrupt_files:
+            index, data = next(iter(chunks.items()))
+            content.write_chunk(index, bytes([data[0] ^ 1]))
+            corrupt_files.append(content)
+
+    async def hash_and_record(assembly):
+        model = await hash_model(assembly)
+        hashed_files.append(model.content)
+        return model
+
+    ChunkFile.write_chunks = write_and_corrupt
+    ModelAssembly.hash_model = hash_and_record
+    await wait_until(study, lambda: len(hashed_files) >= len(study.sites), "the merged models")
+    check_guard(corrupt_files[0] not in hashed_files, "the SHA-256 covers bytes that the manifest does not")
+    await wait_for_more_rounds(study, 1)
 
 
 async def check_updates_are_not_passed_on(study):
@@ -141,6 +170,7 @@ async def check_voted_model_is_pinned(study):
 SCENARIOS = {
     "no_input_digest_check": check_input_digests,
     "no_download_digest_check": check_download_digests,
+    "no_read_back_check": check_chunks_are_verified_when_read_back,
     "no_update_origin_check": check_updates_are_not_passed_on,
     "no_buffer_reference_count": check_released_input_keeps_its_bytes,
     "no_merge_before_the_seal": check_merge_precedes_the_seal,
