@@ -66,7 +66,6 @@ async def check_chunks_are_verified_when_read_back(study):
     write_chunks = ChunkFile.write_chunks
     hash_model = ModelAssembly.hash_model
     corrupt_files = []
-    hashed_files = []
 
     def write_and_corrupt(content, chunks):
         write_chunks(content, chunks)
@@ -75,16 +74,15 @@ async def check_chunks_are_verified_when_read_back(study):
             content.write_chunk(index, bytes([data[0] ^ 1]))
             corrupt_files.append(content)
 
-    async def hash_and_record(assembly):
+    async def hash_and_check(assembly):
         model = await hash_model(assembly)
-        hashed_files.append(model.content)
+        check_guard(model.content not in corrupt_files, "the SHA-256 covers bytes that the manifest does not")
         return model
 
     ChunkFile.write_chunks = write_and_corrupt
-    ModelAssembly.hash_model = hash_and_record
-    await wait_until(study, lambda: len(hashed_files) >= len(study.sites), "the merged models")
-    check_guard(corrupt_files[0] not in hashed_files, "the SHA-256 covers bytes that the manifest does not")
-    await wait_for_more_rounds(study, 1)
+    ModelAssembly.hash_model = hash_and_check
+    await wait_for_more_rounds(study, 2)
+    assert corrupt_files
 
 
 async def check_updates_are_not_passed_on(study):
@@ -111,23 +109,22 @@ async def check_released_input_keeps_its_bytes(study):
     """The event loop releases an input, and stores other chunks, while a worker thread merges that input."""
     await wait_for_more_rounds(study, 1)
     sum_inputs = PlainReducer.sum_inputs
-    comparisons = []
+    checked_indices = []
 
     def release_and_sum(reducer, index, inputs, base):
-        if not comparisons:
+        if not checked_indices:
             expected_inputs = [bytes(data) for data in inputs]
             for update in reducer.merge.updates:
                 if update.update_id in reducer._inputs._fetched_ids:
                     reducer._inputs.get_chunks(update.update_id).release_chunks()
             other_chunk = EncodedChunk(b"\xff" * max(map(len, inputs)), b"")
             reducer._inputs.get_chunks(b"other").store_chunks(dict.fromkeys(range(len(inputs)), other_chunk))
-            comparisons.append([bytes(data) for data in inputs] == expected_inputs)
-            return sum_inputs(reducer, index, expected_inputs, base)
+            check_guard([bytes(data) for data in inputs] == expected_inputs, "an input changed while it was merged")
+            checked_indices.append(index)
         return sum_inputs(reducer, index, inputs, base)
 
     PlainReducer.sum_inputs = release_and_sum
-    await wait_until(study, lambda: comparisons, "a merge")
-    check_guard(comparisons[0], "an input was overwritten while it was merged")
+    await wait_until(study, lambda: checked_indices, "a merge")
 
 
 async def check_merge_precedes_the_seal(study):
