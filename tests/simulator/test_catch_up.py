@@ -173,9 +173,10 @@ def test_overtaken_catch_up_skips_the_intermediate_differences():
         requested_hashes = []
 
         async def delay_first_chunk(destination, request):
-            if isinstance(request, ModelManifestRequest):
+            # A manifest request does not show whether the backfill sent it.
+            if isinstance(request, ModelChunkRequest) and not request.is_backfill:
                 requested_hashes.append(request.model_hash)
-            elif isinstance(request, ModelChunkRequest) and 0 in request.indices:
+            if isinstance(request, ModelChunkRequest) and 0 in request.indices:
                 await study.wait_until(lambda: site.peer.history.state.round > first_round + 1)
 
         intercept_requests(study, site, delay_first_chunk)
@@ -183,6 +184,6 @@ def test_overtaken_catch_up_skips_the_intermediate_differences():
         study.start_site(site)
         await wait_until(study, lambda: has_newest_model(study, site), "the model")
         model_hashes = study.checker.history.model_hashes
-        assert list(dict.fromkeys(requested_hashes))[:2] == [model_hashes[first_round], model_hashes[first_round + 2]]
+        assert list(dict.fromkeys(requested_hashes)) == [model_hashes[first_round], model_hashes[first_round + 2]]
 
     assert_scenario_passes(run_scenario, 3, parameter_count=100_000, compression="int8")
