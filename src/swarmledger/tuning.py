@@ -134,10 +134,16 @@ UPLOAD_LINK_FRACTION = 1 / 3
 QUEUE_SECONDS = 0.02
 # The pace in link capacities. Above 1, so that a capacity that was measured too low corrects itself.
 PACING_GAIN_RANGE = 0.25, 1.05
+# The pace falls when the unacknowledged bytes exceed a round trip by this much.
+PACER_QUEUE_SECONDS = 2 * QUEUE_SECONDS
+# A merged chunk is sent after the update's chunks that are up to this part of the model ahead of it.
+GATHER_LAG_FRACTION = 1.0
 # The bytes in flight, in bandwidth-delay products. Twice this overflowed the routers' queues.
 WINDOW_GAIN = 2.0
 # Keeps several sources busy on a slow link.
 MIN_WINDOW_BYTES = 1 * MIB
+# Requests that a source holds fill a priority's window but not the link, so each lower priority keeps this part.
+MIN_LANE_WINDOW_FRACTION = 1 / 4
 # The least backfill in flight. It takes a sixth of a second at 3 Mbit/s, and holds 16 tiny models.
 MIN_BACKFILL_WINDOW_BYTES = 64 * KIB
 # The backfill's window shrinks if a reply queues for longer, because a round's chunks would wait as long behind it.
@@ -146,6 +152,10 @@ MAX_BACKFILL_QUEUE_SECONDS = 0.25
 MAX_WINDOW_BYTES = 64 * MIB
 # A smaller request costs more processor time than its bytes do, so a path that holds this much gets no smaller ones.
 EFFICIENT_REQUEST_BYTES = 256 * KIB
+# The gather trails the last upload by one request of each owner. See journal/link-utilization.md.
+MIN_REQUESTS_PER_SHARE = 8
+# No share is split into smaller requests, whose processor time would exceed what their overlap saves.
+MIN_REQUEST_BYTES = 16 * KIB
 # A source sends one reply while the next request travels.
 MIN_SOURCE_REQUEST_COUNT = 2
 # Enough to finish a download past a stalled source, and too few to fill a link.

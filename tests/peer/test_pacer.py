@@ -5,6 +5,7 @@ import pytest
 
 from simulator.loop import VirtualLoop
 from swarmledger.transfer.pacer import Pacer
+from swarmledger.transport.rpc import BulkReply
 
 CAPACITY_BYTES_PER_SECOND = 1_000_000
 
@@ -29,7 +30,39 @@ def measure_pace(backlog_bytes, is_live):
 
 @pytest.mark.parametrize(
     ("backlog_bytes", "is_live", "expected_pace"),
-    [(90_000, True, 1.05), (210_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.05)],
+    [(90_000, True, 1.05), (200_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.05)],
 )
 def test_pace_falls_with_the_backlog_of_live_links(backlog_bytes, is_live, expected_pace):
     assert measure_pace(backlog_bytes, is_live) == pytest.approx(expected_pace, rel=0.01)
+
+
+def measure_send_times(replies):
+    """Return when each (rank, expected bytes, actual bytes) of `replies` is sent, if all are requested at once."""
+    links = SimpleNamespace(round_trip_seconds=0.06, by_key={})
+    times = {}
+
+    async def send_reply(pacer, number, rank, expected_bytes, actual_bytes):
+        async def produce_reply():
+            return None, bytes(actual_bytes)
+
+        reply = await pacer.pace_reply(BulkReply(produce_reply), rank, expected_bytes)
+        await reply.produce()
+        times[number] = asyncio.get_running_loop().time()
+
+    async def send_replies():
+        pacer = Pacer(SimpleNamespace(capacity=CAPACITY_BYTES_PER_SECOND), links)
+        await asyncio.gather(*(send_reply(pacer, number, *reply) for number, reply in enumerate(replies)))
+
+    VirtualLoop().run_simulation(send_replies())
+    return [times[number] for number in range(len(replies))]
+
+
+def test_replies_leave_by_rank_and_then_in_the_order_of_their_requests():
+    times = measure_send_times([(rank, 100_000, 100_000) for rank in (0, 2, 1, 2, 1)])
+    assert sorted(range(5), key=times.__getitem__) == [0, 2, 4, 1, 3]
+
+
+@pytest.mark.parametrize("expected_bytes", [50_000, 100_000, 400_000])
+def test_pace_follows_the_actual_size_of_the_replies(expected_bytes):
+    times = measure_send_times([(0, expected_bytes, 100_000)] * 101)
+    assert 10 / (times[-1] - times[0]) == pytest.approx(1.05, rel=0.01)

@@ -36,12 +36,12 @@ from swarmledger.storage.masked_sums import MaskedSumFiles
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.client import DataClient
 from swarmledger.transfer.decoding import ChunkDecoder
-from swarmledger.transfer.pacer import Pacer
+from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer, compute_rank
 from swarmledger.transfer.probe import LinkProbe
 from swarmledger.transfer.scheduler import TransferScheduler
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
-from swarmledger.transport.rpc import Rpc, RpcError
+from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
 
 
 class DataPath:
@@ -157,14 +157,24 @@ class DataPath:
             case SharesRequest() | ReleaseRequest():
                 return await self.session.serve_seeds(source, request, self._detector.timeout_seconds)
             case ModelChunkRequest():
-                if request.is_backfill:
-                    byte_count = len(request.indices) * self._layout.chunk_size
-                    await self._services.pacer.acquire_send_budget(self._layout.chunk_count, byte_count)
-                return await self._services.differences.serve_chunks(request)
+                return await self._serve_model_chunks(request)
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
             case ProbeRequest():
                 return request.padding
+
+    async def _serve_model_chunks(self, request: ModelChunkRequest) -> BulkReply:
+        """A catch-up's chunks are not paced, because its window alone limits them."""
+        pacer = self._services.pacer
+        chunk_count = self._layout.chunk_count
+        if request.is_backfill:
+            await pacer.acquire_send_budget(BACKFILL_RANK, len(request.indices) * self._layout.chunk_size)
+        reply = await self._services.differences.serve_chunks(request)
+        if request.is_backfill or not request.merge_id:
+            return reply
+        position = request.indices[0] + int(tuning.GATHER_LAG_FRACTION * chunk_count)
+        expected_bytes = len(request.indices) * self.session.update_bytes // chunk_count
+        return await pacer.pace_reply(reply, compute_rank(position, self._history.state.members), expected_bytes)
 
     def _create_session(self, update_bytes: int | None) -> RoundSession:
         state = self._history.state

@@ -13,6 +13,7 @@ from swarmledger.round.aggregation import Aggregation
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.upload import Upload
+from swarmledger.transfer.pacer import compute_rank
 from swarmledger.transport.rpc import BulkReply
 
 
@@ -109,7 +110,7 @@ class OwnUpdate:
     async def pace_reply(self, reply: BulkReply, recipient: Key, indices: list[int], byte_count: int) -> BulkReply:
         """Wait for the link's send budget, and return `reply` so that sending it counts as progress of the upload."""
         upload = self._upload
-        await self._services.pacer.acquire_send_budget(indices[0], byte_count)
+        await self._services.pacer.acquire_send_budget(compute_rank(indices[0], self._state.members), byte_count)
 
         async def send_update_chunks() -> tuple[object, Buffer]:
             header, payload = await reply.produce()

@@ -1,7 +1,7 @@
 """Decides which chunk to request next, and from whom. Receivers pull, interleaved over all sources.
 
-Each priority has its own window of bytes in flight, because a source holds a request until the earlier stages have
-produced its chunks. A priority issues no request while a higher one fills its window.
+A priority gets the part of the window that the higher ones leave, and at least `MIN_LANE_WINDOW_FRACTION` of it,
+because a source holds a request until the earlier stages have produced its chunks. The backfill gets an idle link only.
 
 A request that takes much longer than the window allows is overdue. It no longer counts against the window, its
 source gets fewer requests, and its chunks are hedged (`protocol/hedging.py`). A transfer that receives nothing has no
@@ -14,6 +14,7 @@ import collections
 import dataclasses
 import enum
 import heapq
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from swarmledger import tuning
@@ -24,7 +25,7 @@ from swarmledger.protocol.messages import get_max_request_chunks
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator
-from swarmledger.transfer.windows import BackfillWindow, compute_window_bytes
+from swarmledger.transfer.windows import BackfillWindow, compute_request_bytes, compute_window_bytes
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import RpcError
@@ -81,6 +82,8 @@ class Transfer:
     mean_gap_seconds: float = 0.0
     """The moving average of the time between two replies."""
     holders: Sequence[Key] = ()
+    chunks_per_source: float = math.inf
+    """The mean share of an assigned source. The merge's next stage waits for a whole request of each source."""
     missing: dict[int, Key | None] = dataclasses.field(default_factory=dict)
     queues: dict[Key | None, collections.deque[int]] = dataclasses.field(default_factory=dict)
     requests: dict[int, list[_Request]] = dataclasses.field(default_factory=dict)
@@ -168,6 +171,8 @@ class TransferScheduler:
             if not any(request.source == source for request in transfer.requests.get(index, ())):
                 transfer.queues.setdefault(source, collections.deque()).append(index)
         transfer.holders = transfer.find_holders()
+        if source_count := len({*sources.values()} - {None}):
+            transfer.chunks_per_source = len(sources) / source_count
         self._lanes[transfer.priority].transfers[transfer] = None
         self._timer = self._timer or self._context.tasks.loop.call_later(
             tuning.SCHEDULER_TICK_SECONDS, self._check_requests
@@ -193,9 +198,11 @@ class TransferScheduler:
         link, max_count = self._router.find_route(key), get_max_request_chunks(self._layout)
         if link is not None and link.connection.is_loopback:
             return max_count
-        rate = self._bandwidth.download_rate or 0
-        path_bytes = rate * (tuning.QUEUE_SECONDS + self._router.links.round_trip_seconds)
-        byte_count = max(tuning.QUEUE_SECONDS / 2 * rate, min(path_bytes / 2, tuning.EFFICIENT_REQUEST_BYTES))
+        byte_count = compute_request_bytes(
+            transfer.chunks_per_source * transfer.chunk_bytes,
+            self._bandwidth.download_rate or 0,
+            self._router.links.round_trip_seconds,
+        )
         return max(1, min(int(byte_count / transfer.chunk_bytes), max_count))
 
     def _schedule_issue(self) -> None:
@@ -206,19 +213,22 @@ class TransferScheduler:
 
     def _issue_requests(self) -> None:
         self._is_issue_scheduled = False
-        window_bytes, now, is_yielding = self._get_window_bytes(), self._context.get_time(), False
+        window_bytes = self._get_window_bytes()
+        now = self._context.get_time()
+        used_bytes = 0
         for lane in self._lanes:
-            if lane is self._lanes[Priority.BACKFILL]:
-                is_link_used = any(other.bytes_in_flight for other in self._lanes if other is not lane)
-                is_yielding = is_link_used or self.is_backfill_suspended
-                window_bytes = min(window_bytes, self._backfill_window.byte_count)
-            if is_yielding:
+            if lane is not self._lanes[Priority.BACKFILL]:
+                lane_bytes = max(window_bytes - used_bytes, tuning.MIN_LANE_WINDOW_FRACTION * window_bytes)
+            elif used_bytes or self.is_backfill_suspended:
+                lane_bytes = 0
+            else:
+                lane_bytes = min(window_bytes, self._backfill_window.byte_count)
+            if lane_bytes <= 0:
                 for transfer in lane.transfers:
                     transfer.progressed_at = now
-            elif lane.transfers:
-                if lane.bytes_in_flight < window_bytes:
-                    self._fill_window(lane, window_bytes, now)
-                is_yielding = 2 * lane.bytes_in_flight > window_bytes and any(item.queues for item in lane.transfers)
+            elif lane.transfers and lane.bytes_in_flight < lane_bytes:
+                self._fill_window(lane, lane_bytes, now)
+            used_bytes += lane.bytes_in_flight
 
     def _fill_window(self, lane: _Lane, window_bytes: float, now: float) -> None:
         candidates: list[tuple[int, int, float, int, Key, Transfer]] = []

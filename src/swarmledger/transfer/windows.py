@@ -13,6 +13,13 @@ def compute_window_bytes(layout: ModelLayout, download_rate: float | None, round
     return min(max(byte_count, tuning.MIN_WINDOW_BYTES, 3 * layout.chunk_size), tuning.MAX_WINDOW_BYTES)
 
 
+def compute_request_bytes(share_bytes: float, download_rate: float, round_trip_seconds: float) -> float:
+    """Return the size of one request to a source that has to send `share_bytes` of the object in all."""
+    path_bytes = download_rate * (tuning.QUEUE_SECONDS + round_trip_seconds)
+    efficient_bytes = max(tuning.QUEUE_SECONDS / 2 * download_rate, min(path_bytes / 2, tuning.EFFICIENT_REQUEST_BYTES))
+    return min(efficient_bytes, max(share_bytes / tuning.MIN_REQUESTS_PER_SHARE, tuning.MIN_REQUEST_BYTES))
+
+
 class BackfillWindow:
     """Follows the latency of the replies, because a request that was sent cannot yield to a round's transfers.
 
