@@ -61,9 +61,14 @@ A forward pre-hook sets the mode, because scripts call `train()` between the cal
 
 ## Who ends the training
 
-Lightning reads its limits in every iteration, so the callback keeps them one step ahead. Setting them to -1 would give
-modules that compute `current_epoch / max_epochs` a negative result. Hugging Face's Trainer fixes its loop before
-`on_train_begin`, so the limit is lifted in `on_init_end`, and the scheduler is rebuilt for the script's own length.
+Lightning reads its limits in every iteration, so the callback raises them once the training reaches them, and restores
+them afterward. Setting them to -1 would give modules that compute `current_epoch / max_epochs` a negative result.
+
+Hugging Face's Trainer fixes its loop before `on_train_begin`. The first version set `args.max_steps` to 10^9 and rebuilt
+the scheduler from the arguments. That replaced the schedule of an overridden `create_scheduler` by the linear one, and
+wrote 10^9 into `training_args.bin`. The public hooks cannot separate the loop's bound from the scheduler's length, and
+pass no Trainer. The callback now finds the Trainer on the call stack and overrides `set_initial_training_values`, so the
+script's own code builds the scheduler. Its result has the step count last in Transformers 4.51 and 5.27.
 
 A schedule of our own, such as `lr_schedule="cosine"`, would have discarded the script's warm-up and momentum cycle.
 The script's scheduler is stepped by the study's progress instead. All three loops call `step()` themselves, and it must
@@ -87,3 +92,62 @@ is the share of a trainer's time inside `on_batch_end`, over all nine trainers.
 |---|---|---|
 | 20 steps, rounds end at the deadline (before) | 97.1% to 97.7% | 4 |
 | `max_steps_per_round = 200`, `close_early = true` | 18.5% to 35.2% | 128 to 155 |
+
+## Training as the script does alone
+
+Two trials with real scripts found over 20 faults, many of them silent. They had three causes: the callbacks changed
+objects of the script, they relied on the order of callbacks, and they recognized incompatible code by class name. Every
+change to a script's object is now an entry in one `ExitStack` (`torch/overrides.py`), and `tests/differential` compares
+weights and rates bit for bit.
+
+### Validation
+
+| Option | Result |
+|---|---|
+| Swap in the committed model in the validation hooks (before) | Lightning calls start and end hooks in the same order, so a script's EMA callback restored the wrong weights in either order. A constant score drove `ReduceLROnPlateau` to 2e-9 in round 1. |
+| Validate the local weights | Rejected without a prototype. Checkpoints and `load_best_model_at_end` would hold a model that no other site has, and a small site would still plateau on its own data within one round. |
+| Postpone validation to the next merge, with no swap | Rejected without a prototype. Each `DataLoader` iteration draws a seed, so dropout would differ from the script alone. Lightning's early stopping, plateau scheduler and checkpoints read the stale score at the end of each epoch anyway. |
+| **Swap outside all hooks (Lightning) or inside all hooks (Hugging Face), and count a score once per model** (kept) | The EMA script ends at the same loss in both orders as without its callback. The plateau script keeps its rate of 0.002 in all 6 rounds. |
+
+Plateau schedulers still decide on each site's own data, so rates can differ between sites. Equal rates would need the
+Trainer's monitored metric in the ledger. Refusing them would break scripts that train well.
+
+### The length of a schedule
+
+With `warmup_steps=100` and 3 epochs, a site of 300 samples had a schedule of 57 steps, and never left the warm-up. The
+length is now the study's number of steps, and sites of 300 and 5,000 samples have the same rate in all 10 rounds.
+It comes from the genesis: with the current settings, a trainer that restarted after `study set max_rounds` would have
+built another warm-up than a running one. Adding those settings to the description of an entry was a mistake, because
+audit bundles contain these descriptions and those of format 2 no longer verified. They are in the status instead.
+
+A `LambdaLR` hides its length. A Lightning script that reads `estimated_stepping_batches` has the length that the
+callback gave it. One that does not may have used `len(loader) * max_epochs` or a constant. Assuming either is wrong for
+the other, so that case is refused, and `schedule_length` resolves it.
+
+Most schedulers compute a rate from the previous one. To move backward after an extension, the callback repeats the
+constructor's first step and replays the schedule. A snapshot of the initial state would not exist after resuming.
+
+### Other holders of the weights
+
+| Mechanism | Covers | Why not only this one |
+|---|---|---|
+| No parameter of the innermost optimizer belongs to the module | Master parameters, before the first step | Misses copies in the optimizer's state |
+| Tensors of an optimizer within 30% of the weights move with each merge | Lookahead, master weights in the state | Sees only optimizers. Refusing these was rejected, because a harmless backup, as in SAM, looks the same. |
+| The first step after a load returns to the replaced weights | Any other holder | Acts only after a step, and only on a return of more than two thirds |
+
+The third cannot be a plain comparison of distances. L-BFGS on a convex loss returns to the site's optimum in one step,
+and with one step per round, two sites with opposite gradients return exactly. So it samples the input and output of a
+`torch.optim` step and judges only the code around it, and otherwise requires that the merge moved the weights by more
+than four steps. The sampling takes 38 to 51 µs of CPU time per step for 40 parameters. Finding optimizers that the
+script did not pass takes 0.13 s once, with `gc.get_objects`. A global step hook would miss wrappers that do not call
+`Optimizer.__init__`.
+
+Schedule-free optimizers are refused. Moving their second sequence would work, but the study would merge the weights
+that they train on, and not those that they evaluate.
+
+### SIGTERM
+
+Raising from the signal handler ends a blocked request at once, but only inside a wait, so that a checkpoint in
+`on_merged_model` is completed. The script's handler runs afterward. With two Lightning ranks, the first version hung
+for over 20 s when both got the signal, and exited with 1 when only rank 0 did: Lightning's handler is itself a
+broadcast. It now only sets its flag once all ranks know of the termination, and both cases exit with 0 in 4 s.
