@@ -86,6 +86,7 @@ class SiteDriver:
         self._schedule.wait_for_value(("finished", self._scenario.rounds))
         self._check_model()
         self._reproduce_blocks()
+        self._client.close()
         self._report_event("prepared", self._model_round)
 
     def _train_until_start_time(self, round_number: int) -> None:

@@ -29,6 +29,7 @@ def test_doctor_leaves_the_links_of_a_running_study_alone(cluster):
         "disk": "ok",
         "link": "unknown",
         "trainer": "ok",
+        "hand-over": "ok",
     }
     assert (members["b"]["outcome"], members["b"]["outbound"]) == ("ok", True)
     assert (members["c"]["outcome"], members["c"]["outbound"], members["c"]["inbound"]) == ("ok", None, True)

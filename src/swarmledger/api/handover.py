@@ -177,7 +177,7 @@ CHANNELS = web.AppKey("channels", ChannelTable)
 
 def _create_listener(path: Path) -> socket.socket:
     """Any user who can reach `path` may connect, because the channel's ID authenticates the trainer."""
-    path.parent.mkdir(exist_ok=True)
+    path.parent.mkdir(mode=0o711, exist_ok=True)
     with contextlib.ExitStack() as stack, channels.shorten_socket_path(path) as address:
         listener = stack.enter_context(channels.create_socket())
         listener.bind(address)

@@ -186,7 +186,7 @@ class Client:
                 if previous_task is not None and status["committed_round"] < previous_task.round:
                     if status["state"] == "ready":
                         previous_task.resubmit_if_lost()
-                        self.get_entry(previous_task.round, _LONG_POLL_SECONDS)
+                        self._wait_for_commit(previous_task.round)
                         backoff = Backoff()
                         continue
                 elif (task := self._create_task(model, status)) is not None:
@@ -199,6 +199,15 @@ class Client:
             except SwarmLedgerError as error:
                 backoff.handle_error(error)
         return None
+
+    def _wait_for_commit(self, round_number: int) -> None:
+        """Wait for one long poll, without the entry, whose size grows with the number of members."""
+        path = f"/v1/rounds/{round_number}?wait={_LONG_POLL_SECONDS:g}&brief=true"
+        try:
+            self._connection.request_json("GET", path, None, _LONG_POLL_SECONDS + DEFAULT_TIMEOUT_SECONDS)
+        except HttpStatusError as error:
+            if error.code != "not_committed":
+                raise
 
     def _should_download(self, model: Model | None, status: Status) -> bool:
         is_current = model is not None and model.round == status["committed_round"]

@@ -55,7 +55,7 @@ class Model:
         prepare_spare_buffer(self.layout.data_size)
 
 
-class _CorruptFileError(Exception):
+class _UnusableFileError(Exception):
     """The peer's file is unreadable, or differs from its digests."""
 
 
@@ -64,9 +64,9 @@ def download_model(connection: ApiConnection, round_number: int, wait_seconds: f
     try:
         with connection.use_channel() as channel:
             return _request_model(connection, channel, round_number, wait_seconds)
-    except _CorruptFileError as error:
-        # The peer verifies what it streams, so this request makes it find the damage and repair the file.
-        logger.warning("the peer's file of round %d is damaged: %s", round_number, error)
+    except _UnusableFileError as error:
+        # The peer verifies what it streams, so this request also makes it find any damage and repair the file.
+        logger.warning("cannot copy the peer's file of round %d (%s); using HTTP", round_number, error)
     return _request_model(connection, None, round_number, wait_seconds)
 
 
@@ -79,8 +79,12 @@ def _request_model(connection: ApiConnection, channel: Channel | None, round_num
         if model_hash is None or not response.length:
             raise SwarmLedgerError(f"{connection.url}{path} answered without X-Model-Hash or Content-Length")
         if channel and (header_digest := response.getheader(HEADER_DIGEST_HEADER)):
-            with channel.receive_descriptor() as descriptor:
-                layout, data = _copy_file(descriptor, header_digest, response.read())
+            manifest = response.read()
+            try:
+                with channel.receive_descriptor() as descriptor:
+                    layout, data = _copy_file(descriptor, header_digest, manifest)
+            except (OSError, SchemaError) as error:
+                raise _UnusableFileError(error) from error
         else:
             header, data, actual_hash = _read_stream(response, response.length)
             if actual_hash != model_hash:
@@ -108,13 +112,10 @@ def _view_tensors(layout: ModelLayout, data: NDArray[np.uint8]) -> Weights:
 
 def _copy_file(descriptor: int, header_digest: str, manifest: bytes) -> tuple[ModelLayout, NDArray[np.uint8]]:
     """Return the layout and a verified copy of the data section. A mapping would follow later changes of the file."""
-    try:
-        header_length = parse_header_length(os.pread(descriptor, HEADER_PREFIX_BYTES, 0))
-        header = os.pread(descriptor, HEADER_PREFIX_BYTES + header_length, 0)
-    except (OSError, SchemaError) as error:
-        raise _CorruptFileError(error) from error
+    header_length = parse_header_length(os.pread(descriptor, HEADER_PREFIX_BYTES, 0))
+    header = os.pread(descriptor, HEADER_PREFIX_BYTES + header_length, 0)
     if hash_chunk(header).hex() != header_digest:
-        raise _CorruptFileError("the header has another digest")
+        raise _UnusableFileError("the header has another digest")
     layout = _parse_layout(header)
     data = allocate_buffer(layout.data_size)
     core_count = len(os.sched_getaffinity(0))
@@ -135,13 +136,10 @@ def _copy_chunks(descriptor: int, layout: ModelLayout, manifest: bytes, data: me
     for first_index in indices[::step]:
         end_index = min(first_index + step, indices.stop)
         block = data[first_index * chunk_size : end_index * chunk_size]
-        try:
-            os.preadv(descriptor, [block], len(layout.header) + first_index * chunk_size)
-        except OSError as error:
-            raise _CorruptFileError(error) from error
+        os.preadv(descriptor, [block], len(layout.header) + first_index * chunk_size)
         for index in range(first_index, end_index):
             if hash_chunk(data[index * chunk_size : (index + 1) * chunk_size]) != get_digest(manifest, index):
-                raise _CorruptFileError(f"chunk {index} has another digest")
+                raise _UnusableFileError(f"chunk {index} has another digest")
 
 
 def _read_stream(response: HTTPResponse, file_size: int) -> tuple[bytes, NDArray[np.uint8], str]:

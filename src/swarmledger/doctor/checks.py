@@ -100,7 +100,15 @@ def _inspect_running_peer(site: Site, inspection: Inspection, timeout_seconds: f
     problem_names = {problem.name for problem in problems}
     summary = Check("peer", "ok", f"running in state {status['state']}, at round {status['committed_round']}")
     measurements = [check for check in _describe_measurements(status, diagnostics) if check.name not in problem_names]
-    inspection.checks = [summary, *measurements, *problems]
+    inspection.checks = [summary, *measurements, _check_handover(connection), *problems]
+
+
+def _check_handover(connection: ApiConnection) -> Check:
+    """Open a channel as `Client` does, so the result holds for a trainer that runs where this command does."""
+    with connection.use_channel() as channel:
+        if channel is None:
+            return Check("hand-over", "warning", f"HTTP, because shared memory failed: {connection.channels.failure}")
+    return Check("hand-over", "ok", "shared memory; a trainer that cannot reach the site's handover/ uses HTTP")
 
 
 def _describe_measurements(status: dict[str, Any], diagnostics: dict[str, Any]) -> Iterator[Check]:

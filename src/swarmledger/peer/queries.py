@@ -43,7 +43,7 @@ async def read_entry(peer: Peer, round_number: int) -> CommittedEntry:
 
 
 async def get_round(peer: Peer, round_number: int, wait_seconds: float = 0) -> dict[str, Any]:
-    await _wait_for_commit(peer, round_number, wait_seconds)
+    await wait_for_commit(peer, round_number, wait_seconds)
     if round_number == 0:
         return describe_genesis(peer.history)
     return describe_entry(peer.history, await read_entry(peer, round_number))
@@ -69,7 +69,7 @@ async def get_latest_round(peer: Peer) -> dict[str, Any]:
 
 async def open_round_model(peer: Peer, round_number: int, wait_seconds: float = 0) -> StoredModel:
     end_time = peer.now + wait_seconds
-    await _wait_for_commit(peer, round_number, wait_seconds)
+    await wait_for_commit(peer, round_number, wait_seconds)
     while True:
         refuse_if_forked(peer)
         await require_history(peer, round_number)
@@ -101,7 +101,7 @@ def stream_model(peer: Peer, model: StoredModel) -> AsyncGenerator[bytes, None]:
     return run_pipeline(iterate_reads())
 
 
-async def _wait_for_commit(peer: Peer, round_number: int, wait_seconds: float) -> None:
+async def wait_for_commit(peer: Peer, round_number: int, wait_seconds: float) -> None:
     history, replication = peer.history, peer.replica.replication
     await peer.stepper.wait_until(lambda: history.state.round >= round_number or replication.fork, wait_seconds)
     if history.state.round < round_number:

@@ -18,6 +18,7 @@ from swarmledger.torch.state import (
     copy_to_cpu,
     get_state,
     is_dense_tensor,
+    is_finite,
     load_tensors,
     map_parameters_to_state_names,
     normalize_name,
@@ -87,7 +88,7 @@ class Replica:
         state = self._get_current_state()
         local_names = self._local_snapshot.keys() & self.selection.trainable_names & state.keys()
         names = [*self._match.shared_names.values(), *local_names]
-        return next((name for name in names if not state[name].isfinite().all()), None)
+        return next((name for name in names if not is_finite(state[name])), None)
 
     def get_proximal_anchors(self) -> dict[torch.Tensor, torch.Tensor]:
         """Return the committed value of each shared parameter, on the parameter's device."""

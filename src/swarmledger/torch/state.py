@@ -69,6 +69,13 @@ def is_dense_tensor(value: object) -> bool:
     return isinstance(value, torch.Tensor) and value.layout == torch.strided and not (value.is_meta or value.is_nested)
 
 
+def is_finite(tensor: torch.Tensor) -> bool:
+    """A finite sum proves it in one pass. `isfinite` allocates several temporaries of the tensor's size."""
+    if not (tensor.is_floating_point() or tensor.is_complex()):
+        return True
+    return bool(tensor.sum().isfinite() or tensor.isfinite().all())
+
+
 def sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
     """Return a float32 copy of evenly spaced elements, on the tensor's device."""
     # `reshape` would copy a whole tensor in the channels-last format.
