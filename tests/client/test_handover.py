@@ -139,6 +139,13 @@ def test_client_survives_a_peer_restart_a_refusal_and_pickling(peer, bulk_reques
     assert bulk_requests == []
 
 
+def test_brief_round_request_waits_like_the_full_one(peer):
+    with pytest.raises(HttpStatusError, match="not committed"):
+        peer.request("GET", "/v1/rounds/1?brief=true&wait=0.01")
+    complete_round(Client(peer.path))
+    assert peer.request("GET", "/v1/rounds/1?brief=true") == {"round": 1}
+
+
 def test_threads_share_a_client(peer):
     client = Client(peer.path)
     with ThreadPoolExecutor(12) as executor:

@@ -28,6 +28,7 @@ ROUND_PATH = r"/v1/rounds/{round:0|[1-9][0-9]{0,17}}"
 class _RoundQuery(msgspec.Struct):
     round: int
     wait: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    brief: bool = False
 
     @property
     def wait_seconds(self) -> float:
@@ -50,18 +51,31 @@ async def get_latest_round(request: web.Request) -> web.Response:
 
 async def get_round(request: web.Request) -> web.Response:
     query = parse_query(request, _RoundQuery)
+    if query.brief:
+        await queries.wait_for_commit(request.app[PEER], query.round, query.wait_seconds)
+        return create_json_response({"round": query.round})
     return create_json_response(await queries.get_round(request.app[PEER], query.round, query.wait_seconds))
 
 
 async def get_model(request: web.Request) -> web.StreamResponse:
     peer, query = request.app[PEER], parse_query(request, _RoundQuery)
     model = await queries.open_round_model(peer, query.round, query.wait_seconds)
-    if CHANNEL_HEADER not in request.headers or not isinstance(model.content.file, LocalFile):
+    if not _send_descriptor(request, model):
         return await _stream_model(request, model)
-    with request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel:
-        channel.send_file(model.content.file.descriptor)
     headers = {"X-Model-Hash": model.model_hash.hex(), HEADER_DIGEST_HEADER: hash_chunk(peer.layout.header).hex()}
     return web.Response(body=model.manifest, headers=headers)
+
+
+def _send_descriptor(request: web.Request, model: StoredModel) -> bool:
+    """Return False without a channel, without a full file, or if the file can no longer be opened."""
+    if CHANNEL_HEADER in request.headers and isinstance(file := model.content.file, LocalFile):
+        with (
+            request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel,
+            contextlib.suppress(OSError),
+        ):
+            channel.send_file(file.descriptor)
+            return True
+    return False
 
 
 async def _stream_model(request: web.Request, model: StoredModel) -> web.StreamResponse:
