@@ -36,8 +36,8 @@ PROGRESS = {
     "model_download_seconds": None,
     "link_bytes_per_second": 125e6,
     "merge": None,
-    "link_delay_seconds": 0.0,
 }
+HEARTBEAT = {"link_delay_seconds": 0.0}
 
 
 class Leader:
@@ -46,7 +46,7 @@ class Leader:
     def __init__(self, member_count=10, deadline=0.0, now=-100.0, **settings):
         self.study = Study(member_count, round_interval_seconds=600.0, **settings)
         self.state, self.keys, self.deadline, self.now = self.study.state, self.study.keys, deadline, now
-        self.fields = {index: {**STATUS, **PROGRESS} for index in range(member_count)}
+        self.fields = {index: {**STATUS, **PROGRESS, **HEARTBEAT} for index in range(member_count)}
         self.stopped_indices, self.delays, self.links = set(), {}, {}
         self.detector = FailureDetector(self.keys[0], lambda members: 2 * len(members) > member_count)
         self.planner = self.create_planner()
@@ -67,7 +67,7 @@ class Leader:
         return Planner(self.study.history, policy or PlainListPolicy(UPDATE_BYTES), self.detector, lambda key: True)
 
     def set_fields(self, indices, **fields):
-        assert fields.keys() <= STATUS.keys() | PROGRESS.keys()
+        assert fields.keys() <= STATUS.keys() | PROGRESS.keys() | HEARTBEAT.keys()
         for index in indices:
             self.fields[index].update(fields)
 
@@ -87,7 +87,7 @@ class Leader:
             self.set_fields([index], merge=MergeProgress(plan_id, inputs, {}, chunks))
 
     def run_tick(self, lag_seconds=0.0):
-        self.detector.update_timeouts(self.state, 0.0, lag_seconds)
+        self.detector.update_timeouts(self.state, 0.0, lag_seconds, self.now)
         for index, fields in self.fields.items():
             if index not in self.stopped_indices:
                 fields["processed_chunk_count"] += 1
@@ -95,10 +95,11 @@ class Leader:
                     process_id=b"process",
                     counter=fields["processed_chunk_count"],
                     sent_at=self.now - self.delays.get(index, 0),
-                    status=SimpleNamespace(**{name: fields[name] for name in STATUS}),
-                    progress=SimpleNamespace(**{name: fields[name] for name in PROGRESS}),
+                    link_delay_seconds=fields["link_delay_seconds"],
                 )
-                self.detector.record_heartbeat(self.keys[index], heartbeat, self.now)
+                status = SimpleNamespace(**{name: fields[name] for name in STATUS})
+                progress = SimpleNamespace(**{name: fields[name] for name in PROGRESS})
+                self.detector.record_heartbeat(self.keys[index], heartbeat, status, progress, self.now)
         links = {self.keys[index]: create_activity(self.now) for index, create_activity in self.links.items()}
         self.detector.update_peers(self.state, links, self.now)
         return self.planner.update_plan(self.deadline, self.now)

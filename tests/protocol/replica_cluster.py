@@ -36,7 +36,7 @@ class ReplicaCluster:
             self.now += 0.05
             for index, replica in enumerate(self.replicas):
                 if index not in self.stopped_indices:
-                    replica.detector.update_timeouts(replica.history.state, 0.0, 0.0)
+                    replica.detector.update_timeouts(replica.history.state, 0.0, 0.0, self.now)
                     replica.handle_tick({}, self.now)
                     replica.advance(self.now)
                     replica.publish_status(self.status, lambda: PROGRESS, self.now)
@@ -85,7 +85,7 @@ class ReplicaCluster:
             may_claim_incarnation=lambda incarnation: True,
             get_layout=lambda: create_layout(self.study.genesis),
             get_update_bytes=lambda: 1000,
-            get_wall_time=lambda: 0.0,
+            get_wall_time=lambda: self.now,
             create_token=generator.randbytes,
             choose_random_key=generator.choice,
         )

@@ -49,6 +49,7 @@ class ModelCopyTracker:
         self._store = store
         self._get_online = get_online
         self._reported = history.state.round, list(store.missing), history.first_round
+        self._counted_inputs: object = None
         self._recovery = b"", 0
         self._released_round: int | None = None
 
@@ -58,10 +59,14 @@ class ModelCopyTracker:
         departure = self._history.departures.get(self._key)
         return departure is not None and departure.round == self._released_round
 
-    def update_count(self) -> None:
+    def update_count(self, report_version: int) -> None:
+        """`report_version` changes with the result of `get_online`, except for the times in it."""
         state, missing, online = self._history.state, self._store.missing, self._get_online()
         if self._reported != (reported := (state.round, list(missing), self._history.first_round)):
             self._reported, self.missing_rounds = reported, encode_missing_rounds(*reported)
+        if self._counted_inputs == (inputs := (report_version, state.position, reported)):
+            return
+        self._counted_inputs = inputs
         self.count = self._select_count(online)
         states = decode_rounds(self.count.states if self.count else b"", state.round)
         # A new disk may lack the model of every round, which is too many to visit in each tick.

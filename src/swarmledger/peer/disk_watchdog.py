@@ -8,6 +8,7 @@ disk is stalled while that probe is overdue.
 """
 
 import logging
+import math
 
 from swarmledger import tuning
 from swarmledger.runtime.context import TaskContext
@@ -26,6 +27,13 @@ class DiskWatchdog:
         self._context = context
         self._probe_job = Job(context.tasks)
         self._probe_started_at: float | None = None
+
+    def get_deadline(self, timeout_seconds: float) -> float:
+        """A job that starts later needs no deadline, because the next heartbeat's tick precedes its probe."""
+        if self._probe_started_at is not None:
+            return -math.inf
+        started_at = min(self._context.runtime.blocking_jobs.start_times, default=math.inf)
+        return started_at + tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds
 
     def check_disk(self, timeout_seconds: float, queued_bytes: int) -> None:
         """Call once per tick. `queued_bytes` bounds the peer's own writes that the probe may have to wait for."""

@@ -48,12 +48,14 @@ class Gateway:
         context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
         on_leaver_notice: Callable[[ModelCopyCount | None], None],
+        request_tick: Callable[[], None],
     ) -> None:
         self._replica = replica
         self._history = replica.history
         self._context = context
         self._serve_request = serve_request
         self._on_leaver_notice = on_leaver_notice
+        self._request_tick = request_tick
 
     def is_authorized(self, key: Key) -> bool:
         return self._replica.is_participant(key) or key in self._history.departures
@@ -75,8 +77,10 @@ class Gateway:
         message = MESSAGE_DECODER.decode(body)
         if isinstance(message, LeaverNotice) and source in self._history.state.members:
             self._on_leaver_notice(message.replica_count)
-        if self._replica.handle_message(source, message, self._context.get_time()):
+        if self._replica.handle_message(source, message, now := self._context.get_time()):
             self._context.on_change()
+        elif self._replica.detector.next_review_at <= now:
+            self._request_tick()
 
     async def handle_request(self, source: Key, body: msgspec.Raw) -> object:
         try:

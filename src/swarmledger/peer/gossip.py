@@ -7,6 +7,7 @@ all changes since the previous one. A flood of approvals therefore makes the bat
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Collection, Iterable
 
 from swarmledger import tuning
@@ -59,11 +60,20 @@ class Gossip:
         self._pulled_at: dict[int, float] = {}
         self._has_synchronized = self._is_push_due = False
         self._next_push_at = 0.0
+        self._synchronized_inputs: object = None
+        """The reports and the digest with which no source had other records."""
+
+    def get_deadline(self) -> float:
+        if self._synchronized_inputs != self._get_sync_inputs() or not self.handover.is_complete:
+            return -math.inf
+        return self._next_push_at if self._is_push_due else math.inf
 
     def start_jobs(self, is_recovered: bool) -> None:
         """Pull newer records, push deferred approvals, and announce this site's address if it has changed."""
         key, now = self._signer.key, self._context.get_time()
-        if self._sync_job.is_idle:
+        if self._synchronized_inputs != (inputs := self._get_sync_inputs()) and self._choose_sync_source(()) is None:
+            self._synchronized_inputs = inputs
+        if self._synchronized_inputs != inputs and self._sync_job.is_idle:
             expired_at = now - self._detector.timeout_seconds
             self._pulled_at = {digest: time for digest, time in self._pulled_at.items() if time > expired_at}
             if source := self._choose_sync_source(self._pulled_at):
@@ -93,6 +103,7 @@ class Gossip:
             unsigned = SignedApprovals(b"", b"", sequence, self._address, tuple(sorted(proposal_ids - set(withdraw))))
             await self.store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approve)))
         self._is_push_due = True
+        self._context.on_change()
         if has_new_proposal or withdraw or self._context.get_time() >= self._next_push_at:
             await self._push_declaration(has_new_proposal=has_new_proposal)
 
@@ -156,6 +167,9 @@ class Gossip:
         learners = pending.learners
         pending.add_records(new_records)
         self._on_change(pending.learners != learners)
+
+    def _get_sync_inputs(self) -> object:
+        return self._detector.report_version, self.pending.digest, tuple(self._replica.environment.get_linked_keys())
 
     def _get_value_name(self, record: PendingRecord) -> str:
         if isinstance(record, Proposal):

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import logging
+import math
 import sqlite3
 from collections.abc import AsyncIterator
 
@@ -22,7 +23,7 @@ from swarmledger.peer.driver import Driver
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.gossip import Gossip
-from swarmledger.peer.stepper import Stepper
+from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.failure_detector import LinkActivity
 from swarmledger.protocol.messages import (
@@ -119,9 +120,14 @@ class Peer:
         context = TaskContext(runtime, tasks, self.stepper.wake, lambda: detector.timeout_seconds)
 
         gateway = Gateway(
-            replica, context, self._serve_request, lambda count: self.model_replicas.handle_leaver_notice(count)
+            replica,
+            context,
+            self._serve_request,
+            lambda count: self.model_replicas.handle_leaver_notice(count),
+            self.stepper.request_tick,
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
+        self.links.on_change = self.stepper.request_tick
         self.dialer: Dialer = Dialer(
             network, self.links, lambda key: self.gossip.pending.get_address(key), runtime.random
         )
@@ -225,10 +231,10 @@ class Peer:
             choose_random_key=self.runtime.random.choice,
         )
 
-    def _run_step(self, lag_seconds: float | None) -> tuple[float, int]:
+    def _run_step(self, lag_seconds: float | None) -> StepResult:
         """The replica decides, the data path follows its directive, and the heartbeat reports both.
 
-        `lag_seconds` is None unless the periodic tick is due.
+        `lag_seconds` is None unless the step is a tick.
         """
         replica, quorum = self.replica, self.replica.quorum
         if lag_seconds is not None:
@@ -240,17 +246,33 @@ class Peer:
         has_quorum = quorum.is_recovered and quorum.has_quorum
         self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:
-            self.model_replicas.update_count()
+            self.model_replicas.update_count(replica.detector.report_version)
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         if replica.publish_status(self.create_status(), self._create_progress, self.now):
             self.stepper.wake()
         self.driver.start_actions()
-        return replica.get_timer_seconds(self.now), len(replica.detector.online)
+        deadline = -math.inf if lag_seconds is None else self._compute_deadline()
+        detector = replica.detector
+        return StepResult(deadline, replica.get_exact_deadline(self.now), detector.tick_seconds, len(detector.online))
+
+    def _compute_deadline(self) -> float:
+        """Periodic maintenance of the disk and the pings of busy links have none. They use the heartbeats' ticks."""
+        timeout_seconds = self.replica.detector.timeout_seconds
+        is_downloading = self.data.catch_up.download is not None or self.store.missing or not self.history.is_complete
+        return min(
+            self.replica.get_deadline(),
+            self.links.next_check_at,
+            self.dialer.next_dial_at,
+            self.rpc.get_deadline(timeout_seconds),
+            self.gossip.get_deadline(),
+            self._disk_watchdog.get_deadline(timeout_seconds),
+            -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
+        )
 
     def _maintain_links(self, lag_seconds: float) -> None:
         links, detector, quorum = self.links, self.replica.detector, self.replica.quorum
-        detector.update_timeouts(self.history.state, links.round_trip_seconds, lag_seconds)
+        detector.update_timeouts(self.history.state, links.round_trip_seconds, lag_seconds, self.now)
         links.check_links(detector.timeout_seconds)
         links.announce_neighbors()
         self.rpc.check_calls(detector.timeout_seconds)
@@ -353,6 +375,7 @@ class Peer:
         self.stepper.wake()
 
     def _handle_transient_error(self, error: Exception) -> None:
+        self.stepper.request_tick()
         if is_disk_full(error):
             self.maintenance.record_full_disk()
         is_disk_error = isinstance(error, OSError | sqlite3.Error) and not is_disk_full(error)

@@ -1,21 +1,40 @@
-"""Calls the peer's step function soon after any change, and periodically."""
+"""Calls the peer's step function soon after any change, and when one of its deadlines passes.
+
+A *tick* is a step that also examines the timeouts. Ticks follow each other at the tick interval while a deadline is in
+the past, and after each change until the retries that it may have delayed are due. Otherwise the peer sleeps.
+"""
 
 import asyncio
+import math
 from collections.abc import Callable
+from typing import NamedTuple
 
-from swarmledger.runtime.tasks import Signal, Tasks
+from swarmledger.runtime.tasks import RETRY_SECONDS, Signal, Tasks
 
 # Steps are spaced in proportion to the online peers, so that a leader handles many heartbeats in each.
 _STEP_GAP_SECONDS_PER_PEER = 25e-6
+# Keeps a timer with millisecond resolution from firing before a deadline.
+_TIMER_MARGIN_SECONDS = 0.001
 
-StepFunction = Callable[[float | None], tuple[float, int]]
-"""Takes how late the periodic tick is, or None. Returns the seconds until the next tick, and the peer count."""
+
+class StepResult(NamedTuple):
+    deadline: float
+    """The next tick falls on it, but no earlier than `tick_seconds` after the last one."""
+    exact_deadline: float
+    """The next tick is no later."""
+    tick_seconds: float
+    peer_count: int
+
+
+StepFunction = Callable[[float | None], StepResult]
+"""Takes how late the tick is, or None for a step between ticks."""
 
 
 class Stepper:
     """Coalesces wakes. The waiters of `wait_until` see only the state at the end of a step."""
 
     def __init__(self, tasks: Tasks, step: StepFunction) -> None:
+        self.next_tick_at = math.inf
         self._tasks = tasks
         self._step = step
         self._stepped = Signal()
@@ -23,44 +42,63 @@ class Stepper:
         self._is_running = False
         self._wake_handle: asyncio.Handle | None = None
         self._tick_handle: asyncio.Handle | None = None
-        self._next_step_at = self._next_tick_at = 0.0
+        self._next_step_at = 0.0
+        self._earliest_tick_at = 0.0
+        self._changed_at = -math.inf
 
     def start(self) -> None:
-        self._is_running, self._next_tick_at = True, self._tasks.loop.time()
-        self._run_tick()
+        self._is_running = True
+        self.run_tick()
 
     def stop(self) -> None:
         self._is_running = False
 
     def wake(self) -> None:
+        """Run a step as soon as the gap after the last one allows."""
         if self._is_running and self._wake_handle is None:
-            self._wake_handle = self._tasks.loop.call_later(
-                max(0, self._next_step_at - self._tasks.loop.time()), self._run_wake
-            )
+            delay_seconds = max(0, self._next_step_at - self._tasks.loop.time())
+            self._wake_handle = self._tasks.loop.call_later(delay_seconds, self._run_wake)
+
+    def request_tick(self) -> None:
+        """Run a tick within the tick interval, for a change that can wait so long."""
+        if self._is_running:
+            self._changed_at = self._tasks.loop.time()
+            self._schedule_tick(max(self._changed_at, self._earliest_tick_at))
+
+    def run_tick(self) -> None:
+        lag_seconds = max(0.0, self._tasks.loop.time() - self.next_tick_at)
+        if self._tick_handle is not None:
+            self._tick_handle.cancel()
+        # No request during the tick is earlier than this, so only its end schedules the next one.
+        self.next_tick_at = -math.inf
+        self._run_step(lag_seconds)
 
     def _run_wake(self) -> None:
         self._wake_handle = None
+        self._changed_at = self._tasks.loop.time()
         self._run_step(None)
-
-    def _run_tick(self) -> None:
-        self._tick_handle = None
-        self._run_step(max(0.0, self._tasks.loop.time() - self._next_tick_at))
 
     def _run_step(self, lag_seconds: float | None) -> None:
         if not self._is_running:
             return
-        loop = self._tasks.loop
         try:
-            tick_seconds, peer_count = self._step(lag_seconds)
+            result = self._step(lag_seconds)
             self._stepped.notify()
         except Exception as error:
             self._is_running = False
             self._tasks.report_failure(error)
             return
-        self._next_step_at = loop.time() + peer_count * _STEP_GAP_SECONDS_PER_PEER
-        # The extra millisecond keeps a timer with millisecond resolution from firing before a deadline.
-        tick_at = loop.time() + tick_seconds + 0.001
-        if self._tick_handle is None or tick_at < self._next_tick_at - 0.001:
+        now = self._tasks.loop.time()
+        self._next_step_at = now + result.peer_count * _STEP_GAP_SECONDS_PER_PEER
+        if lag_seconds is not None:
+            self.next_tick_at = math.inf
+            self._earliest_tick_at = now + result.tick_seconds
+        deadline = now if now < self._changed_at + RETRY_SECONDS else result.deadline
+        self._schedule_tick(max(now, min(result.exact_deadline, max(deadline, self._earliest_tick_at))))
+
+    def _schedule_tick(self, tick_at: float) -> None:
+        if tick_at + 2 * _TIMER_MARGIN_SECONDS < self.next_tick_at:
             if self._tick_handle is not None:
                 self._tick_handle.cancel()
-            self._next_tick_at, self._tick_handle = tick_at, loop.call_at(tick_at, self._run_tick)
+            self.next_tick_at = tick_at + _TIMER_MARGIN_SECONDS
+            self._tick_handle = self._tasks.loop.call_at(self.next_tick_at, self.run_tick)

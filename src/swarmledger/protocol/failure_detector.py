@@ -38,17 +38,22 @@ from swarmledger.protocol.messages import Heartbeat, Progress, Status
 
 # Linux changes a clock's rate by at most 500 ppm to follow NTP, and two clocks may do so in opposite directions.
 _MAX_CLOCK_DRIFT = 0.001
+_MIN_CONGESTION_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 4
+# The least time between two reviews that a silence causes, in ticks. It bounds the work after a mass failure.
+_MIN_REVIEW_GAP_TICKS = 1 / 4
 
 
 class Observation(NamedTuple):
-    """A peer's newest heartbeat. `sent_at` is on the sender's monotonic clock."""
+    """A peer's newest heartbeat, and the report that it contains or refers to."""
 
-    process_id: bytes
-    counter: int
+    heartbeat: Heartbeat
     status: Status
     progress: Progress
-    sent_at: float
     received_at: float
+
+    @property
+    def process_id(self) -> bytes:
+        return self.heartbeat.process_id
 
 
 class LinkActivity(NamedTuple):
@@ -94,6 +99,12 @@ class FailureDetector:
         """The members that any peer reports. A relay may still list them, but a failover should not wait for them."""
         self.version = 0
         """Increases when a peer's status changes, or when it goes online or offline."""
+        self.report_version = 0
+        """Increases with `version`, and when a peer's progress changes."""
+        self.next_review_at = -math.inf
+        """Until then `update_peers` changes nothing, unless a link changes."""
+        self.next_silence_at = math.inf
+        """When `update_peers` can next find or confirm a silence. Unlike `next_review_at`, it waits for no tick."""
         self.heartbeat_seconds = tuning.MAX_HEARTBEAT_SECONDS
         self.timeout_seconds = tuning.MIN_FAILURE_TIMEOUT_SECONDS
         self.round_trip_seconds = 0.0
@@ -103,6 +114,7 @@ class FailureDetector:
         self._senders: dict[Key, _Sender] = {}
         self._change_versions: dict[Key, int] = {}
         self._slack_seconds = 0.0
+        self._reviewed_at = -math.inf
 
     @property
     def tick_seconds(self) -> float:
@@ -128,39 +140,55 @@ class FailureDetector:
         flags = [any(seen.progress.heard_columns[column : column + 1]) for seen in reports]
         return 2 * sum(flags) > len(flags)
 
-    def record_heartbeat(self, key: Key, heartbeat: Heartbeat, now: float) -> bool:
+    def find_report(self, key: Key, heartbeat: Heartbeat) -> tuple[Status, Progress] | None:
+        """Return the report of `heartbeat`, or None if it omits one that this peer lacks."""
+        if heartbeat.status is not None and heartbeat.progress is not None:
+            return heartbeat.status, heartbeat.progress
+        seen = self.observations.get(key)
+        if seen is None or seen.heartbeat.report_id != heartbeat.report_id or seen.process_id != heartbeat.process_id:
+            return None
+        return seen.status, seen.progress
+
+    def record_heartbeat(self, key: Key, heartbeat: Heartbeat, status: Status, progress: Progress, now: float) -> bool:
         """Return whether the status of an online peer changed."""
         previous, sender = self.observations.get(key), self._senders.get(key)
         if sender is None or sender.process_id != heartbeat.process_id:
             previous, sender = None, _Sender(heartbeat.process_id, now)
             self._senders[key] = sender
         if previous is not None:
-            if heartbeat.counter < previous.counter:
+            if heartbeat.counter < previous.heartbeat.counter:
                 return False
             # A link is busy once per round, so a gap halves in two rounds and not in a fixed time.
-            decay = 0.5 ** (max(0, heartbeat.status.committed_round - previous.status.committed_round) / 2)
+            decay = 0.5 ** (max(0, status.committed_round - previous.status.committed_round) / 2)
             sender.longest_gap_seconds = max(now - sender.heard_at, decay * sender.longest_gap_seconds)
             sender.clock_offset_seconds += _MAX_CLOCK_DRIFT * (now - previous.received_at)
         sender.heard_at, sender.link_closed_at = now, math.inf
         sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
-        self.observations[key] = Observation(
-            heartbeat.process_id, heartbeat.counter, heartbeat.status, heartbeat.progress, heartbeat.sent_at, now
-        )
+        self.observations[key] = observation = Observation(heartbeat, status, progress, now)
         if key in self.suspected_keys:
             return False
-        self.online[key] = self.observations[key]
-        is_changed = previous is None or previous.status != heartbeat.status
-        if is_changed:
-            self._record_change(key)
-        return is_changed
+        self.online[key] = observation
+        if heartbeat.link_delay_seconds > _MIN_CONGESTION_SECONDS:
+            self.next_review_at = -math.inf
+        if previous is not None and previous.status == status:
+            if previous.progress != progress:
+                self._record_report_change()
+            return False
+        if previous is not None and previous.status.silent_members != status.silent_members and self.silent_members:
+            self._schedule_silence_review(now)
+        self._record_change(key)
+        return True
 
     def record_closed_link(self, key: Key, now: float) -> None:
         if sender := self._senders.get(key):
             sender.link_closed_at = min(sender.link_closed_at, now)
+            self.next_review_at = -math.inf
 
     def take_probe_keys(self, now: float) -> list[Key]:
         """Return the delayed peers that are due for a request. A clock that runs slow looks like a delay too."""
-        keys = []
+        keys: list[Key] = []
+        if now < self.next_review_at:
+            return keys
         for key, observation in self.observations.items():
             sender, delay_seconds = self._senders[key], self._get_age_seconds(key, observation.received_at)
             if delay_seconds > self.timeout_seconds / 2 and now > sender.probed_at + self.timeout_seconds:
@@ -171,9 +199,9 @@ class FailureDetector:
     def record_probe_reply(self, key: Key, round_trip_seconds: float) -> None:
         """A fast reply proves that the link has no queue, so the newest heartbeat becomes the baseline."""
         if round_trip_seconds < self.timeout_seconds / 2 and (observation := self.observations.get(key)):
-            self._senders[key].clock_offset_seconds = observation.received_at - observation.sent_at
+            self._senders[key].clock_offset_seconds = observation.received_at - observation.heartbeat.sent_at
 
-    def update_timeouts(self, state: StudyState, round_trip_seconds: float, lag_seconds: float) -> None:
+    def update_timeouts(self, state: StudyState, round_trip_seconds: float, lag_seconds: float, now: float) -> None:
         """Call once per tick. `lag_seconds` is how late that tick was."""
         members, interval_seconds = state.members, state.settings.round_interval_seconds
         neighbor_count = len(members) // members.group_count + members.group_count
@@ -185,7 +213,8 @@ class FailureDetector:
         )
         base_seconds = max(tuning.MIN_FAILURE_TIMEOUT_SECONDS, tuning.HEARTBEATS_PER_TIMEOUT * self.heartbeat_seconds)
         # One stall, however long, raises the timeout by half at most. Only sustained lag raises it further.
-        decayed_seconds = self.lag_seconds * 0.5 ** (self.tick_seconds / base_seconds)
+        scheduled_seconds = min(max(0.0, now - lag_seconds - self._reviewed_at), self.heartbeat_seconds)
+        decayed_seconds = self.lag_seconds * 0.5 ** (scheduled_seconds / base_seconds)
         self.lag_seconds = min(max(lag_seconds, decayed_seconds), decayed_seconds + base_seconds / 6, base_seconds)
         self.round_trip_seconds = round_trip_seconds
         self._slack_seconds = min(4 * round_trip_seconds, base_seconds) + 3 * self.lag_seconds
@@ -196,8 +225,11 @@ class FailureDetector:
     def update_peers(self, state: StudyState, links: Mapping[Key, LinkActivity], now: float) -> None:
         """Expire, suspect and readmit peers. Call once per tick."""
         members, silent_keys = state.members, set()
+        self._reviewed_at = now
+        self.next_silence_at = math.inf
+        overdue_times = self._compute_overdue_times()
+        overdue_keys = [key for key, overdue_at in overdue_times.items() if overdue_at < now]
         live_links = {key: link for key, link in links.items() if now - link.last_received_at < self.timeout_seconds}
-        overdue_keys = self._list_overdue_keys(now)
         for key in overdue_keys:
             if self._is_expired(key, key in links, live_links, now):
                 del self.observations[key]
@@ -207,8 +239,10 @@ class FailureDetector:
                 sender = self._senders[key]
                 timeout_count = 1 if sender.is_late else tuning.LATE_TIMEOUTS
                 sender.is_late = self._get_age_seconds(key, now) > timeout_count * self.timeout_seconds
-                if self._is_silent(sender, links.get(key), now):
+                if now > (silent_at := self._compute_silence_time(sender, links.get(key))):
                     silent_keys.add(key)
+                else:
+                    self._schedule_silence_review(silent_at)
         self._update_congested_keys(members, links)
         self._update_delayed_keys(self.observations.keys() & overdue_keys, links, now)
         own_group, late_keys = members.get_group_index(self.key), silent_keys | self.delayed_keys
@@ -226,6 +260,9 @@ class FailureDetector:
         # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
         group_size = max(2, len(members) // members.group_count)
         confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}
+        # A lag that exceeds a tick is sampled in every tick, so that the timeouts follow it.
+        is_steady = not (self.suspected_keys or self.congested_keys) and self.lag_seconds < self.tick_seconds
+        self.next_review_at = min(overdue_times.values(), default=math.inf) if is_steady else -math.inf
         if not overdue_keys and not self.suspected_keys:
             return
         suspected_keys = self._find_suspected_keys(state.members, confirmed_keys)
@@ -233,18 +270,22 @@ class FailureDetector:
         for key in sorted(changed_keys):
             self._update_online(key)
 
-    def _list_overdue_keys(self, now: float) -> list[Key]:
-        """Return the peers that may be expired, silent, late, stalled or delayed. Usually there are none."""
-        senders, sent_before = self._senders, now - 2 * self.heartbeat_seconds
-        return [
-            key
-            for key, observation in self.observations.items()
-            if observation.sent_at + (sender := senders[key]).clock_offset_seconds < sent_before
-            or sender.link_closed_at < now
-            or sender.is_late
-            or observation.status.is_disk_stalled
-            if key != self.key
-        ]
+    def _compute_overdue_times(self) -> dict[Key, float]:
+        """Return from when each other peer may be expired, silent, late, stalled or delayed."""
+        max_age_seconds = 2 * self.heartbeat_seconds
+        times = {}
+        for key, observation in self.observations.items():
+            sender = self._senders[key]
+            if sender.is_late or observation.status.is_disk_stalled or sender.link_closed_at < math.inf:
+                times[key] = -math.inf
+            else:
+                times[key] = observation.heartbeat.sent_at + sender.clock_offset_seconds + max_age_seconds
+        times.pop(self.key, None)
+        return times
+
+    def _schedule_silence_review(self, review_at: float) -> None:
+        earliest_at = self._reviewed_at + _MIN_REVIEW_GAP_TICKS * self.tick_seconds
+        self.next_silence_at = min(self.next_silence_at, max(review_at, earliest_at))
 
     def _is_expired(self, key: Key, has_link: bool, live_links: Mapping[Key, LinkActivity], now: float) -> bool:
         if key in live_links and live_links[key].is_receiving_frame:
@@ -259,14 +300,14 @@ class FailureDetector:
         return not has_link or not (key in live_links or any(key in link.neighbors for link in live_links.values()))
 
     def _get_age_seconds(self, key: Key, now: float) -> float:
-        return now - self.observations[key].sent_at - self._senders[key].clock_offset_seconds
+        return now - self.observations[key].heartbeat.sent_at - self._senders[key].clock_offset_seconds
 
     def _update_congested_keys(self, members: MemberSet, links: Collection[Key]) -> None:
         observed = {key: self.observations[key] for key in (*links, self.key) if key in self.observations}
         ages = [self._get_age_seconds(key, seen.received_at) for key, seen in observed.items() if key != self.key]
         self.link_delay_seconds = max(0.0, min(ages) - 3 * self.lag_seconds) if len(ages) > 1 else 0.0
-        delays = {key: seen.progress.link_delay_seconds for key, seen in observed.items() if key in members}
-        max_seconds = tuning.MAX_HEARTBEAT_SECONDS / 4 + 4 * statistics.median_low(delays.values() or [0.0])
+        delays = {key: seen.heartbeat.link_delay_seconds for key, seen in observed.items() if key in members}
+        max_seconds = _MIN_CONGESTION_SECONDS + 4 * statistics.median_low(delays.values() or [0.0])
         self.congested_keys = {key for key, seconds in delays.items() if seconds > max_seconds}
 
     def _update_delayed_keys(self, overdue_keys: Collection[Key], links: Collection[Key], now: float) -> None:
@@ -285,12 +326,12 @@ class FailureDetector:
             if key in self.congested_keys or status.is_link_too_slow or status.model_round < status.committed_round - 1:
                 self.delayed_keys.add(key)
 
-    def _is_silent(self, sender: _Sender, link: LinkActivity | None, now: float) -> bool:
-        """Return whether the silence is twice as long as the sender's recent gaps, which a busy link lengthens."""
+    def _compute_silence_time(self, sender: _Sender, link: LinkActivity | None) -> float:
+        """Return when the silence is twice as long as the sender's recent gaps, which a busy link lengthens."""
         if link is not None:
             sender.heard_at = max(sender.heard_at, link.last_received_at)
         gap_seconds = max(self.heartbeat_seconds, sender.longest_gap_seconds - self.tick_seconds)
-        return now - sender.heard_at > max(2 * gap_seconds, tuning.MIN_FAILURE_TIMEOUT_SECONDS) + self._slack_seconds
+        return sender.heard_at + max(2 * gap_seconds, tuning.MIN_FAILURE_TIMEOUT_SECONDS) + self._slack_seconds
 
     def _find_suspected_keys(self, members: MemberSet, confirmed_keys: set[Key]) -> set[Key]:
         observed = {key: observation for key, observation in self.observations.items() if key in members}
@@ -328,7 +369,12 @@ class FailureDetector:
             self.online.pop(key, None)
         self._record_change(key)
 
+    def _record_report_change(self) -> None:
+        self.report_version += 1
+        self.next_review_at = -math.inf
+
     def _record_change(self, key: Key) -> None:
+        self._record_report_change()
         self.version += 1
         self._change_versions.pop(key, None)
         self._change_versions[key] = self.version

@@ -172,26 +172,33 @@ class DataProgress(Record, frozen=True):
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):
-    """A peer's timers, estimates and counters, which are sent with each heartbeat."""
+    """A peer's estimates and counters. A change is sent with the next heartbeat; see `replica/heartbeats.py`."""
 
     directive_version: tuple[int, Ballot, int] | None
     quorum_margin: int
-    seconds_to_deadline: float
     proposal_digest: int
     proposal_sequence_sum: float
-    wall_time_seconds: int
-    link_delay_seconds: float
     heard_columns: bytes = b""
     """With several groups, one byte for each member of the sender's group: 1 if the sender hears it."""
 
 
 class Heartbeat(Record, frozen=True, tag=0):
+    """`status` and `progress` are the sender's *report*. They are None if it has sent report `report_id` before."""
+
     process_id: bytes
     counter: int
     sent_at: float
     """On the sender's monotonic clock."""
-    status: Status
-    progress: Progress
+    seconds_to_deadline: float
+    wall_time_seconds: int
+    link_delay_seconds: float
+    report_id: int = 0
+    status: Status | None = None
+    progress: Progress | None = None
+
+
+class ReportRequest(Record, frozen=True, tag=4):
+    """Asks for a complete heartbeat, after one that omitted a report which the sender of this message lacks."""
 
 
 class Directive(Record, frozen=True, tag=1):
@@ -353,7 +360,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
     return max(1, MAX_REQUEST_BYTES // layout.chunk_size)
 
 
-Message = Heartbeat | Directive | Commit | LeaverNotice
+Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice
 ProposalRequest = ProposalRecords | ProposalSyncRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest

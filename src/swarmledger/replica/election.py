@@ -1,6 +1,7 @@
 """Follows the live leader, or campaigns and leads when there is none."""
 
 import logging
+import math
 from collections.abc import Callable
 
 from swarmledger import tuning
@@ -53,6 +54,10 @@ class Election:
     @property
     def expected_leader(self) -> Key:
         return self.leader or self._first_candidate
+
+    def get_deadline(self) -> float:
+        """A follower of a live leader has no timer. Turns and a leader's plan depend on the time throughout."""
+        return math.inf if self.leader is not None and self.leadership is None else -math.inf
 
     def open_round(self, now: float) -> None:
         self.directive: Directive | None = None

@@ -1,14 +1,31 @@
-"""Who gets this peer's status: its group, its neighbors and the leader, and from a leader or candidate everyone."""
+"""Who gets this peer's heartbeats: its group, its neighbors and the leader, and from a leader or candidate everyone.
+
+A heartbeat carries the *report*, which is the status and the progress, only to a peer that was not sent that report
+before. A peer that has lost it answers with a `ReportRequest`. Only coordinators get the progress of the transfers.
+
+Periodic heartbeats leave at multiples of the interval on the wall clock. A peer then receives those of its neighbors
+together and wakes once for them. Clocks that disagree cost only that gain. See journal/idle-peers.md.
+"""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import Heartbeat, LeaverNotice, Status
+from swarmledger.protocol.messages import Heartbeat, LeaverNotice, Progress, Status
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Environment, Send
+
+# In heartbeat intervals. A timer that fires slightly before a multiple of the interval must not cause two heartbeats.
+_MIN_BROADCAST_GAP_INTERVALS = 1 / 8
+
+
+class _Report(NamedTuple):
+    report_id: int
+    status: Status
+    progress: Progress
 
 
 class Heartbeats:
@@ -22,8 +39,7 @@ class Heartbeats:
         is_participant: Callable[[Key], bool],
         actions: list[Action],
     ) -> None:
-        self.new_neighbors: dict[Key, None] = {}
-        """These get the next status, even if it is unchanged."""
+        self._requesters: dict[Key, None] = {}
         self._history = history
         self._table = table
         self._environment = environment
@@ -32,25 +48,34 @@ class Heartbeats:
         self._status: Status | None = None
         self.next_broadcast_at = 0.0
         self._coordinators: list[Key] = []
+        self._reports: dict[bool, _Report] = {}
+        """The newest report for coordinators (True), and that for the other peers."""
+        self._report_count = 0
+        self._sent_report_ids: dict[Key, int] = {}
+
+    def request_report(self, key: Key) -> None:
+        """Make the next step send `key` a complete heartbeat."""
+        self._requesters[key] = None
+        self._sent_report_ids.pop(key, None)
 
     def is_due(self, status: Status, expected_leader: Key, now: float) -> bool:
         """Return False only if `send_heartbeat` would send nothing."""
-        has_new_receiver = self.new_neighbors or self._list_coordinators(expected_leader) != self._coordinators
+        has_new_receiver = self._requesters or self._list_coordinators(expected_leader) != self._coordinators
         return bool(has_new_receiver) or now >= self.next_broadcast_at or status != self._status
 
-    def send_heartbeat(self, heartbeat: Heartbeat, expected_leader: Key, now: float) -> None:
+    def send_heartbeat(self, heartbeat: Heartbeat, status: Status, progress: Progress, expected_leader: Key) -> None:
+        now = heartbeat.sent_at
         detector, members, linked_keys = (
             self._table.detector,
             self._history.state.members,
             self._environment.get_linked_keys(),
         )
-        previous, self._status = self._status, (status := heartbeat.status)
+        previous, self._status = self._status, status
         coordinators = self._list_coordinators(expected_leader)
-        destinations = [*self.new_neighbors, *(key for key in coordinators if key not in self._coordinators)]
-        self._coordinators, self.new_neighbors = coordinators, {}
+        destinations = [*self._requesters, *(key for key in coordinators if key not in self._coordinators)]
+        self._coordinators, self._requesters = coordinators, {}
         if previous is None or now >= self.next_broadcast_at or _get_role(status) != _get_role(previous):
-            # On an overloaded machine, heartbeats take processor time from the round.
-            self.next_broadcast_at = now + detector.heartbeat_seconds + detector.lag_seconds
+            self.next_broadcast_at = now + self._compute_broadcast_delay()
             destinations += [*coordinators, *members.get_group(members.get_group_index(detector.key)), *linked_keys]
             if status.is_coordinator or (previous is not None and previous.is_coordinator):
                 destinations += [*members.keys, *detector.online]
@@ -61,18 +86,52 @@ class Heartbeats:
                 destinations += [key for key in linked_keys if key not in members]
         keys = dict.fromkeys(destinations)
         participants = [key for key in keys if self._is_participant(key)]
-        if heartbeat.progress.merge is not None:
-            # Only a leader reads the merge's progress, which is most of a heartbeat's fields.
-            self._actions.append(Send([key for key in participants if key in coordinators], heartbeat))
-            participants = [key for key in participants if key not in coordinators]
-            heartbeat = replace(heartbeat, progress=replace(heartbeat.progress, merge=None))
-        if participants:
-            self._actions.append(Send(participants, heartbeat))
+        if readers := [key for key in participants if key in coordinators]:
+            self._send_report(readers, heartbeat, self._update_report(status, progress, is_for_coordinators=True))
+        if others := [key for key in participants if key not in coordinators]:
+            report = self._update_report(status, _remove_transfer_progress(progress), is_for_coordinators=False)
+            self._send_report(others, heartbeat, report)
         if leavers := [key for key in keys if key in self._history.departures and not self._is_participant(key)]:
-            self._actions.append(Send(leavers, LeaverNotice(status.committed_round, heartbeat.progress.replica_count)))
+            self._actions.append(Send(leavers, LeaverNotice(status.committed_round, progress.replica_count)))
+
+    def _compute_broadcast_delay(self) -> float:
+        """The lag lengthens the delay, because on an overloaded machine heartbeats take time from the round."""
+        detector = self._table.detector
+        interval_seconds = detector.heartbeat_seconds
+        min_seconds = max(_MIN_BROADCAST_GAP_INTERVALS * interval_seconds, detector.lag_seconds)
+        return min_seconds + -(self._environment.get_wall_time() + min_seconds) % interval_seconds
+
+    def _update_report(self, status: Status, progress: Progress, *, is_for_coordinators: bool) -> _Report:
+        report = self._reports.get(is_for_coordinators)
+        if report is None or report.status != status or report.progress != progress:
+            self._report_count += 1
+            report = self._reports[is_for_coordinators] = _Report(self._report_count, status, progress)
+        return report
+
+    def _send_report(self, keys: list[Key], heartbeat: Heartbeat, report: _Report) -> None:
+        sent_ids = self._sent_report_ids
+        heartbeat = replace(heartbeat, report_id=report.report_id)
+        if holders := [key for key in keys if sent_ids.get(key) == report.report_id]:
+            self._actions.append(Send(holders, heartbeat))
+        if len(holders) < len(keys):
+            new_keys = [key for key in keys if sent_ids.get(key) != report.report_id]
+            sent_ids.update(dict.fromkeys(new_keys, report.report_id))
+            self._actions.append(Send(new_keys, replace(heartbeat, status=report.status, progress=report.progress)))
 
     def _list_coordinators(self, expected_leader: Key) -> list[Key]:
         return list(self._table.coordinators) or [expected_leader]
+
+
+def _remove_transfer_progress(progress: Progress) -> Progress:
+    """Reset the fields that change throughout a round, and that only a leader reads."""
+    return replace(
+        progress,
+        upload_remaining_fraction=0.0,
+        upload_seconds_left=0.0,
+        processed_chunk_count=0,
+        merge=None,
+        directive_version=None,
+    )
 
 
 def _get_role(status: Status) -> object:

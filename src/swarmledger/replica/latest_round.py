@@ -8,6 +8,7 @@ for the latest round.
 """
 
 import dataclasses
+import math
 
 from swarmledger import tuning
 from swarmledger.consensus.proposer import VoterReport
@@ -43,6 +44,9 @@ class LatestRound:
         self._poll: Poll | None = None
         self._next_poll: Poll | None = None
         self._next_poll_at = 0.0
+
+    def get_deadline(self) -> float:
+        return math.inf if self._poll is None and self._next_poll is None else -math.inf
 
     def request_confirmation(self) -> bool:
         """Return whether the caller must wait for `confirmed_round`."""

@@ -25,6 +25,7 @@ class Quorum:
         self._detector = detector
         self._table = table
         self._confirmed_at = -math.inf
+        self._is_confirmed = False
 
     @property
     def is_behind(self) -> bool:
@@ -34,10 +35,16 @@ class Quorum:
     def is_current(self) -> bool:
         return self.is_recovered and not self.is_behind
 
+    def get_deadline(self) -> float:
+        is_steady = self.is_recovered and self._is_confirmed == self.has_quorum
+        return math.inf if is_steady else -math.inf
+
     def update_quorum(self, state: StudyState, has_tried_every_address: bool, now: float) -> None:
         detector, counter, reporters = self._detector, self._table.counter, self._table.reporters
-        if is_confirmed := counter.has_quorum or bool(reporters):
+        is_confirmed = counter.has_quorum or bool(reporters)
+        if is_confirmed or self._is_confirmed:
             self._confirmed_at = now
+        self._is_confirmed = is_confirmed
         # Between two leaders, no member of a study with several groups gets heartbeats from a majority.
         is_between_leaders = state.members.group_count > 1 and now - self._confirmed_at < detector.timeout_seconds
         has_quorum = is_confirmed or is_between_leaders

@@ -17,6 +17,7 @@ peer/entry_backfill.py is the only other writer. After a checkpoint, it adds the
 `History.adopt_history`, and reports a fork among them through `Replication.record_fork`.
 """
 
+import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -47,6 +48,7 @@ from swarmledger.protocol.messages import (
     LeaverNotice,
     Message,
     Progress,
+    ReportRequest,
     RoundReportRequest,
     Status,
     get_head_prefix,
@@ -60,6 +62,7 @@ from swarmledger.replica.actions import (
     Environment,
     FetchCheckpoint,
     FindFork,
+    Send,
     ValidateRecords,
     ValidateValue,
     Write,
@@ -124,6 +127,9 @@ class Replica:
         match message:
             case Heartbeat():
                 return self._handle_heartbeat(source, message, now)
+            case ReportRequest() if self.is_participant(source):
+                self._heartbeats.request_report(source)
+                return True
             case LeaverNotice() if self.key not in self.history.departures:
                 return self.replication.record_source(source, LedgerHead((message.committed_round + 1, 0)))
             case Directive() if source == message.prepare.ballot.proposer and self.is_participant(source):
@@ -142,7 +148,7 @@ class Replica:
     def handle_link_opened(self, key: Key, witness: VoteWitness | None) -> None:
         if witness is not None and key in self.history.state.members:
             self.voter.check_witness(witness)
-        self._heartbeats.new_neighbors[key] = None
+        self._heartbeats.request_report(key)
 
     def handle_tick(self, links: Mapping[Key, LinkActivity], now: float) -> None:
         detector, self._has_ticked = self.detector, True
@@ -241,19 +247,23 @@ class Replica:
         progress = Progress(
             directive_version=directive.version if directive else None,
             quorum_margin=self.quorum.margin,
-            seconds_to_deadline=self.clock.deadline - now,
             proposal_digest=self.environment.get_pending().digest,
             proposal_sequence_sum=float(self.environment.get_pending().sequence_sum),
-            wall_time_seconds=int(self.environment.get_wall_time()),
-            link_delay_seconds=self.detector.link_delay_seconds,
             heard_columns=self.detector.encode_heard_columns(state.members),
             **asdict(get_progress()),
         )
         self._heartbeat_count += 1
-        heartbeat = Heartbeat(self.process_id, self._heartbeat_count, now, status, progress)
-        is_changed = self.detector.record_heartbeat(self.key, heartbeat, now)
+        heartbeat = Heartbeat(
+            self.process_id,
+            self._heartbeat_count,
+            sent_at=now,
+            seconds_to_deadline=self.clock.deadline - now,
+            wall_time_seconds=int(self.environment.get_wall_time()),
+            link_delay_seconds=self.detector.link_delay_seconds,
+        )
+        is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
-        self._heartbeats.send_heartbeat(heartbeat, election.expected_leader, now)
+        self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader)
         return is_changed
 
     def take_actions(self) -> list[Action]:
@@ -261,20 +271,35 @@ class Replica:
         self._actions.clear()
         return actions
 
-    def get_timer_seconds(self, now: float) -> float:
-        """Return when the next tick is due. A leader's falls on the deadline."""
-        seconds_left, tick_seconds = self.clock.deadline - now, self.detector.tick_seconds
-        return seconds_left if self.election.leadership and 0 < seconds_left < tick_seconds else tick_seconds
+    def get_exact_deadline(self, now: float) -> float:
+        """Return when a tick is due however recent the last one is: for a heartbeat, a silence or the round's end."""
+        is_closing = self.election.leadership is not None and now < self.clock.deadline
+        round_deadline = self.clock.deadline if is_closing else math.inf
+        return min(self._heartbeats.next_broadcast_at, self.detector.next_silence_at, round_deadline)
+
+    def get_deadline(self) -> float:
+        """Return the time before which a tick finds nothing to do, unless a message or a result arrives."""
+        has_ended = self.history.state.is_finished or self.replication.fork is not None
+        components = self.quorum, self.clock, self.replication, self.latest_round
+        return min(
+            self.detector.next_review_at,
+            math.inf if has_ended else self.election.get_deadline(),
+            *(component.get_deadline() for component in components),
+        )
 
     def _handle_heartbeat(self, source: Key, heartbeat: Heartbeat, now: float) -> bool:
-        status, departure = heartbeat.status, self.history.departures.get(source)
+        if (report := self.detector.find_report(source, heartbeat)) is None:
+            self._actions.append(Send([source], ReportRequest()))
+            return True
+        status, progress = report
+        departure = self.history.departures.get(source)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)
         is_source = self.replication.record_source(source, head)
         # A former member gets nothing after its last round. Its claim of more would suspend elections here.
         if not self.is_participant(source) and (departure is None or head.position > (departure.round + 1, 0)):
             return is_source
         self.voter.record_witness(source, status.voter)
-        return self.detector.record_heartbeat(source, heartbeat, now) or is_source
+        return self.detector.record_heartbeat(source, heartbeat, status, progress, now) or is_source
 
     def _start_write(self) -> None:
         """A record that exposes a lost vote is stored together with the new incarnation."""

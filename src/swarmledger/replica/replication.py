@@ -7,6 +7,7 @@ instead, and fetches one batch of entries after each failure of that.
 
 import collections
 import logging
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -79,6 +80,9 @@ class Replication:
         """The highest round that this peer, a member or a learner has committed."""
         rounds = [head.position[0] - 1 for key, head in self._sources.items() if self._is_participant(key)]
         return max([self._history.state.round, *rounds])
+
+    def get_deadline(self) -> float:
+        return -math.inf if self._sources and self.fork is None else math.inf
 
     def record_source(self, key: Key, head: LedgerHead) -> bool:
         """Note the claim of `key`, which may be unknown, and return whether it calls for a fetch."""

@@ -1,6 +1,7 @@
 """The open round's deadline, and how long recent rounds took, on the monotonic clock. None affects safety."""
 
 import collections
+import math
 import statistics
 from typing import NamedTuple
 
@@ -32,6 +33,10 @@ class RoundClock:
         self._quorum_gained_at: float | None = None
         self._is_catching_up = True
         self._collection_ended_at: float | None = None
+        self._is_overdue = False
+
+    def get_deadline(self) -> float:
+        return math.inf if self._is_overdue else self.deadline
 
     def open_round(self, entry: Entry, now: float) -> None:
         """Keep deadlines one interval apart, but give a round from half an interval to a whole one."""
@@ -58,12 +63,13 @@ class RoundClock:
             # A peer that has just caught up did not see the round open, and may not have heard the leader yet.
             keys = [election.leader] if election.leader and has_leader else reporters
             sources = [detector.online[key] for key in keys]
-            deadline = statistics.median_low(seen.received_at + seen.progress.seconds_to_deadline for seen in sources)
+            deadline = statistics.median_low(seen.received_at + seen.heartbeat.seconds_to_deadline for seen in sources)
             self.deadline = deadline - detector.round_trip_seconds / 2
         self._is_catching_up = not quorum.is_current
 
     def record_collection_end(self, is_sealed: bool, now: float) -> None:
         """Collection ends with the seal, or at the deadline if this peer knows of `min_updates` updates by then."""
-        is_overdue = now >= self.deadline and len(self._table.submitters) >= self._history.state.min_updates
-        if self._collection_ended_at is None and (is_sealed or is_overdue):
+        self._is_overdue = now >= self.deadline
+        can_seal = self._is_overdue and len(self._table.submitters) >= self._history.state.min_updates
+        if self._collection_ended_at is None and (is_sealed or can_seal):
             self._collection_ended_at = now

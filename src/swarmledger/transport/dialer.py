@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import random
 from collections.abc import Callable, Collection, Iterable
 
@@ -30,6 +31,8 @@ class Dialer:
     ) -> None:
         self.states: dict[str, DialState] = {}
         """The attempts for each address that is being dialed."""
+        self.next_dial_at = -math.inf
+        """Until then `maintain_links` starts no dial, unless `Links.on_change` is called."""
         self._network = network
         self._links = links
         self._get_address = get_address
@@ -56,6 +59,7 @@ class Dialer:
         is_connecting = now - self._isolated_at < 2 * tuning.STALL_TIMEOUTS * self._request_delay_seconds
         if is_urgent or not is_connecting or now - first_requested_at >= self._request_delay_seconds:
             self._requested_keys[key] = None
+            self._links.on_change()
 
     def maintain_links(self, keys: Collection[Key], seeds: Iterable[str], max_retry_seconds: float) -> None:
         """Dial the missing links and those that need a replacement. `max_retry_seconds` is half a failure timeout."""
@@ -82,6 +86,7 @@ class Dialer:
             if address in targets or state.task or (state.error and now < state.next_attempt_at + max_retry_seconds)
         }
         dial_count = sum(state.task is not None for state in self.states.values())
+        self.next_dial_at = math.inf
         # Addresses that failed before go last, so that hundreds of dead members cannot crowd out the live ones.
         for address, expected_key in sorted(targets.items(), key=lambda item: self._count_attempts(item[0])):
             if address not in self.states:
@@ -92,9 +97,11 @@ class Dialer:
                 delay_seconds = is_deferred * self._generator.random() * max_retry_seconds / 4
                 self.states[address] = DialState(now + delay_seconds, expected_key)
             state = self.states[address]
-            if state.task or now < state.next_attempt_at or state.remote_key in usable_keys:
+            if state.task or state.remote_key in usable_keys:
                 continue
-            if dial_count < tuning.MAX_PENDING_CONNECTIONS:
+            if now < state.next_attempt_at:
+                self.next_dial_at = min(self.next_dial_at, state.next_attempt_at)
+            elif dial_count < tuning.MAX_PENDING_CONNECTIONS:
                 dial_count += 1
                 state.task = self._loop.create_task(self._dial(address, expected_key, state, max_retry_seconds))
             elif expected_key is not None and expected_key in requested_keys:
@@ -130,5 +137,6 @@ class Dialer:
             delay_seconds = min(tuning.MIN_REDIAL_SECONDS * 2 ** min(state.attempt_count, 10), max_retry_seconds)
         finally:
             state.task = None
+            self._links.on_change()
         state.attempt_count += 1
         state.next_attempt_at = max(started_at + delay_seconds * self._generator.uniform(0.75, 1.25), self._loop.time())

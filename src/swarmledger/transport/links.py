@@ -11,6 +11,7 @@ frames, gets no keepalive after that, and closes like any silent link.
 import asyncio
 import collections
 import dataclasses
+import math
 import statistics
 from collections.abc import Callable, Container, Set
 from typing import Protocol
@@ -33,6 +34,8 @@ from swarmledger.transport.network import MAX_FRAME_BYTES, Buffer, Connection, I
 
 # RFC 8446, section 5.5, allows one AES-GCM key 2^24.5 records of 16 KiB, which is 389 GB.
 _MAX_ENCRYPTED_BYTES = 2**38
+# A link that is silent for this many failure timeouts gets a ping, and further ones at the same interval.
+_KEEPALIVE_TIMEOUTS = 1 / 2
 
 
 class LinkDelegate(Protocol):
@@ -94,6 +97,10 @@ class Links:
         """Increases whenever a route may have changed."""
         self.round_trip_seconds = 0.0
         """The median over the links of their lowest recent round trip."""
+        self.next_check_at = -math.inf
+        """Until then no link is silent, and no announcement is due."""
+        self.on_change: Callable[[], None] = lambda: None
+        """Called when `version` has increased, and when a dial is requested or has ended."""
         self.on_packet: Callable[[Link, Packet, Buffer], None] = lambda link, packet, payload: None
         self.on_link_lost: Callable[[Link], None] = lambda link: None
         self.on_neighbors_lost: Callable[[Link], None] = lambda link: None
@@ -101,6 +108,7 @@ class Links:
         self._study_id = study_id
         self._process_id = process_id
         self._recently_closed: set[Key] = set()
+        self._announced_version = -1
         self._all_links: dict[Link, None] = {}
         """Includes the links before their hello, and the retired ones."""
         self._get_time = asyncio.get_running_loop().time
@@ -132,7 +140,7 @@ class Links:
         if self.by_key.get(key) is link:
             del self.by_key[key]
             self._recently_closed.add(key)
-            self.version += 1
+            self._record_change()
             self.delegate.handle_link_closed(key)
 
     def close(self) -> None:
@@ -140,7 +148,7 @@ class Links:
             self.close_link(link)
 
     def refresh_authorization(self) -> None:
-        self.version += 1
+        self._record_change()
         for link in self._all_links:
             self._authorize_link(link)
 
@@ -154,11 +162,13 @@ class Links:
                 self.on_link_lost(link)
             if (link.is_suspected, link.is_late) != (is_suspected, is_late):
                 link.is_suspected, link.is_late, link.was_late = is_suspected, is_late, True
-                self.version += 1
+                self._record_change()
 
     def check_links(self, failure_timeout_seconds: float) -> None:
         """Suspect silent links, close those that stay silent, and send pings, which also serve as keepalives."""
         now = self._get_time()
+        oldest_received_at = min((link.connection.last_received_at for link in self._all_links), default=math.inf)
+        self.next_check_at = oldest_received_at + _KEEPALIVE_TIMEOUTS * failure_timeout_seconds
         for link in list(self._all_links):
             silent_timeouts = (now - link.connection.last_received_at) / failure_timeout_seconds
             if silent_timeouts > tuning.STALL_TIMEOUTS or link.connection.encrypted_byte_count > _MAX_ENCRYPTED_BYTES:
@@ -166,7 +176,8 @@ class Links:
             elif link.process_id is not None:
                 self._set_liveness(link, silent_timeouts < 1)
                 link.has_stalled |= not link.is_live and link.connection.count_unacknowledged_bytes() > 0
-                ping_interval_timeouts = 0.5 if silent_timeouts > 0.5 else tuning.STALL_TIMEOUTS
+                is_silent = silent_timeouts > _KEEPALIVE_TIMEOUTS
+                ping_interval_timeouts = _KEEPALIVE_TIMEOUTS if is_silent else tuning.STALL_TIMEOUTS
                 if now - link.pinged_at > ping_interval_timeouts * failure_timeout_seconds:
                     if self.by_key.get(link.connection.remote_key) is link or not link.is_idle:
                         self._send_ping(link)
@@ -178,6 +189,12 @@ class Links:
 
         A link that closed is left out once, even if it is back, so that calls relayed over it fail at once.
         """
+        if self._announced_version == self.version:
+            return
+        if self._recently_closed:
+            self.next_check_at = -math.inf
+        else:
+            self._announced_version = self.version
         live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
         keys, header = tuple(key for key in live_keys if key not in self._recently_closed), b""
         self._recently_closed.clear()
@@ -187,10 +204,14 @@ class Links:
                 link.announced_neighbors = keys
                 link.connection.send_frame(header)
 
+    def _record_change(self) -> None:
+        self.version += 1
+        self.on_change()
+
     def _set_liveness(self, link: Link, is_live: bool) -> None:
         if link.is_live != is_live:
             link.is_live = is_live
-            self.version += 1
+            self._record_change()
             if not is_live:
                 self.on_link_lost(link)
 
@@ -214,7 +235,7 @@ class Links:
                 self.on_packet(link, frame, payload)
             elif isinstance(frame, Neighbors):
                 previous_keys, link.neighbors = link.neighbors, frozenset(frame.keys)
-                self.version += 1
+                self._record_change()
                 if not previous_keys <= link.neighbors:
                     self.on_neighbors_lost(link)
             elif not frame.is_reply:
@@ -246,7 +267,7 @@ class Links:
         elif existing:
             self.close_link(existing)
         self.by_key[key] = link
-        self.version += 1
+        self._record_change()
         self._authorize_link(link)
         self._send_ping(link)
         self.delegate.handle_link_opened(key, hello.handshake_payload)

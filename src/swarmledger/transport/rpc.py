@@ -8,6 +8,7 @@ Bulk replies wait until their link has drained, so that memory holds one reply p
 import asyncio
 import dataclasses
 import itertools
+import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -101,6 +102,11 @@ class Rpc:
             link.call_count -= 1
             if not link.is_authorized and not link.call_count:
                 link.connection.max_frame_bytes = MAX_UNAUTHORIZED_FRAME_BYTES
+
+    def get_deadline(self, failure_timeout_seconds: float) -> float:
+        """Return when `check_calls` can first fail the oldest call."""
+        oldest_call = next(iter(self._calls.values()), None)
+        return oldest_call.started_at + tuning.STALL_TIMEOUTS * failure_timeout_seconds if oldest_call else math.inf
 
     def check_calls(self, failure_timeout_seconds: float) -> None:
         stall_seconds = tuning.STALL_TIMEOUTS * failure_timeout_seconds

@@ -111,7 +111,7 @@ def check_reports(view: PeerView) -> Iterator[Alert]:
 def check_clocks(view: PeerView) -> Iterator[Alert]:
     """A clock is compared with the median of the online members. Between two members, each reports the other."""
     clocks = {
-        key: seen.progress.wall_time_seconds - seen.received_at for key, seen in view.get_online_members().items()
+        key: seen.heartbeat.wall_time_seconds - seen.received_at for key, seen in view.get_online_members().items()
     }
     if view.key not in clocks:
         return
