@@ -9,6 +9,7 @@ from collections.abc import Callable
 import safetensors.numpy
 
 from simulator.checker import Checker
+from simulator.deadlines import force_ticks
 from simulator.evaluations import Evaluations
 from simulator.histories import watch_history
 from simulator.loop import VirtualLoop, get_current_process
@@ -137,6 +138,9 @@ class Study:
         self.checker.watch_peer(site, peer)
         watch_history(self.checker, site, peer)
         self.restart_trainer(site)
+        # A forced tick also repairs what it does not detect, so half of the schedules run without any.
+        if self.schedule.seed % 2 and site.process is not None:
+            self.loop.start_task(site.process, force_ticks(self.checker, peer))
         if self.schedule.has_evaluators and site.process is not None:
             self.loop.start_task(site.process, self.evaluations.run_evaluator(site, peer))
 

@@ -19,7 +19,8 @@ def test_ballot_and_promise_are_revealed_only_after_their_writes():
     assert cluster[0].election.led_ballot is not None
     assert [index for index, _ in cluster.held_actions] == [0]
     assert list_messages(cluster, 0, Directive) == []
-    assert not any(heartbeat.status.voter.promised for heartbeat in list_messages(cluster, 0, Heartbeat))
+    statuses = [heartbeat.status for heartbeat in list_messages(cluster, 0, Heartbeat) if heartbeat.status]
+    assert statuses and not any(status.voter.promised for status in statuses)
     cluster.release_actions()
     cluster.run_for(1)
     assert all(replica.voter.state.promised == cluster[0].election.led_ballot for replica in cluster)

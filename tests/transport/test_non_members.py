@@ -52,7 +52,7 @@ class ScriptedPeer:
     handle_link_closed = handle_link_opened
 
     def handle_message(self, source, body):
-        if isinstance(message := MESSAGE_DECODER.decode(body), Heartbeat):
+        if isinstance(message := MESSAGE_DECODER.decode(body), Heartbeat) and message.status:
             self.heartbeat = message
 
     async def handle_request(self, source, body):

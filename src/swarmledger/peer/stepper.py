@@ -34,7 +34,7 @@ class Stepper:
     """Coalesces wakes. The waiters of `wait_until` see only the state at the end of a step."""
 
     def __init__(self, tasks: Tasks, step: StepFunction) -> None:
-        self.next_tick_at = math.inf
+        self._next_tick_at = math.inf
         self._tasks = tasks
         self._step = step
         self._stepped = Signal()
@@ -65,17 +65,21 @@ class Stepper:
             self._changed_at = self._tasks.loop.time()
             self._schedule_tick(max(self._changed_at, self._earliest_tick_at))
 
+    def is_sleeping(self, seconds: float) -> bool:
+        """Return whether no step is scheduled within `seconds`."""
+        is_tick_distant = self._next_tick_at > self._tasks.loop.time() + seconds + 2 * _TIMER_MARGIN_SECONDS
+        return self._is_running and self._wake_handle is None and is_tick_distant
+
     def run_tick(self) -> None:
-        lag_seconds = max(0.0, self._tasks.loop.time() - self.next_tick_at)
+        lag_seconds = max(0.0, self._tasks.loop.time() - self._next_tick_at)
         if self._tick_handle is not None:
             self._tick_handle.cancel()
         # No request during the tick is earlier than this, so only its end schedules the next one.
-        self.next_tick_at = -math.inf
+        self._next_tick_at = -math.inf
         self._run_step(lag_seconds)
 
     def _run_wake(self) -> None:
         self._wake_handle = None
-        self._changed_at = self._tasks.loop.time()
         self._run_step(None)
 
     def _run_step(self, lag_seconds: float | None) -> None:
@@ -90,15 +94,17 @@ class Stepper:
             return
         now = self._tasks.loop.time()
         self._next_step_at = now + result.peer_count * _STEP_GAP_SECONDS_PER_PEER
-        if lag_seconds is not None:
-            self.next_tick_at = math.inf
+        if lag_seconds is None:
+            self._changed_at = now
+        else:
+            self._next_tick_at = math.inf
             self._earliest_tick_at = now + result.tick_seconds
         deadline = now if now < self._changed_at + RETRY_SECONDS else result.deadline
         self._schedule_tick(max(now, min(result.exact_deadline, max(deadline, self._earliest_tick_at))))
 
     def _schedule_tick(self, tick_at: float) -> None:
-        if tick_at + 2 * _TIMER_MARGIN_SECONDS < self.next_tick_at:
+        if tick_at + 2 * _TIMER_MARGIN_SECONDS < self._next_tick_at:
             if self._tick_handle is not None:
                 self._tick_handle.cancel()
-            self.next_tick_at = tick_at + _TIMER_MARGIN_SECONDS
-            self._tick_handle = self._tasks.loop.call_at(self.next_tick_at, self.run_tick)
+            self._next_tick_at = tick_at + _TIMER_MARGIN_SECONDS
+            self._tick_handle = self._tasks.loop.call_at(self._next_tick_at, self.run_tick)

@@ -37,6 +37,7 @@ class Dialer:
         self._links = links
         self._get_address = get_address
         self._generator = generator
+        self._neighbor_keys: Collection[Key] = ()
         self._requested_keys: dict[Key, None] = {}
         self._request_times: dict[Key, tuple[float, float]] = {}
         self._request_delay_seconds = 0.0
@@ -59,11 +60,13 @@ class Dialer:
         is_connecting = now - self._isolated_at < 2 * tuning.STALL_TIMEOUTS * self._request_delay_seconds
         if is_urgent or not is_connecting or now - first_requested_at >= self._request_delay_seconds:
             self._requested_keys[key] = None
-            self._links.on_change()
+            if key not in self._neighbor_keys:
+                self._links.on_change()
 
     def maintain_links(self, keys: Collection[Key], seeds: Iterable[str], max_retry_seconds: float) -> None:
         """Dial the missing links and those that need a replacement. `max_retry_seconds` is half a failure timeout."""
         now = self._loop.time()
+        self._neighbor_keys = keys
         # With few neighbors, their failure is as likely as this peer's own outage, and there are few members to dial.
         relay_count = sum(link.is_live and self._links.key in link.neighbors for link in self._links.by_key.values())
         if 1 + relay_count < len(keys) // 4:
