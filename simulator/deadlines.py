@@ -6,6 +6,8 @@ from simulator.checker import Checker
 from simulator.loop import Violation
 from swarmledger.peer.peer import Peer
 
+_MAINTENANCE_TASK_NAMES = "DiskMaintenance.", "ModelStore.prune_models", "ModelStore.complete_model"
+
 
 async def force_ticks(checker: Checker, peer: Peer) -> None:
     """Force a tick whenever the peer has been idle for one tick interval, and would sleep for another."""
@@ -28,7 +30,6 @@ async def force_ticks(checker: Checker, peer: Peer) -> None:
 def _describe_peer(peer: Peer) -> dict[str, object]:
     """Return what a tick changes if it has work. Pings and the periodic maintenance of the disk have no deadline."""
     detector = peer.replica.detector
-    task_names = (task.get_coro().__qualname__ for task in peer.tasks._tasks)  # type: ignore[union-attr]
     return {
         "status": detector.observations[peer.key].status,
         "online peers": set(detector.online),
@@ -40,6 +41,6 @@ def _describe_peer(peer: Peer) -> dict[str, object]:
             key: (link.is_live, link.is_late, link.announced_neighbors) for key, link in peer.links.by_key.items()
         },
         "dials": [address for address, state in peer.dialer.states.items() if state.task],
-        "tasks": [name for name in task_names if not name.startswith("DiskMaintenance.")],
+        "tasks": [name for name in peer.tasks.list_task_names() if not name.startswith(_MAINTENANCE_TASK_NAMES)],
         "model copy count": peer.model_replicas.count,
     }

@@ -89,6 +89,8 @@ class DiskMaintenance:
         await self._store.remove_abandoned_partials(is_current)
         await self._context.runtime.run_blocking(self._database.refill_reserve)
         self.free_bytes = await self._context.runtime.run_blocking(self._store.files.get_free_bytes)
+        if self.free_bytes < self._required_bytes:
+            self._context.on_change()
         # The free space ignores quotas, so only an allocation shows that a disk is no longer full.
         is_full = self._context.get_time() < self._full_until
         if is_full and self.free_bytes >= self._required_bytes and not self._is_space_reserved():

@@ -179,7 +179,7 @@ class Peer:
             self._index_history,
         )
         self._disk_watchdog = DiskWatchdog(disk, context)
-        self.trainer = TrainerTracker(signer.key, history, stored.database, runtime)
+        self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
 
     @property

@@ -22,7 +22,7 @@ from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import TrainerState
-from swarmledger.runtime.threads import Runtime
+from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import Database
 
 MAX_LEASE_COUNT = 16
@@ -33,11 +33,11 @@ _MISSED_REASONS = ExclusionReason.DEADLINE_MISSED, ExclusionReason.TRAINER_LOST
 class TrainerTracker:
     """Only the declaration is stored. After a restart the rounds wait for any other trainer again."""
 
-    def __init__(self, key: Key, history: History, database: Database, runtime: Runtime) -> None:
+    def __init__(self, key: Key, history: History, database: Database, context: TaskContext) -> None:
         self._key = key
         self._history = history
         self._database = database
-        self._runtime = runtime
+        self._context = context
         self._has_ended = bool(database.read_value(_ENDED_NAME, bool))
         self._write_lock = asyncio.Lock()
         self._lease_count = 0
@@ -91,12 +91,14 @@ class TrainerTracker:
         finally:
             self._lease_count -= 1
             self._is_lease_lost |= release_count == self._release_count
+            self._context.on_change()
 
     def release_leases(self) -> None:
         """Let the open leases close without a loss, for a trainer that runs one process per round."""
         self._release_count += 1
 
     async def _set_ended(self, has_ended: bool) -> None:
+        self._context.on_change()
         if has_ended != self._has_ended:
             self._has_ended = has_ended
             # A client that disconnects must not let an older write overtake a newer one.
@@ -105,4 +107,4 @@ class TrainerTracker:
     async def _store_declaration(self) -> None:
         async with self._write_lock:
             values = {_ENDED_NAME: self._has_ended or None}
-            await self._runtime.run_blocking(lambda: self._database.write(values))
+            await self._context.runtime.run_blocking(lambda: self._database.write(values))

@@ -31,6 +31,9 @@ class Tasks:
         task.add_done_callback(self._finish_task)
         return task
 
+    def list_task_names(self) -> list[str]:
+        return [getattr(task.get_coro(), "__qualname__", "") for task in self._tasks]
+
     def report_failure(self, error: BaseException) -> None:
         if not self.failure.done():
             self.failure.set_exception(error)
