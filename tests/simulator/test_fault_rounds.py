@@ -50,8 +50,8 @@ def test_successor_keeps_a_merge_that_the_members_have_finished(merge):
         # The leader's chunks and directives go out, but it hears of no result.
         detector = leader.peer.replica.detector
         record_heartbeat = detector.record_heartbeat
-        detector.record_heartbeat = lambda key, heartbeat, now: record_heartbeat(
-            key, replace(heartbeat, status=replace(heartbeat.status, merge_result=None)), now
+        detector.record_heartbeat = lambda key, heartbeat, status, progress, now: record_heartbeat(
+            key, heartbeat, replace(status, merge_result=None), progress, now
         )
         assert await wait_for_phase(study, "sealed") is leader
         number = study.checker.state.round + 1

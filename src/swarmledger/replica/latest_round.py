@@ -9,6 +9,7 @@ for the latest round.
 
 import dataclasses
 import math
+from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.consensus.proposer import VoterReport
@@ -35,11 +36,14 @@ class Poll:
 class LatestRound:
     """Runs one poll at a time, and at most one per heartbeat. A reply counts only for the poll that requested it."""
 
-    def __init__(self, detector: FailureDetector, table: StatusTable, actions: list[Action]) -> None:
+    def __init__(
+        self, detector: FailureDetector, table: StatusTable, has_route: Callable[[Key], bool], actions: list[Action]
+    ) -> None:
         self.confirmed_round: int | None = None
         """A round that is at least the latest one at this peer's start."""
         self._detector = detector
         self._table = table
+        self._has_route = has_route
         self._actions = actions
         self._poll: Poll | None = None
         self._next_poll: Poll | None = None
@@ -99,13 +103,18 @@ class LatestRound:
         )
 
     def _choose_reporters(self, poll: Poll, now: float) -> list[Key]:
-        """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away."""
-        reporters = self._table.reporters
+        """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away.
+
+        A peer that has just started may hear a former leader first, and knows the leader only from that one's status.
+        """
+        leaders = (status.followed_leader for status in self._table.reporters.values())
+        reachable_leaders = [key for key in dict.fromkeys(leaders) if key is not None and self._has_route(key)]
+        reporters = dict.fromkeys([*reachable_leaders, *self._table.reporters])
         start_times = [started_at for key, started_at in poll.delegation_times.items() if key in reporters]
         expected_seconds = self._detector.heartbeat_seconds / 2 + 2 * self._detector.round_trip_seconds
         new_keys = [key for key in reporters if key not in poll.delegation_times and key != self._detector.key]
         if new_keys and now > compute_hedge_time(start_times, expected_seconds):
-            poll.delegation_times[min(new_keys, key=lambda key: reporters[key].led_ballot is None)] = now
+            poll.delegation_times[new_keys[0]] = now
         return [key for key in poll.delegation_times if key in reporters]
 
     def _send_requests(self, state: StudyState, poll: Poll, now: float) -> None:

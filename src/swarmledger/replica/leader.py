@@ -81,7 +81,7 @@ class Leader:
             self._choose_value(voter, deadline, now)
         if self._proposer.value is not None and not self._is_decided:
             record = self._collect_votes(self._proposer.value, reports, is_review, now)
-        self._update_directive(is_review)
+        self._update_directive(is_review or self.directive.successor in changed_keys)
         if voter.promised == self.prepare.ballot and self.resignation_reason is None:
             is_broadcast = is_review or self._sent_sequence != self.directive.sequence
             self._send_directive(self._detector.online if is_broadcast else changed_keys, now)

@@ -107,7 +107,7 @@ class Replica:
         self.replication.decisions, self.replication.fork = decisions, fork
         self.election = Election(history, table, self.quorum, self.voter, environment, self._create_leader)
         self.clock = RoundClock(history, table, now)
-        self.latest_round = LatestRound(self.detector, table, self._actions)
+        self.latest_round = LatestRound(self.detector, table, environment.has_route, self._actions)
         self._heartbeats = Heartbeats(history, table, environment, self.is_participant, self._actions)
         self._heartbeat_count = 0
         self._probes: dict[Key, tuple[Call, float]] = {}
