@@ -85,7 +85,7 @@ def test_late_member_stays_online_if_the_quorum_needs_it():
         def is_very_late():
             assert peer.replica.quorum.has_quorum
             observation = peer.replica.detector.observations[host.key]
-            return study.loop.now - observation.sent_at > 3.5 * peer.replica.detector.timeout_seconds
+            return study.loop.now - observation.heartbeat.sent_at > 3.5 * peer.replica.detector.timeout_seconds
 
         await wait_until(study, is_very_late, "a delay of 3.5 failure timeouts", timeout_seconds=200)
 
