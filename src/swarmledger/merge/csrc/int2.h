@@ -1,13 +1,9 @@
 /* The record of one int2 block. int2.py describes the format, and produces the same bytes in NumPy. */
-#include "hadamard.h"
+#include "kernels.h"
 
-enum { INT2_BLOCK_SIZE = 256, CODES_PER_WORD = 16, SIGN_WORD_COUNT = 16, ROTATION_COUNT = 2 };
-enum { SMALL_LEVEL = 3, LARGE_LEVEL = 10 };
-enum { SCALE_BYTES = 2, SCALE_SHIFT = 46, SCALE_BIAS = (1023 - 256) << 6, HAS_MASK = 0x8000 };
-enum { MIN_RANGE_LENGTH = 16, MAX_RANGE_COUNT = INT2_BLOCK_SIZE / MIN_RANGE_LENGTH + 1, KEEPS_ZEROS = 0x80 };
-enum { INT2_MAX_RECORD_SIZE = SCALE_BYTES + INT2_BLOCK_SIZE / 4 + 1 + 2 * MAX_RANGE_COUNT };
-#define SQUARED_THRESHOLD 0.9635f
+enum { INT2_BLOCK_SIZE = 256, INT2_MAX_RECORD_SIZE = 101 };
 
+/* `base` points to the block's first element. */
 typedef struct {
     const uint8_t *base;
     ElementType type;
@@ -16,166 +12,8 @@ typedef struct {
     uint64_t seed;
 } Int2Block;
 
-INLINE int count_code_words(int count) { return (count + CODES_PER_WORD - 1) / CODES_PER_WORD; }
-
-/* Multiplies the `size` values from `start` by their signs for the rotation `pass`, divided by sqrt(`size`). */
-INLINE void multiply_hashed_signs(float *restrict values, const uint32_t *sign_words, int pass, int start, int size) {
-    uint32_t norm_bits = BIT_CAST(float, uint32_t, (float)sqrt(1.0 / size));
-    if (size == INT2_BLOCK_SIZE) {
-        for (int row = 0; row < INT2_BLOCK_SIZE / SIGN_WORD_COUNT; row++)
-#pragma GCC unroll 1
-            for (int i = 0; i < SIGN_WORD_COUNT; i++) {
-                uint32_t sign = sign_words[i] << (31 - 16 * pass - row) & 0x80000000u;
-                values[row * SIGN_WORD_COUNT + i] *= BIT_CAST(uint32_t, float, norm_bits | sign);
-            }
-        return;
-    }
-    for (int i = start; i < start + size; i++) {
-        uint32_t sign = sign_words[i % SIGN_WORD_COUNT] >> (16 * pass + i / SIGN_WORD_COUNT) << 31;
-        values[i] *= BIT_CAST(uint32_t, float, norm_bits | sign);
-    }
-}
-
-INLINE void rotate_block(float *restrict values, Int2Block block, int is_inverse) {
-    _Alignas(64) uint32_t sign_words[SIGN_WORD_COUNT];
-#pragma GCC unroll 1
-    for (int i = 0; i < SIGN_WORD_COUNT; i++) sign_words[i] = hash_position(block.position + i, block.seed);
-    int size = (int)get_window_size(block.count), window_count = size < block.count ? 2 : 1;
-    for (int step = 0; step < ROTATION_COUNT * window_count; step++) {
-        int forward_step = is_inverse ? ROTATION_COUNT * window_count - 1 - step : step;
-        int pass = forward_step / window_count, start = forward_step % window_count * (block.count - size);
-        if (!is_inverse) multiply_hashed_signs(values, sign_words, pass, start, size);
-        apply_hadamard(values + start, size);
-        if (is_inverse) multiply_hashed_signs(values, sign_words, pass, start, size);
-    }
-}
-
-/* Sums INT2_BLOCK_SIZE terms by adding the upper half to the lower half, repeatedly, which fixes the rounding. */
-INLINE float fold_terms(float *terms) {
-    Vector *vectors = (Vector *)terms;
-#pragma GCC unroll 8
-    for (int count = INT2_BLOCK_SIZE / VECTOR_SIZE / 2; count; count /= 2)
-        for (int i = 0; i < count; i++) vectors[i] += vectors[i + count];
-    Vector v = vectors[0];
-    return ((v[0] + v[4]) + (v[2] + v[6])) + ((v[1] + v[5]) + (v[3] + v[7]));
-}
-
-/* Returns whether the base has zeros, and none of them changes. */
-INLINE int are_zeros_kept(const double *differences, const uint8_t *base, int count, ElementType type) {
-    int64_t zero_count = 0, kept_count = 0;
-    for (int i = 0; i < count; i++) {
-        int64_t is_zero = load_float(base, i, type) == 0;
-        zero_count += is_zero, kept_count += is_zero & (differences[i] == 0);
-    }
-    return zero_count && kept_count == zero_count;
-}
-
-INLINE int has_nonzero(const uint8_t *base, int start, int stop, ElementType type) {
-    while (start < stop && load_float(base, start, type) == 0) start++;
-    return start < stop;
-}
-
-/* Returns the mask's size, or 0 if it selects no element. */
-INLINE size_t write_mask(uint8_t *restrict mask, const double *differences, int unchanged_count, Int2Block block) {
-    int keeps_zeros = DISPATCH_FLOAT(block.type, are_zeros_kept, differences, block.base, block.count);
-    int range_count = 0;
-    if (unchanged_count >= MIN_RANGE_LENGTH || differences[0] == 0 || differences[block.count - 1] == 0) {
-        /* A range at either end of the block has no minimum length, because its row may continue in the next block. */
-        for (int stop = 0, start = 0; stop <= block.count; stop++) {
-            int is_end = stop == block.count, is_changed = is_end || differences[stop] != 0;
-            int min_length = is_end | !start ? 1 : MIN_RANGE_LENGTH;
-            if (is_changed & (stop - start >= min_length) &&
-                (!keeps_zeros || has_nonzero(block.base, start, stop, block.type))) {
-                mask[1 + 2 * range_count] = (uint8_t)start, mask[2 + 2 * range_count] = (uint8_t)(stop - 1);
-                range_count++;
-            }
-            start = is_changed ? stop + 1 : start;
-        }
-    }
-    mask[0] = (uint8_t)(range_count | (keeps_zeros ? KEEPS_ZEROS : 0));
-    return mask[0] ? 1 + 2 * (size_t)range_count : 0;
-}
-
-/* Returns the record's size, or 0 if the block is unchanged. */
-INLINE size_t write_int2_record(uint8_t *restrict record, double *restrict differences, Int2Block block) {
-    _Alignas(64) float values[INT2_BLOCK_SIZE], terms[INT2_BLOCK_SIZE];
-    _Alignas(64) uint32_t codes[INT2_BLOCK_SIZE], words[INT2_BLOCK_SIZE / CODES_PER_WORD] = {0};
-    int count = block.count, word_count = count_code_words(count);
-    int64_t amplitude_bits = 0, unchanged_count = 0;
-    for (int i = 0; i < count; i++) {
-        int64_t bits = BIT_CAST(double, int64_t, differences[i]) & INT64_MAX;
-        amplitude_bits = bits > amplitude_bits ? bits : amplitude_bits;
-        unchanged_count += bits == 0;
-    }
-    if (amplitude_bits < BIT_CAST(double, int64_t, 1 / MAX_DIFFERENCE)) return 0;
-    if (amplitude_bits > BIT_CAST(double, int64_t, MAX_DIFFERENCE)) {
-        amplitude_bits = BIT_CAST(double, int64_t, MAX_DIFFERENCE);
-        for (int i = 0; i < count; i++) differences[i] = clamp_magnitude(differences[i], MAX_DIFFERENCE);
-    }
-    double unit = BIT_CAST(int64_t, double, amplitude_bits >> 52 << 52), inverse_unit = 1 / unit;
-    for (int i = 0; i < count; i++) values[i] = (float)(differences[i] * inverse_unit);
-    for (int i = count; i < INT2_BLOCK_SIZE; i++) values[i] = 0;
-    rotate_block(values, block, 0);
-
-    for (int i = 0; i < INT2_BLOCK_SIZE; i++) terms[i] = values[i] * values[i];
-    float energy = fold_terms(terms), threshold = energy * SQUARED_THRESHOLD / (float)count;
-    for (int i = 0; i < INT2_BLOCK_SIZE; i++) {
-        int is_large = values[i] * values[i] > threshold;
-        terms[i] = fabsf(values[i]) * (is_large ? (float)LARGE_LEVEL : (float)SMALL_LEVEL);
-        codes[i] = (uint32_t)is_large | (values[i] < 0 ? 2 : 0);
-    }
-    double scale = (double)energy / (double)fold_terms(terms) * unit;
-    for (int field = 0; field < CODES_PER_WORD; field++)
-#pragma GCC unroll 1
-        for (int i = 0; i < word_count; i++) words[i] |= codes[field * word_count + i] << 2 * field;
-    memcpy(record + SCALE_BYTES, words, 4 * (size_t)word_count);
-
-    size_t size = SCALE_BYTES + 4 * (size_t)word_count;
-    size_t mask_size = unchanged_count ? write_mask(record + size, differences, (int)unchanged_count, block) : 0;
-    uint64_t scale_bits = (BIT_CAST(double, uint64_t, scale) + (UINT64_C(1) << (SCALE_SHIFT - 1))) >> SCALE_SHIFT;
-    *(Uint16 *)record = (uint16_t)((scale_bits - SCALE_BIAS) | (mask_size ? HAS_MASK : 0));
-    return size + mask_size;
-}
-
-INLINE void clear_at_zeros(double *restrict differences, const uint8_t *base, int count, ElementType type) {
-    for (int i = 0; i < count; i++) differences[i] = load_float(base, i, type) == 0 ? 0 : differences[i];
-}
-
-/* Clears the differences that the mask at `*offset` selects, and advances `*offset`. Returns 0 if it is malformed. */
-INLINE int apply_mask(double *restrict differences, Bytes encoded, size_t *offset, Int2Block block) {
-    if (*offset >= encoded.size) return 0;
-    const uint8_t *mask = encoded.data + *offset;
-    int range_count = mask[0] & ~KEEPS_ZEROS;
-    *offset += 1 + 2 * (size_t)range_count;
-    if (*offset > encoded.size) return 0;
-    if (mask[0] & KEEPS_ZEROS) DISPATCH_FLOAT(block.type, clear_at_zeros, differences, block.base, block.count);
-    for (const uint8_t *range = mask + 1; range < mask + 1 + 2 * range_count; range += 2) {
-        if (range[0] > range[1] || range[1] >= block.count) return 0;
-        memset(differences + range[0], 0, sizeof(double) * (size_t)(range[1] - range[0] + 1));
-    }
-    return 1;
-}
+/* Returns the record's size, or 0 if the block is unchanged. It may overwrite `differences`. */
+size_t write_int2_record(uint8_t *restrict record, double *restrict differences, const Int2Block *block);
 
 /* Decodes the record at `*offset` and advances `*offset`. Returns 0 if the record is malformed. */
-INLINE int read_int2_record(double *restrict differences, Bytes encoded, size_t *offset, Int2Block block) {
-    _Alignas(64) float values[INT2_BLOCK_SIZE];
-    _Alignas(64) uint32_t words[INT2_BLOCK_SIZE / CODES_PER_WORD];
-    const uint8_t *record = encoded.data + *offset;
-    int word_count = count_code_words(block.count);
-    prefetch_ahead(record, SCALE_BYTES + 4 * (size_t)word_count);
-    *offset += SCALE_BYTES + 4 * (size_t)word_count;
-    if (*offset > encoded.size) return 0;
-    memcpy(words, record + SCALE_BYTES, 4 * (size_t)word_count);
-    for (int field = 0; field < CODES_PER_WORD; field++)
-#pragma GCC unroll 1
-        for (int i = 0; i < word_count; i++) {
-            float level = words[i] & 1u << 2 * field ? (float)LARGE_LEVEL : (float)SMALL_LEVEL;
-            uint32_t sign = words[i] << (30 - 2 * field) & 0x80000000u;
-            values[field * word_count + i] = BIT_CAST(uint32_t, float, BIT_CAST(float, uint32_t, level) | sign);
-        }
-    rotate_block(values, block, 1);
-    uint16_t scale_bits = *(const Uint16 *)record;
-    double scale = BIT_CAST(uint64_t, double, (uint64_t)((scale_bits & ~HAS_MASK) + SCALE_BIAS) << SCALE_SHIFT);
-    for (int i = 0; i < block.count; i++) differences[i] = values[i] * scale;
-    return !(scale_bits & HAS_MASK) || apply_mask(differences, encoded, offset, block);
-}
+int read_int2_record(double *restrict differences, Bytes encoded, size_t *offset, const Int2Block *block);

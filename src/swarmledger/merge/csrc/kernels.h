@@ -3,6 +3,8 @@
  * Merged values must be the same on every CPU, so the build sets -ffp-contract=off: no operation is fused. Only the
  * sums of squares may be reordered. No kernel calls Python or reads out of bounds, whatever its encoded input.
  */
+#pragma once
+
 #include <math.h>
 #include <stddef.h>
 #include <stdint.h>

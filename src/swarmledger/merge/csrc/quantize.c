@@ -119,13 +119,13 @@ INLINE size_t write_record(
 }
 
 /* Evaluates `statement` with `count` as a compile-time constant for whole blocks, whose loops then have no tail. */
-#define SPECIALIZE_COUNT(block, is_int2, statement)                  \
+#define SPECIALIZE_COUNT(block, is_int2, statement)                    \
     if ((block).count == ((is_int2) ? INT2_BLOCK_SIZE : BLOCK_SIZE)) { \
-        const int count = (is_int2) ? INT2_BLOCK_SIZE : BLOCK_SIZE;  \
-        statement;                                                   \
-    } else {                                                         \
-        const int count = (block).count;                             \
-        statement;                                                   \
+        const int count = (is_int2) ? INT2_BLOCK_SIZE : BLOCK_SIZE;    \
+        statement;                                                     \
+    } else {                                                           \
+        const int count = (block).count;                               \
+        statement;                                                     \
     }
 
 /* Calls `function` with its last argument, `is_int2`, as a compile-time constant. */
@@ -149,9 +149,9 @@ INLINE size_t quantize_blocks(
             if (is_difference) memcpy(differences, data + 8 * block.element_index, 8 * (size_t)count);
             else DISPATCH_FLOAT(block.type, subtract_base, differences, squares, data + block.offset,
                                 base + block.offset, count, limit);
-            record_size =
-                is_int2 ? write_int2_record(output + size, differences, describe_int2_block(block, count, base, seed))
-                        : write_record(output + size, differences, count, quantization.code_bits, block.position, seed);
+            Int2Block target = describe_int2_block(block, count, base, seed);
+            if (is_int2) record_size = write_int2_record(output + size, differences, &target);
+            else record_size = write_record(output + size, differences, count, quantization.code_bits, block.position, seed);
         })
         output[block.index / 8] |= (record_size != 0) << block.index % 8;
         size += record_size;
@@ -199,7 +199,7 @@ INLINE void decode_record(double *restrict differences, const uint8_t *record, i
 INLINE int read_differences(
     double *restrict differences, Bytes encoded, size_t *offset, Int2Block block, int code_bits, int is_int2
 ) {
-    if (is_int2) return read_int2_record(differences, encoded, offset, block);
+    if (is_int2) return read_int2_record(differences, encoded, offset, &block);
     const uint8_t *record = read_record(encoded, offset, block.count, code_bits);
     if (record) decode_record(differences, record, block.count, code_bits);
     return record != NULL;
@@ -239,17 +239,28 @@ MULTIVERSION int sum_codes(
     return DISPATCH_INT2(quantization, sum_blocks, sums, quantization, inputs, input_count, base);
 }
 
+/* Like clamp_magnitude, but one integer minimum: magnitudes order like their bit patterns. */
+INLINE double limit_magnitude(double value, double limit) {
+    int64_t bits = BIT_CAST(double, int64_t, fabs(value)), limit_bits = BIT_CAST(double, int64_t, limit);
+    return copysign(BIT_CAST(int64_t, double, bits < limit_bits ? bits : limit_bits), value);
+}
+
 INLINE void add_to_base(
     uint8_t *restrict output, const uint8_t *base, const double *differences, int count, ElementType type
 ) {
-    double limit = type == F64 ? 0x1p1013 : type == F32 ? FLT_MAX : type == BF16 ? 0x1.FEp127 : 65504;
     prefetch_ahead(base, count * get_width(type));
     for (int i = 0; i < count; i++) {
-        double value = load_float(base, i, type), sum = clamp_magnitude(value + differences[i], limit);
-        value = differences[i] == 0 ? value : sum;
-        if (type == F64) ((Float64 *)output)[i] = value;
-        else if (type == F32) ((Float32 *)output)[i] = (float)value;
-        else ((Uint16 *)output)[i] = narrow_to_16_bits(value, type);
+        /* Unlike an addition, subtracting +0.0 keeps the sign of a zero. The base is finite and within the limit. */
+        double sum = load_float(base, i, type) - (0.0 - differences[i]);
+        if (type == F32) {
+            /* Limiting after the rounding gives the same bits, and infinity follows FLT_MAX. */
+            uint32_t bits = BIT_CAST(float, uint32_t, (float)sum);
+            ((Uint32 *)output)[i] = bits - ((bits & INT32_MAX) == BIT_CAST(float, uint32_t, INFINITY));
+        } else if (type == F64) {
+            ((Float64 *)output)[i] = limit_magnitude(sum, 0x1p1013);
+        } else {
+            ((Uint16 *)output)[i] = narrow_to_16_bits(limit_magnitude(sum, type == BF16 ? 0x1.FEp127 : 65504), type);
+        }
     }
 }
 
