@@ -146,6 +146,7 @@ class SimulatedDisk:
         self.marker = b""
         """In the machine's memory, so a power loss erases it."""
         self.capacity_bytes = math.inf
+        self.dirty_limit_bytes = math.inf
         self.is_capacity_a_quota = False
         """A quota does not show in the free space, and SQLite reports it as an I/O error."""
         self.write_error_probability = 0.0
@@ -192,6 +193,9 @@ class SimulatedDisk:
 
     def get_free_bytes(self) -> int:
         return _UNLIMITED_FREE_BYTES if self.is_capacity_a_quota else self.get_allocatable_bytes()
+
+    def get_dirty_limit_bytes(self) -> float:
+        return self.dirty_limit_bytes
 
     def get_allocatable_bytes(self) -> int:
         if self.capacity_bytes == math.inf:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Callable
 
@@ -30,6 +31,8 @@ class Site:
         self.host = Host(self.key, address, latency_seconds)
         self.hardware = hardware
         self.disk = SimulatedDisk(generator)
+        self.dirty_limit_bytes = math.inf if self.key[0] % 3 else 0
+        """With 0, a gather writes only the difference."""
         self.seeds: tuple[str, ...] = ()
         self.is_restored = False
         """Whether the next start passes --restored."""
@@ -49,6 +52,7 @@ class Site:
     def start_process(self, genesis: Genesis, on_start: Callable[["Site", Peer], None]) -> None:
         if self.process is None and not self.is_retired:
             self.process, self.host.has_power = Process(self.name), True
+            self.disk.dirty_limit_bytes = self.dirty_limit_bytes
             self.disk.on_operation = self._record_disk_operation
             self.peer_task = self._fabric.loop.start_task(self.process, self._run_peer(self.process, genesis, on_start))
 

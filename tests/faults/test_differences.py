@@ -6,6 +6,7 @@ import shutil
 import sys
 
 import numpy as np
+import pytest
 
 from tests.support.cluster import PeerProcess, run_command, wait_until
 from tests.support.invariants import check_invariants
@@ -13,17 +14,19 @@ from tests.support.invariants import check_invariants
 # The full file is then written only when the next round's vote needs it, as on a very slow disk.
 NO_WRITEBACK = (
     "import sys; from swarmledger.archive.model_store import ModelStore; from swarmledger.cli.main import main; "
+    "from swarmledger.archive.writeback import DirtyPageLimit; DirtyPageLimit.would_delay_vote = {is_decoded}; "
     "ModelStore.find_incomplete_model = lambda store: None; main(sys.argv[1:])"
 )
 
 
-def test_offline_commands_and_a_restart_reconstruct_the_committed_model(create_study, tmp_path):
+@pytest.mark.parametrize("is_decoded", [False, True])
+def test_offline_commands_and_a_restart_reconstruct_the_committed_model(create_study, tmp_path, is_decoded):
     # The model spans several writeback windows.
     weights = {"weight": np.random.default_rng(0).standard_normal((1500, 2000), np.float32)}
     settings = {"compression": "int8", "close_early": True, "min_updates": 3, "round_interval_seconds": 600}
     cluster = create_study(3, start=False, weights=weights, **settings)
     for peer in cluster:
-        PeerProcess.start(peer, command=(sys.executable, "-c", NO_WRITEBACK))
+        PeerProcess.start(peer, command=(sys.executable, "-c", NO_WRITEBACK.format(is_decoded=is_decoded)))
     cluster.wait_for_all_voters()
     for round_number in (1, 2):
         for peer in cluster:

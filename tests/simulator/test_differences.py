@@ -13,6 +13,7 @@ from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from simulator.trainer import download_model
 from swarmledger.archive.model_store import ModelStore
+from swarmledger.archive.writeback import DirtyPageLimit
 from swarmledger.ledger.governance import RemoveMember, Revert
 from swarmledger.peer.view import get_peer_state
 from swarmledger.storage.differences import DifferenceWriter
@@ -27,6 +28,13 @@ from tests.simulator.scenarios import (
 )
 
 PARAMETER_COUNT = 2000
+
+
+@pytest.fixture(autouse=True, params=["cached", "decoded"])
+def is_decoded(request, monkeypatch):
+    """Until the commit, the full file is in the page cache, or each read decodes the difference."""
+    monkeypatch.setattr(DirtyPageLimit, "would_delay_vote", request.param == "decoded")
+    return request.param == "decoded"
 
 
 def run_scenario(scenario, member_count=3, **settings):
@@ -85,7 +93,7 @@ def export_model(study, site, model_hash):
     return b"".join(blocks)
 
 
-@pytest.mark.parametrize("settings", [{}, {"compression": "int4"}, {"secure_aggregation": True, "min_updates": 3}])
+@pytest.mark.parametrize("settings", [{}, {"compression": "int2"}, {"secure_aggregation": True, "min_updates": 3}])
 def test_majority_exports_the_model_after_a_power_loss_at_the_commit(settings):
     async def lose_power_at_commits(study):
         for _ in range(3):
@@ -200,6 +208,39 @@ def test_second_fsync_of_the_same_file_breaks_the_invariant(writeback, monkeypat
     monkeypatch.setattr(ModelFiles, "install_partial", retry_fsync)
     with pytest.raises(AssertionError, match="stored_difference"):
         run_failed_fsync(writeback, monkeypatch)
+
+
+def test_corrupt_unsynced_file_is_replaced_from_the_difference(writeback):
+    async def corrupt_unsynced_files(study):
+        model_hash, _ = await stop_with_pending_model(study)
+        for site in study.sites:
+            (inode,) = (inode for name, inode in site.disk.files.items() if name.startswith("partial/pending-"))
+            inode.write_data(1000, b"\x5a" * 10)
+        for site in study.sites:
+            with contextlib.suppress(CorruptModelError):
+                await download_model(site, site.peer, study.checker, study.checker.state.round)
+        writeback.is_suspended = False
+        await wait_until(study, lambda: all(has_only_full_file(site, model_hash) for site in study.sites), "files", 600)
+
+    run_scenario(corrupt_unsynced_files)
+
+
+def test_difference_that_is_corrupted_during_the_gather_does_not_stall_the_round(is_decoded, monkeypatch):
+    add_chunks = DifferenceWriter.add_chunks
+
+    def add_and_corrupt(writer, chunks):
+        offsets = add_chunks(writer, chunks)
+        if is_decoded and 1 in offsets:
+            writer.file.write(offsets[1] + 20, b"\x5a" * 10)
+        return offsets
+
+    async def close_rounds(study):
+        for _ in range(2):
+            await wait_for_full_round(study)
+        assert bool(study.checker.counters["stored differences"]) != is_decoded
+
+    monkeypatch.setattr(DifferenceWriter, "add_chunks", add_and_corrupt)
+    run_scenario(close_rounds)
 
 
 def test_unwritable_difference_falls_back_to_the_full_file(monkeypatch):

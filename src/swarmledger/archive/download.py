@@ -17,7 +17,7 @@ from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.differences import DifferenceWriter
-from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.assembly import ModelAssembly
 from swarmledger.transfer.bandwidth import RateMeter
 from swarmledger.transfer.decoding import ChunkBatch, ChunkDecoder
@@ -162,10 +162,13 @@ class Download:
         self.state = DownloadState.FETCHING_MANIFEST
         self._transfer.progressed_at = self._get_time()
 
-    async def assemble_model(self, manifest: bytes = b"", *, defers_writeback: bool = False) -> StoredModel:
+    async def assemble_model(
+        self, manifest: bytes = b"", *, defers_writeback: bool = False, view: ChunkFile | None = None
+    ) -> StoredModel:
         """Fetch, write and hash all chunks. With a `manifest`, the valid chunks of an existing file are kept.
 
-        `defers_writeback` leaves the disk's bandwidth to the difference that `store_model` will get.
+        `defers_writeback` leaves the disk's bandwidth to the difference that `store_model` will get. With a `view` of
+        that difference, the file is only reserved.
         """
         services = self._services
         self.state = DownloadState.OPENING_FILE
@@ -173,7 +176,7 @@ class Download:
         content, did_exist = await services.store.open_partial(self.file_name)
         if did_exist and manifest:
             self.digests = await services.context.runtime.run_blocking(lambda: content.rewrite_valid_chunks(manifest))
-        self._assembly = assembly = ModelAssembly(content, self.digests, services.context, defers_writeback)
+        self._assembly = assembly = ModelAssembly(view or content, self.digests, services.context, defers_writeback)
         self.state = DownloadState.FETCHING_CHUNKS
         try:
             self.assign_sources(self._sources)

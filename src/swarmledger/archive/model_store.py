@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
-from swarmledger.archive.writeback import PendingModel, write_back_file
+from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, write_back_file
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
@@ -66,6 +66,7 @@ class ModelStore:
         self.newest_round, self._newest_hash = -1, b""
         self._history = history
         self._context = context
+        self._dirty_limit = DirtyPageLimit(files, context)
         self._open_models: dict[bytes, tuple[StoredModel, bytes]] = {}
         self._openings: dict[bytes, asyncio.Task[StoredModel]] = {}
         self._pinned_rounds = {value: history.state.round + 1 for value in self.held if value not in retained}
@@ -99,8 +100,9 @@ class ModelStore:
 
     def list_superseded_files(self) -> list[File]:
         """Return the files of the open models that the open round does not need."""
-        current_hashes = self.list_current_hashes()
-        return [model.content.file for key, (model, _) in self._open_models.items() if key not in current_hashes]
+        decoded_hashes = [pending.base_hash for pending in self._pending.values() if pending.content is None]
+        used_hashes = *self.list_current_hashes(), *decoded_hashes
+        return [model.content.file for key, (model, _) in self._open_models.items() if key not in used_hashes]
 
     async def open_model(self, model_hash: bytes) -> StoredModel:
         """Return a held model, verifying it on first use, or raise CorruptModelError."""
@@ -143,9 +145,9 @@ class ModelStore:
             await self.complete_model(difference.base_hash)
         async with self._get_lock(model_hash.hex()):
             if difference is not None and self._can_store_difference(model, difference):
-                await self._install_difference(name, model, difference)
+                model = await self._install_difference(name, model, difference)
             else:
-                await self._install_full_file(name, model.content, model_hash)
+                model = await self._install_model_file(name, model)
             self._opened_partials.discard(name)
         self.pin_model(model_hash, round_number)
         if is_committed():
@@ -165,22 +167,19 @@ class ModelStore:
 
         A failure is not raised: the difference stays durable, and the next round has its own reserved space.
         """
-        runtime = self._context.runtime
         async with self._get_lock(model_hash.hex()):
             if (pending := self._pending.get(model_hash)) is None:
                 return
-            # A failed fsync may drop pages, and a trainer may map the file, so each further attempt has a new file.
-            content = pending.content
-            pending.content = None
             try:
-                content = content or await self._rebuild_model(model_hash, pending)
-                await write_back_file(content.file, self.files.layout.file_size, runtime)
-                await self._install_full_file(pending.file_name, content, model_hash)
+                await self._write_pending_model(model_hash, pending)
+                self._dirty_limit.start_probe()
             except (OSError, CorruptModelError) as error:
                 logger.warning("cannot write the full file of the model %s: %s", model_hash.hex(), error)
                 pending.retry_at = self._context.get_time() + self._context.get_timeout_seconds()
             finally:
+                # A failed fsync may drop pages, and a trainer may be reading the file, so a retry has a new one.
                 pending.file_name = ""
+                pending.content = None
         self._context.on_change()
 
     async def restore_models(self) -> None:
@@ -241,10 +240,19 @@ class ModelStore:
 
     async def open_difference(self, name: str, capacity_bytes: int, base_hash: bytes) -> DifferenceWriter:
         """Return an empty difference for the model in the partial file `name`."""
+        if not self._pending and not self._dirty_limit.is_measured:
+            self._dirty_limit.start_probe()
         async with self._get_lock(name):
             return await self._context.runtime.run_blocking(
                 lambda: self.files.open_difference(name, capacity_bytes, base_hash)
             )
+
+    def create_view(self, difference: DifferenceWriter) -> ChunkFile | None:
+        """Return the file to assemble in place of the full file, if writing that would delay the vote."""
+        base = self.get_model(difference.base_hash)
+        if base is None or not self._dirty_limit.would_delay_vote:
+            return None
+        return ChunkFile(difference.create_view(base.content.file), self.files.layout)
 
     def pin_model(self, model_hash: bytes, round_number: int) -> None:
         if round_number > self._history.state.round:
@@ -298,7 +306,7 @@ class ModelStore:
         is_new = model.model_hash not in self.held and model.model_hash not in self._pending
         return is_base_complete and is_new and difference.has_model(model.manifest)
 
-    async def _install_difference(self, name: str, model: StoredModel, difference: DifferenceWriter) -> None:
+    async def _install_difference(self, name: str, model: StoredModel, difference: DifferenceWriter) -> StoredModel:
         """The base is protected from the first moment. The full file leaves `name` to another merge of the round."""
         self._pending[model.model_hash] = pending = PendingModel(difference.base_hash, self._create_file_name())
 
@@ -308,10 +316,17 @@ class ModelStore:
 
         await self._context.runtime.run_blocking(install_files)
         if difference.base_hash not in self.held:
-            return await self._install_full_file(pending.file_name, model.content, model.model_hash)
-        pending.content = model.content
+            return await self._install_model_file(pending.file_name, model)
+        pending.content = None if model.content.is_view else model.content
         pending.deferred_until = self._context.get_time() + self._context.get_timeout_seconds()
         self._add_held_model(model.model_hash)
+        return model
+
+    async def _install_model_file(self, name: str, model: StoredModel) -> StoredModel:
+        if model.content.is_view:
+            model = await self._copy_model(model, name)
+        await self._install_full_file(name, model.content, model.model_hash)
+        return model
 
     async def _install_full_file(self, name: str, content: ChunkFile, model_hash: bytes) -> None:
         await self._context.runtime.run_blocking(lambda: self.files.install_partial(name, content, model_hash))
@@ -324,13 +339,24 @@ class ModelStore:
         if self._pending.pop(model_hash, None) is not None:
             await self._context.runtime.run_blocking(lambda: self.files.remove_difference(model_hash))
 
-    async def _rebuild_model(self, model_hash: bytes, pending: PendingModel) -> ChunkFile:
-        pending.file_name = name = self._create_file_name()
+    async def _write_pending_model(self, model_hash: bytes, pending: PendingModel) -> None:
+        if pending.content is not None:
+            await write_back_file(pending.content, self._context.runtime)
+            if model_hash in self.held:
+                return await self._install_full_file(pending.file_name, pending.content, model_hash)
+            # The model was invalidated, so that file may be the corrupt one.
+            pending.file_name = ""
+        pending.file_name = pending.file_name or self._create_file_name()
+        model = await self._copy_model(await self.open_model(model_hash), pending.file_name)
+        await self._install_full_file(pending.file_name, model.content, model_hash)
+        self._add_open_model(model)
+
+    async def _copy_model(self, model: StoredModel, name: str) -> StoredModel:
+        """Return `model` in the partial file `name`."""
+        content = await self._context.runtime.run_blocking(lambda: self.files.open_partial(name))
         with self._invalidate_on_corruption():
-            model = await self._context.runtime.run_blocking(lambda: self.files.rebuild_model(model_hash, name))
-        if model_hash in self.held:
-            self._add_open_model(model)
-        return model.content
+            await write_back_file(content, self._context.runtime, model)
+        return model._replace(content=content)
 
     def _create_file_name(self) -> str:
         return f"pending-{self._context.runtime.create_token(8).hex()}"
@@ -348,7 +374,7 @@ class ModelStore:
         try:
             with self._invalidate_on_corruption():
                 model = await self._context.runtime.run_blocking(lambda: self.files.open_model(model_hash))
-            if model_hash in self.held and (model.has_full_file or model_hash not in self._open_models):
+            if model_hash in self.held and not (model.content.is_view and model_hash in self._open_models):
                 self._add_open_model(model)
             return model
         finally:

@@ -2,11 +2,20 @@
 
 import dataclasses
 import functools
+import math
 
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Job
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.disk import File
-from swarmledger.storage.models import ChunkFile
+from swarmledger.storage.models import ChunkFile, ModelFiles, StoredModel
 from swarmledger.tuning import WRITEBACK_WINDOW_BYTES
+
+# What a peer and its trainer lose by reading a model from its difference. See journal/difference-votes.md.
+_DECODING_SECONDS_PER_BYTE = 2e-9
+_PROBE_BYTES = 8 * WRITEBACK_WINDOW_BYTES
+# Other writes may slow one probe down, so the fastest of several counts.
+_PROBE_COUNT = 3
 
 
 @dataclasses.dataclass
@@ -17,21 +26,69 @@ class PendingModel:
     file_name: str = ""
     """The partial file that becomes the full file."""
     content: ChunkFile | None = None
-    """That file with all its bytes, or None if it has to be rebuilt from the difference."""
+    """That file with all its bytes, or None if they have yet to be written."""
     deferred_until: float = 0.0
     """While the model's round is undecided, the writeback leaves the disk to the votes until this time."""
     retry_at: float = 0.0
 
 
-async def write_back_file(file: File, byte_count: int, runtime: Runtime) -> None:
-    """Write all but the last window of `file` to the disk, so that its fsync is short.
+class DirtyPageLimit:
+    """Decides whether a gather can leave the full file in the page cache until the commit.
+
+    The kernel writes dirty pages above its limit at once, and queues them ahead of the difference and the vote.
+    """
+
+    def __init__(self, files: ModelFiles, context: TaskContext) -> None:
+        self._files = files
+        self._context = context
+        self._excess_bytes = files.layout.file_size - files.get_dirty_limit_bytes()
+        self._disk_seconds_per_byte: list[float] = []
+        self._probe_job = Job(context.tasks)
+
+    @property
+    def is_measured(self) -> bool:
+        return bool(self._disk_seconds_per_byte)
+
+    @property
+    def would_delay_vote(self) -> bool:
+        """Whether the disk needs longer for the pages above the limit than it takes to decode the model again."""
+        delay_seconds = self._excess_bytes * min(self._disk_seconds_per_byte, default=0.0)
+        return delay_seconds > self._files.layout.file_size * _DECODING_SECONDS_PER_BYTE
+
+    def start_probe(self) -> None:
+        """Measure the disk's rate if it matters. Call while the peer writes no model."""
+        if self._excess_bytes > 0 and len(self._disk_seconds_per_byte) < _PROBE_COUNT and self._probe_job.is_idle:
+            self._probe_job.start(self._probe_disk())
+
+    async def _probe_disk(self) -> None:
+        run_blocking = self._context.runtime.run_blocking
+        byte_count = min(_PROBE_BYTES, self._files.layout.file_size)
+        file = await run_blocking(lambda: self._files.create_probe_file(byte_count))
+        started_at = self._context.get_time()
+        await run_blocking(lambda: file.finish_writeback(0, byte_count))
+        self._disk_seconds_per_byte.append((self._context.get_time() - started_at) / byte_count)
+
+
+async def write_back_file(content: ChunkFile, runtime: Runtime, source: StoredModel | None = None) -> None:
+    """Write all but the last window of `content` to the disk, so that its fsync is short. `source` fills it meanwhile.
 
     At most two windows are queued at the disk. An fsync of the whole file would queue all of it ahead of the ledger's.
     """
+    layout = content.layout
+    window_chunk_count = math.ceil(WRITEBACK_WINDOW_BYTES / layout.chunk_size)
+    window_bytes = window_chunk_count * layout.chunk_size
 
-    def advance_window(offset: int) -> None:
-        file.start_writeback(offset + WRITEBACK_WINDOW_BYTES, WRITEBACK_WINDOW_BYTES)
-        file.finish_writeback(offset, WRITEBACK_WINDOW_BYTES)
+    def write_window(first_index: int) -> None:
+        if source is not None:
+            content.write_chunk(first_index, source.read_chunks(first_index, window_chunk_count))
+        _advance_writeback(content.file, first_index * layout.chunk_size, window_bytes)
 
-    for offset in range(0, byte_count - WRITEBACK_WINDOW_BYTES, WRITEBACK_WINDOW_BYTES):
-        await runtime.run_blocking(functools.partial(advance_window, offset))
+    if source is not None or layout.chunk_count > window_chunk_count:
+        for first_index in range(0, layout.chunk_count, window_chunk_count):
+            await runtime.run_blocking(functools.partial(write_window, first_index))
+
+
+def _advance_writeback(file: File, offset: int, window_bytes: int) -> None:
+    file.start_writeback(offset, window_bytes)
+    if offset:
+        file.finish_writeback(offset - window_bytes, window_bytes)

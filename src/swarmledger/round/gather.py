@@ -24,6 +24,7 @@ from swarmledger.round.differences import Difference
 from swarmledger.round.merge import Merge
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import RETRY_SECONDS, Job
+from swarmledger.storage.models import CorruptModelError
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transport.rpc import RpcError
 
@@ -60,8 +61,15 @@ class _MergePlan:
                     download.file_name, difference.file_capacity_bytes, difference.base_hash
                 )
         writer = difference.writer if difference.writer and difference.writer.is_writable else None
-        model = await download.assemble_model(defers_writeback=writer is not None)
-        await download.store_model(model, writer)
+        view = self._services.store.create_view(writer) if writer else None
+        try:
+            model = await download.assemble_model(defers_writeback=writer is not None, view=view)
+            await download.store_model(model, writer)
+        except (CorruptModelError, OSError):
+            # The difference file may be the cause, so the next attempt does without it.
+            if writer is not None:
+                writer.is_writable = False
+            raise
         difference.set_model_hash(model.model_hash)
         # From here on, only the scratch keeps the file open, for as many rounds as it keeps the chunks.
         difference.writer = None

@@ -8,7 +8,7 @@ import errno
 import functools
 import struct
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from swarmledger import tuning
@@ -51,7 +51,7 @@ class DifferenceWriter:
         self.is_writable = True
         """False after a failed write, a chunk that exceeds the capacity, or `sync_file`."""
         self._capacity_bytes = capacity_bytes
-        self._chunk_count = layout.chunk_count
+        self._layout = layout
         self._end_offset = _get_header_size(layout)
         self._writeback_offset = self._end_offset
         self._records: dict[int, tuple[bytes, bytes]] = {}
@@ -89,6 +89,11 @@ class DifferenceWriter:
         self._writeback_offset = self._end_offset
         self.file.start_writeback(offset, self._writeback_offset - offset)
 
+    def create_view(self, base_file: File) -> "DifferenceView":
+        """Return the model's bytes, of which each chunk can be read once it is added."""
+        records = self._records
+        return DifferenceView(self.file, base_file, self._layout, lambda index: records.get(index, (b"",))[0])
+
     def has_model(self, manifest: bytes) -> bool:
         """Return whether the written chunks decode to the model of `manifest`, and the file can still be synced."""
         return self.is_writable and b"".join(digest for _, (_, digest) in sorted(self._records.items())) == manifest
@@ -96,7 +101,7 @@ class DifferenceWriter:
     def sync_file(self) -> None:
         """Write the header and sync the file. There is one attempt, because a failed fsync may drop pages."""
         self.is_writable = False
-        records = [self._records[index][0] for index in range(self._chunk_count)]
+        records = [self._records[index][0] for index in range(self._layout.chunk_count)]
         self.file.write(0, b"".join([_PREFIX.pack(_MAGIC, self.base_hash), *records]))
         self.file.sync()
 
@@ -104,11 +109,19 @@ class DifferenceWriter:
 class DifferenceView:
     """A read-only `File` with the model's bytes, which it decodes in each read. A read ends at an undecodable chunk."""
 
-    def __init__(self, difference_file: File, base_file: File, layout: ModelLayout) -> None:
+    def __init__(
+        self,
+        difference_file: File,
+        base_file: File,
+        layout: ModelLayout,
+        get_record: Callable[[int], bytes] | None = None,
+    ) -> None:
+        """`get_record` replaces the header of a file that is still being written."""
         self._difference_file = difference_file
         self._base_file = base_file
         self._layout = layout
-        self._records = difference_file.read(_PREFIX.size, _RECORD.size * layout.chunk_count)
+        header = b"" if get_record else difference_file.read(_PREFIX.size, _RECORD.size * layout.chunk_count)
+        self._get_record = get_record or (lambda index: header[_RECORD.size * index : _RECORD.size * (index + 1)])
         self._difference_size = difference_file.get_size()
         # Decoding depends on neither the merge rule nor the seed.
         self._get_codec = functools.cache(lambda encoding: create_codec(layout, encoding, "mean", None, b""))
@@ -131,9 +144,9 @@ class DifferenceView:
 
     def _decode_chunk(self, index: int) -> Buffer | None:
         chunk_offset, chunk_size = self._layout.get_chunk_range(index)
-        if len(self._records) < _RECORD.size * (index + 1):
+        if len(record := self._get_record(index)) < _RECORD.size:
             return None
-        offset, byte_count, padded_encoding = _RECORD.unpack_from(self._records, _RECORD.size * index)
+        offset, byte_count, padded_encoding = _RECORD.unpack(record)
         if offset + byte_count > self._difference_size:
             return None
         data: Buffer = self._difference_file.read(offset, byte_count)

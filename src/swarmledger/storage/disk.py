@@ -8,6 +8,8 @@ import contextlib
 import ctypes
 import errno
 import functools
+import math
+import mmap
 import os
 import sqlite3
 import tempfile
@@ -66,6 +68,9 @@ class Disk(Protocol):
     def write_marker(self, content: bytes) -> None: ...
     def get_free_bytes(self) -> int:
         """Return the space for new files, which is 0 without a free inode. A quota may allow less."""
+
+    def get_dirty_limit_bytes(self) -> float:
+        """Return how many unsynced bytes the page cache holds before the kernel starts to write them."""
 
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
@@ -189,6 +194,19 @@ class LocalDisk:
         status = os.statvfs(self._root)
         # A file system that allocates inodes dynamically reports 0 in total.
         return 0 if status.f_files and not status.f_favail else status.f_bavail * status.f_frsize
+
+    def get_dirty_limit_bytes(self) -> float:
+        """Linux scales its limit to a container's memory. Another system counts as having none."""
+        try:
+            counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+            limit_bytes = int(counters["nr_dirty_background_threshold"]) * mmap.PAGESIZE
+        except (OSError, KeyError):
+            return math.inf
+        # The file is missing, or says "max", without a memory limit.
+        with contextlib.suppress(OSError, ValueError):
+            container_pages = int(Path("/sys/fs/cgroup/memory.max").read_text()) / mmap.PAGESIZE
+            return limit_bytes * min(1, container_pages / os.sysconf("SC_PHYS_PAGES"))
+        return limit_bytes
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME

@@ -6,6 +6,7 @@ Until its full file is synced, a merged model may be stored as a difference file
 import contextlib
 import errno
 import hashlib
+import random
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -67,6 +68,11 @@ class ChunkFile:
         self.file = file
         self.layout = layout
 
+    @property
+    def is_view(self) -> bool:
+        """Whether each read decodes a difference file. Such a file cannot be written."""
+        return isinstance(self.file, DifferenceView)
+
     def read_chunks(self, first_index: int, count: int = 1) -> bytes:
         offset, _ = self.layout.get_chunk_range(first_index)
         byte_count = min(count * self.layout.chunk_size, self.layout.data_size - offset)
@@ -117,11 +123,6 @@ class StoredModel(NamedTuple):
     model_hash: bytes
     manifest: bytes
     content: ChunkFile
-
-    @property
-    def has_full_file(self) -> bool:
-        """False if each read decodes a difference file."""
-        return not isinstance(self.content.file, DifferenceView)
 
     def read_chunks(self, first_index: int, count: int = 1) -> bytes:
         """Return verified bytes, or raise CorruptModelError."""
@@ -176,18 +177,6 @@ class ModelFiles:
         with _detect_unreadable_file(model_hash):
             file = self._open_model_file(model_hash)
         return self._verify_file(file, model_hash, on_block)
-
-    def rebuild_model(self, model_hash: bytes, name: str) -> StoredModel:
-        """Copy a model into the new partial file `name`, or raise CorruptModelError."""
-        content = self.open_partial(name)
-        offset = 0
-
-        def write_block(block: bytes) -> None:
-            nonlocal offset
-            content.file.write(offset, block)
-            offset += len(block)
-
-        return self.open_model(model_hash, write_block)._replace(content=content)
 
     def restore_model(self, model_hash: bytes) -> None:
         """Make a model file durable that the peer did not install, or raise CorruptModelError."""
@@ -251,6 +240,16 @@ class ModelFiles:
 
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes()
+
+    def get_dirty_limit_bytes(self) -> float:
+        return self._disk.get_dirty_limit_bytes()
+
+    def create_probe_file(self, byte_count: int) -> File:
+        """Return an unnamed file with `byte_count` unsynced bytes, which no file system can compress."""
+        file = self._disk.open_file("scratch/rate-probe", create=True)
+        self._disk.remove_file("scratch/rate-probe")
+        file.write(0, random.Random(0).randbytes(byte_count))
+        return file
 
     def list_partials(self) -> list[str]:
         return self._disk.list_files("partial")

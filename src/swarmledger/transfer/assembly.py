@@ -71,7 +71,8 @@ class ModelAssembly:
     async def _write_chunks(self, decode_chunks: Callable[[], DecodedChunks]) -> None:
         def decode_and_write() -> dict[int, bytes]:
             chunks = {} if self._is_closed else decode_chunks()
-            self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
+            if not self._content.is_view:
+                self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
             return {index: digest for index, (_, digest) in chunks.items()}
 
         self.digests.update(await self._context.runtime.run_compute(self._layout.data_size, decode_and_write))

@@ -1,0 +1,64 @@
+import asyncio
+import ctypes
+import errno
+import types
+
+import pytest
+
+from swarmledger.archive.writeback import DirtyPageLimit
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import Tasks
+from swarmledger.storage import disk
+
+MEGABYTE = 10**6
+
+
+@pytest.mark.parametrize(
+    ("limit_megabytes", "disk_megabytes_per_second", "would_delay_vote", "probe_count"),
+    [(1600, 130, False, 0), (750, 130, False, 3), (380, 130, True, 3), (380, 1000, False, 3)],
+)
+def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
+    limit_megabytes, disk_megabytes_per_second, would_delay_vote, probe_count
+):
+    durations = []
+
+    def finish_writeback(offset, byte_count):
+        # The first probe competes with other writes.
+        durations.append(byte_count / disk_megabytes_per_second / MEGABYTE * (1 if durations else 10))
+
+    class Context(TaskContext):
+        def get_time(self):
+            return sum(durations)
+
+    async def run_inline(function):
+        return function()
+
+    async def measure_disk():
+        files = types.SimpleNamespace(
+            layout=types.SimpleNamespace(file_size=800 * MEGABYTE),
+            get_dirty_limit_bytes=lambda: limit_megabytes * MEGABYTE,
+            create_probe_file=lambda byte_count: types.SimpleNamespace(finish_writeback=finish_writeback),
+        )
+        limit = DirtyPageLimit(files, Context(types.SimpleNamespace(run_blocking=run_inline), Tasks(None), None, None))
+        assert not limit.would_delay_vote
+        for _ in range(20):
+            limit.start_probe()
+            await asyncio.sleep(0)
+        return limit.would_delay_vote
+
+    assert asyncio.run(measure_disk()) == would_delay_vote
+    assert len(durations) == probe_count
+
+
+def test_writeback_error_is_raised(tmp_path, monkeypatch):
+    file = disk.LocalDisk(tmp_path).open_file("partial/model", create=True)
+    file.write(0, b"data")
+    file.finish_writeback(0, 4)
+
+    def fail_writeback(*arguments):
+        ctypes.set_errno(errno.EIO)
+        return -1
+
+    monkeypatch.setattr(disk, "_LIBC", types.SimpleNamespace(sync_file_range=fail_writeback))
+    with pytest.raises(OSError, match="Input/output error"):
+        file.finish_writeback(0, 4)
