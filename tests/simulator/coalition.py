@@ -54,7 +54,7 @@ class Recording:
         """By object ID."""
         self.sharings = collections.defaultdict(list)
         """By round: the site, its group and each group member's share vector."""
-        send_frame, compute_codes = SimulatedConnection.send_frame, StagedSubmission.compute_codes
+        send_frame, compute_payload = SimulatedConnection.send_frame, StagedSubmission.compute_payload
         share_seeds = Keyring.share_seeds
 
         def record_frame(connection, header, payload=b""):
@@ -62,7 +62,8 @@ class Recording:
             send_frame(connection, header, payload)
 
         def record_codes(submission, index, scale):
-            codes = compute_codes(submission, index, scale)
+            payload = compute_payload(submission, index, scale)
+            apply_masks(codes := payload.copy(), index, submission._pair_masks._masks, is_removal=True)
             if (site := study.get_current_site()) and site.peer:
                 upload = Upload(site, site.peer.history.state.round + 1, submission.update_id)
                 upload = self.uploads.setdefault(compute_masked_id(submission.update_id, encode_scale(scale)), upload)
@@ -70,14 +71,14 @@ class Recording:
                     f"{upload} has two payloads under one mask"
                 )
                 upload.plain_chunks[index] = bytes(submission.chunks.load_chunk(index).data)
-            return codes
+            return payload
 
         def record_shares(keyring, self_seed):
             vectors, site = share_seeds(keyring, self_seed), study.get_current_site()
             self.sharings[site.peer.history.state.round + 1].append((site, keyring.group, vectors))
             return vectors
 
-        SimulatedConnection.send_frame, StagedSubmission.compute_codes = record_frame, record_codes
+        SimulatedConnection.send_frame, StagedSubmission.compute_payload = record_frame, record_codes
         Keyring.share_seeds = record_shares
 
 

@@ -112,6 +112,16 @@ class ChunkSet:
     def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
         return load_chunk_sets([self], indices)[0]
 
+    def take_chunk(self, index: int) -> EncodedChunk | None:
+        """Remove a chunk and return it, or return None if the set lacks it or it is corrupt."""
+        if (entry := self._entries.pop(index, None)) is None:
+            return None
+        handle, digest, encoding = entry
+        stored = self._scratch.get_chunk(handle)
+        self._scratch.free_chunks([handle])
+        (data,) = read_stored_chunks([stored])
+        return None if data is None else EncodedChunk(data, digest, encoding)
+
     def discard_chunk(self, index: int) -> CorruptModelError:
         """Remove a corrupt chunk, so that it is fetched or computed again, and return the error to raise."""
         if entry := self._entries.pop(index, None):

@@ -61,8 +61,7 @@ class MaskedAggregation:
             get_decided_list=self._get_decided_list,
             get_stored_plan_id=self._get_stored_plan_id,
         )
-        self._mask_scratch = services.workspace.get_mask_scratch()
-        self._pair_masks = PairMasks(keyring, self._mask_scratch, ring)
+        self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring)
         self._mask_job = services.context.create_job()
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
         self._reducer: MaskedReducer | None = None
@@ -101,7 +100,7 @@ class MaskedAggregation:
             scratch=scratch,
             ring=self._ring,
             expected_scale=self.scale,
-            code_scratch=self._mask_scratch,
+            pair_masks=self._pair_masks,
             store=self._services.store,
             runtime=self._services.context.runtime,
         )
@@ -115,7 +114,7 @@ class MaskedAggregation:
             self_seed = self._services.context.runtime.create_token(SECRET_SIZE)
             scale = self._ring.decode_scale(self.scale)
             self._seeds.share_seeds(object_id, self_seed)
-            self._inputs.add_object(object_id, MaskedChunks(submission, scale, self_seed, self._pair_masks))
+            self._inputs.add_object(object_id, MaskedChunks(submission, scale, self_seed))
 
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
         """Blind the hashes of the plain bytes, which would let a member confirm a guess of the update."""

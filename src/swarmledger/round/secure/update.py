@@ -38,7 +38,7 @@ class StagedSubmission(Submission):
         scratch: Scratch,
         ring: RoundRing,
         expected_scale: bytes,
-        code_scratch: Scratch,
+        pair_masks: PairMasks,
         store: ModelStore,
         runtime: Runtime,
     ) -> None:
@@ -47,8 +47,8 @@ class StagedSubmission(Submission):
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
         """The distance that the codes depend on. With clipping, it is None until the update is complete."""
         self._expected_scale = ring.decode_scale(expected_scale) if expected_scale else None
-        self._code_scratch = code_scratch
-        self._codes = ChunkSet(code_scratch)
+        self._pair_masks = pair_masks
+        self._payloads = pair_masks.create_payload_set()
         self._clip_distance = ring.clip_distance
         self._request: UpdateRequest | None = None
         self._measurements: dict[int, Measurement] = {}
@@ -68,40 +68,41 @@ class StagedSubmission(Submission):
             matrix_distance=round_up_distance(header.matrix_distance),
         )
 
-    def compute_codes(self, index: int, scale: RingScale) -> bytearray:
-        """Return the unmasked payload of a staged chunk. Equal arguments give equal bytes."""
+    def compute_payload(self, index: int, scale: RingScale) -> bytearray:
+        """Return a staged chunk's codes with only the pair masks. Equal arguments give equal bytes."""
         request, distance = self._request, self.distance
         assert request is not None and distance is not None
-        if index in self._codes and scale == self._expected_scale and distance <= self._clip_distance:
-            return bytearray(self._codes.load_chunk(index).data)
+        if index in self._payloads and scale == self._expected_scale and distance <= self._clip_distance:
+            with contextlib.suppress(CorruptModelError, ScratchReleasedError):
+                return bytearray(self._payloads.load_chunk(index).data)
         if (base := self._store.get_model(request.base_model_hash)) is None:
             raise CorruptModelError(None, f"the base model of round {request.round} is being repaired")
         chunk, base_chunk = self.chunks.load_chunk(index).data, base.read_chunks(index)
-        return self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
+        payload = self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
+        self._pair_masks.add_masks(payload, index)
+        return payload
 
     def _measure_chunk(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, _: str
     ) -> tuple[Buffer, float]:
-        has_memory = self._code_scratch.has_memory_for(self.codec.get_payload_size(index))
-        scale = self._expected_scale if has_memory else None
-        measured = self.codec.measure_chunk(index, chunk, base, sample_count, scale)
+        measured = self.codec.measure_chunk(index, chunk, base, sample_count, self._expected_scale)
         self._measurements[index] = measured.measurement
         if measured.payload is not None:
-            with contextlib.suppress(ScratchReleasedError):
-                self._codes.store_chunk(index, EncodedChunk(measured.payload, b""))
+            with contextlib.suppress(OSError, ScratchReleasedError):
+                self._pair_masks.add_masks(measured.payload, index)
+                self._payloads.store_chunk(index, EncodedChunk(measured.payload, b""))
         return chunk, measured.squared_distance
 
 
 class MaskedChunks(ChunkSet):
     """A staged update at one scale, under one self seed. So a mask never covers two different payloads."""
 
-    def __init__(self, submission: StagedSubmission, scale: RingScale, self_seed: bytes, pair_masks: PairMasks) -> None:
+    def __init__(self, submission: StagedSubmission, scale: RingScale, self_seed: bytes) -> None:
         super().__init__(submission.scratch)
         self.changed = submission.chunks.changed
         self._submission = submission
         self._scale = scale
         self._self_mask = Mask(self_seed, True)
-        self._pair_masks = pair_masks
 
     def __contains__(self, index: object) -> bool:
         return self._submission.distance is not None and index in self._submission.chunks
@@ -124,7 +125,6 @@ class MaskedChunks(ChunkSet):
         return [ChunkReference(*pair) for pair in zip(payloads, hash_chunks(payloads), strict=True)]
 
     def _mask_chunk(self, index: int) -> bytearray:
-        payload = self._submission.compute_codes(index, self._scale)
-        self._pair_masks.add_masks(payload, index)
+        payload = self._submission.compute_payload(index, self._scale)
         apply_masks(payload, index, [self._self_mask])
         return payload
