@@ -84,12 +84,12 @@ class Workspace:
         def is_file_current() -> bool:
             return self.file_name == name
 
-        await run_blocking(
-            functools.partial(load_page_cache, content.file, is_file_current, self._store.list_superseded_files())
-        )
+        # The oldest difference file was closed just now, so its pages are the cheapest ones for the new one.
         if difference_capacity_bytes:
             writer = await self._store.open_difference(name, difference_capacity_bytes, b"")
             await run_blocking(functools.partial(load_page_cache, writer.file, is_file_current))
+        stale_files = self._store.list_superseded_files()
+        await run_blocking(functools.partial(load_page_cache, content.file, is_file_current, stale_files))
 
     def close_round(self, *, was_file_used: bool, has_next_merge: bool) -> None:
         self.input_scratch = self.input_scratch.reuse_buffers()

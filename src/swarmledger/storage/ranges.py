@@ -1,5 +1,7 @@
 """Reads and writes of many ranges of a file, which take one native call on a real file."""
 
+import os
+import sys
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -8,9 +10,6 @@ from swarmledger.merge import native
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import WORK_BATCH_BYTES
-
-# The reads that fill the page cache go to a buffer that stays in the processor's cache.
-_CACHE_LOAD_BYTES = 256 * 1024
 
 
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
@@ -38,13 +37,14 @@ def load_page_cache(file: File, should_continue: Callable[[], bool], stale_files
     The same ranges of `stale_files` leave the cache first, so that the kernel reuses their pages. A page that has been
     free for a few seconds costs 15 times as much if a hypervisor has reclaimed it (journal/native-batches.md).
     """
-    if not isinstance(file, LocalFile):
+    if not isinstance(file, LocalFile) or sys.platform != "linux":
         return
-    for offset in range(0, file.get_size(), WORK_BATCH_BYTES):
-        if not should_continue():
-            return
-        for stale_file in stale_files:
-            if isinstance(stale_file, LocalFile):
-                stale_file.drop_cached_pages(offset, WORK_BATCH_BYTES)
-        for block_offset in range(offset, offset + WORK_BATCH_BYTES, _CACHE_LOAD_BYTES):
-            file.read(block_offset, _CACHE_LOAD_BYTES)
+    with open(os.devnull, "wb", buffering=0) as sink:
+        for offset in range(0, file.get_size(), WORK_BATCH_BYTES):
+            if not should_continue():
+                return
+            for stale_file in stale_files:
+                if isinstance(stale_file, LocalFile):
+                    stale_file.drop_cached_pages(offset, WORK_BATCH_BYTES)
+            # This copies nothing. POSIX_FADV_WILLNEED would allocate small folios, which doubles the cost of writing.
+            os.sendfile(sink.fileno(), file.descriptor, offset, WORK_BATCH_BYTES)
