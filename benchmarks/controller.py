@@ -50,6 +50,7 @@ class Controller:
             if self._scenario.churn and (kind := self._scenario.churn.kinds.get(self._round)):
                 self._approvals.append(start_changes(kind, self._round, self._cluster, self._rendezvous))
             if self._scenario.is_synchronized:
+                time.sleep(self._scenario.training_seconds)
                 start_time = self._rendezvous.agree_on_start_time(_START_MARGIN_SECONDS)
                 self._pool.announce_step("start", self._round, start_time)
             self._wait_for_sites("adopted")

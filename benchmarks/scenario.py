@@ -53,6 +53,7 @@ class Scenario:
     parameters: int
     rounds: int
     spread_seconds: float
+    training_seconds: float
     stragglers: float
     interval: float | None
     sample_counts: str
@@ -90,7 +91,8 @@ class Scenario:
     @property
     def study_settings(self) -> dict[str, object]:
         settings = {
-            "round_interval_seconds": self.interval or DEFAULT_INTERVAL_SECONDS + self.spread_seconds,
+            "round_interval_seconds": self.interval
+            or DEFAULT_INTERVAL_SECONDS + self.spread_seconds + self.training_seconds,
             "close_early": self.is_synchronized,
             "retention.keep_last": self.keep_last,
         }
@@ -223,6 +225,7 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
     add_shared_options(parser)
     add = parser.add_argument
     add("--spread-seconds", type=float, default=0, help="spread the submissions evenly over this time")
+    add("--training-seconds", type=float, default=0, help="idle time before each round without --interval")
     add("--interval", type=parse_positive_float, help="seconds between deadlines; trainers then use `seconds_left`")
     add("--stragglers", type=float, default=0, help="fraction of sites that miss each deadline; requires --interval")
     add(
@@ -265,8 +268,8 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
 
 def _find_problem(scenario: Scenario) -> str | None:
     fault_rounds = [fault.round for fault in scenario.faults]
-    if min(scenario.spread_seconds, scenario.fault_delay_seconds, scenario.seed) < 0:
-        return "--spread-seconds, --fault-delay-seconds and --seed must not be negative"
+    if min(scenario.spread_seconds, scenario.training_seconds, scenario.fault_delay_seconds, scenario.seed) < 0:
+        return "--spread-seconds, --training-seconds, --fault-delay-seconds and --seed must not be negative"
     if not 0 <= round(scenario.stragglers * scenario.peers) < scenario.peers:
         return f"--stragglers must be a fraction that leaves at least one site, got {scenario.stragglers}"
     if scenario.stragglers and scenario.is_synchronized:
