@@ -23,6 +23,7 @@ services:
       - /var/lib/swarmledger/site:/site
       # The host's memory outlives the container, so the peer can tell a restart from a rolled-back disk.
       - /dev/shm/swarmledger:/dev/shm
+      - handover:/site/handover
 
   trainer:
     image: ${TRAINER_IMAGE:-trainer}
@@ -44,6 +45,15 @@ services:
     volumes:
       - ${TRAINING_DATA:-/srv/training-data}:/data:ro
       - /var/lib/swarmledger/trainer:/state
+      # Holds only the sockets that pass shared memory. Without it, updates and models travel over HTTP.
+      - handover:/site/handover:ro
+
+volumes:
+  handover:
+    driver_opts:
+      type: tmpfs
+      device: tmpfs
+      o: uid=10001,gid=10001,mode=0700
 
 secrets:
   api_token:

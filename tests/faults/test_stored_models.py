@@ -159,7 +159,7 @@ def test_idle_connections_leave_descriptors_for_requests_and_rounds(create_study
 
 def test_stalled_upload_gets_the_code_that_the_client_retries(create_study):
     cluster = create_study(1, start=False)
-    start_with_patch(peer := cluster[0], "from swarmledger.api import rounds; rounds._BODY_IDLE_TIMEOUT_SECONDS = 0.2")
+    start_with_patch(peer := cluster[0], "from swarmledger.api import rounds; rounds.BODY_IDLE_TIMEOUT_SECONDS = 0.2")
     peer.wait_for_state("ready")
     token = (peer.path / "api.token").read_text().strip()
     with connect_to_api(peer) as connection:
