@@ -57,13 +57,22 @@ def test_genesis_prints_names_as_text_and_the_disk_use(cli):
     assert f"{144 * Path('initial.safetensors').stat().st_size / 1e6:.1f} MB per day" in output
 
 
-def test_genesis_says_what_compression_would_save(cli):
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ([], 'from 22.4 Mbit/s, and with compression = "int8" from 8.13 Mbit/s, "int4" from 4.13 Mbit/s, "int2" from'),
+        (["--link-mbit", "3"], 'about 4 s (37% of a round); set compression = "int2", with which they take 0 s (3% of'),
+        (["--link-mbit", "10", "--json"], '"recommended_compression": "int8"'),
+    ],
+)
+def test_genesis_recommends_the_compression_that_fits_the_links(cli, options, expected):
     safetensors.numpy.save_file({"w": create_weights(250_000)["weight"].reshape(500, 500)}, "initial.safetensors")
-    assert 'about 700.0 kB would shrink to 254.2 kB with compression = "int8"' in cli.get_output(*GENESIS, *MEMBERS)
+    Path("study.toml").write_text('name = "trial"\nround_interval_seconds = 10\n')
+    assert expected in " ".join(cli.get_output(*GENESIS, *MEMBERS, *options).split())
 
 
 @pytest.mark.parametrize("compression", ["lossless", "int8"])
-def test_genesis_suggests_no_compression_with_secure_aggregation(cli, compression):
+def test_genesis_prints_the_size_of_a_masked_update(cli, compression):
     safetensors.numpy.save_file({"w": create_weights(250_000)["weight"].reshape(500, 500)}, "initial.safetensors")
     Path("study.toml").write_text(f'name = "trial"\nsecure_aggregation = true\ncompression = "{compression}"\n')
     cli.get_output("init", "c", "--name", "c", "--outbound-only")

@@ -195,6 +195,10 @@ def test_mode_and_each_cause_of_an_absence_are_shown(create_cluster, page):
     expect(page.locator("#changes")).to_contain_text("then int8, updates not masked, mean")
     row.locator(".link").first.click()
     expect(page.locator("#details")).to_contain_text("Modesecure aggregation, mean")
+    for peer in cluster:
+        change = {"type": "set", "settings": {"secure_aggregation": True, "compression": "int2"}}
+        wait_until(lambda peer=peer, change=change: peer.request("POST", "/v1/proposals", change))
+    expect(page.locator("#mode")).to_have_text("secure aggregation, int2 download, mean")
 
 
 def test_open_page_of_a_joiner_gets_the_whole_history(create_cluster, page):

@@ -17,11 +17,10 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.settings import parse_settings, update_settings
 from swarmledger.merge import layout as layout_module
 from swarmledger.merge import native
-from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec, describe_savings
-from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
 from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.rules import RULE_NAMES
-from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError, TensorSpec
+from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import (
     FLOAT_NAMES,
     STATISTICS_TENSORS,
@@ -330,23 +329,6 @@ def test_every_16_bit_value_is_widened_and_rounded_like_the_reference(dtype_name
     for sample_counts in ([1, 1], [31, 33], [33, 31]):
         entry, model, _ = run_round("int8", base, [base, update], sample_counts)
         assert get_bytes(model) == get_bytes(merge_model(entry, base, [base, update]))
-
-
-@pytest.mark.parametrize(
-    ("dtype_name", "shape", "compression", "rule", "expected"),
-    [
-        ("F32", (20_000, 10_000), "lossless", "mean", ["560.0 MB", '203.3 MB with compression = "int8"', "103.3 MB"]),
-        ("F32", (20_000, 10_000), "int8", "clipped_mean", ["203.3 MB", 'to 103.3 MB with compression = "int4"']),
-        ("BF16", (20_000, 10_000), "lossless", "mean", ["180.0 MB", 'to 103.3 MB with compression = "int4"']),
-        ("F32", (20_000, 10_000), "int4", "mean", ['to 51.7 MB with compression = "int2"']),
-        ("F32", (20_000, 10_000), "int2", "mean", None),
-        ("F32", (20_000, 10_000), "lossless", "median", None),
-        ("F32", (200_000_000,), "lossless", "mean", None),
-    ],
-)
-def test_savings_name_only_settings_that_help(dtype_name, shape, compression, rule, expected):
-    description = describe_savings(ModelLayout([TensorSpec("w", dtype_name, shape)]), compression, rule)
-    assert description is None if expected is None else all(part in description for part in expected)
 
 
 @pytest.mark.parametrize("compression", CODE_BITS)

@@ -155,5 +155,5 @@ def test_slow_link_is_reported_with_the_rate_it_needs(cluster, create_site):
     cluster.found_study(weights=weights, retention={"keep_last": 20})
     cluster.start()
     cluster.start_trainers(sites[:2])
-    wait_for_warning(sites[2], "slow_link", "link of slow", "needs more than 32 Mbit/s", 'compression = "int8"')
-    wait_for_warning(sites[0], "slow_link", "at slow;", "needs more than 32 Mbit/s", 'compression = "int8"')
+    wait_for_warning(sites[2], "slow_link", "link of slow", "needs more than 32 Mbit/s", 'compression = "int2"')
+    wait_for_warning(sites[0], "slow_link", "at slow;", "needs more than 32 Mbit/s", 'compression = "int2"')

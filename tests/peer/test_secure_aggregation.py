@@ -13,7 +13,7 @@ from tests.support.cluster import compute_update, wait_until
 from tests.support.invariants import check_invariants
 
 
-@pytest.mark.parametrize("settings", [{}, {"merge": "clipped_mean", "clip_distance": 1.0}])
+@pytest.mark.parametrize("settings", [{}, {"merge": "clipped_mean", "clip_distance": 1.0}, {"compression": "int2"}])
 def test_every_peer_adopts_the_reference_merge_also_without_one_site(create_cluster, settings):
     cluster = create_cluster(4, weights=create_matrices(), secure_aggregation=True, **SETTINGS, **settings)
     commit_round(cluster, 1)

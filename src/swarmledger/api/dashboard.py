@@ -128,9 +128,11 @@ def _list_absences(history: History) -> list[dict[str, Any]]:
 
 
 def _format_mode(settings: StudySettings) -> str:
-    """Name the encoding in effect, because secure aggregation overrides `compression`."""
-    encoding = "secure aggregation" if settings.secure_aggregation else f"{settings.compression}, updates not masked"
-    return f"{encoding}, {settings.merge}"
+    """Name the encoding in effect, because secure aggregation overrides every `compression` but `int2`."""
+    if not settings.secure_aggregation:
+        return f"{settings.compression}, updates not masked, {settings.merge}"
+    download = ", int2 download" if settings.merged_encoding == "int2" else ""
+    return f"secure aggregation{download}, {settings.merge}"
 
 
 def _read_entry(database: Database, round_number: int) -> CommittedEntry:

@@ -11,6 +11,7 @@ from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.peer.view import PeerView, create_view
+from swarmledger.storage.compression_advice import describe_advice
 
 
 def describe_status(view: PeerView) -> dict[str, Any]:
@@ -71,6 +72,9 @@ def describe_diagnostics(view: PeerView) -> dict[str, Any]:
         "rounds_until_disk_full": forecast_disk(view),
         "link_bytes_per_second": view.link_rate,
         "required_link_bytes_per_second": get_required_link_rate(view),
+        "compression_advice": describe_advice(view.layout, view.state.settings, view.link_rate)
+        if view.link_rate
+        else None,
         "last_submitted_round": view.last_submitted_round,
     }
 

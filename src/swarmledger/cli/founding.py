@@ -11,6 +11,7 @@ from swarmledger.cli.options import (
     MODEL_PATH,
     OUTPUT_FILE,
     ROUND_NUMBER,
+    NumberRange,
     json_option,
     site_argument,
 )
@@ -22,7 +23,7 @@ from swarmledger.ledger.genesis import Genesis, Predecessor
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG
-from swarmledger.merge.codecs import describe_savings, estimate_update_size
+from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.site.checkpoints import check_complete_checkpoint
@@ -33,6 +34,7 @@ from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.study_file import read_study_settings
 from swarmledger.site.successor import check_successor_settings, list_setting_changes
+from swarmledger.storage.compression_advice import describe_advice, recommend_compression
 from swarmledger.text import format_bytes
 
 _SECONDS_PER_DAY = 86400
@@ -89,6 +91,7 @@ def init_command(
 @click.option("--continue-from", metavar="SITE_DIR", type=DIRECTORY, help="A site of the study to continue.")
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="The round of that study to continue from.")
 @click.option("--allow-setting-changes", is_flag=True, help="Let the successor undo settings that were agreed.")
+@click.option("--link-mbit", type=NumberRange(0.001, 1e6), help="The slowest site's rate, to recommend a compression.")
 @json_option
 def genesis_command(
     study_path: Path,
@@ -98,6 +101,7 @@ def genesis_command(
     continue_from: Path | None,
     round_number: int | None,
     allow_setting_changes: bool,
+    link_mbit: float | None,
     as_json: bool,
 ) -> None:
     """Found a study from its settings, founders and initial model."""
@@ -122,7 +126,7 @@ def genesis_command(
         raise click.UsageError("pass --model with the initial model")
     genesis = create_genesis(settings, founders, layout, digest, predecessor)
     write_file(output_path, encode_genesis(genesis))
-    print_study(genesis, layout, as_json, **other_fields)
+    print_study(genesis, layout, as_json, link_mbit and link_mbit * 1e6 / 8, **other_fields)
     if not as_json:
         rows = [[member.name, format_fingerprint(member.key), member.address] for member in founders]
         print_table([["FOUNDER", "FINGERPRINT", "ADDRESS"], *rows])
@@ -168,7 +172,10 @@ def hash_model_file(path: Path, genesis: Genesis | None = None) -> tuple[ModelLa
         return model.layout, model.compute_digest(advance)
 
 
-def print_study(genesis: Genesis, layout: ModelLayout, as_json: bool, **other_fields: object) -> None:
+def print_study(
+    genesis: Genesis, layout: ModelLayout, as_json: bool, link_rate: float | None = None, **other_fields: object
+) -> None:
+    """`link_rate` is that of the slowest site, in bytes per second."""
     settings = genesis.settings
     daily_bytes = _estimate_daily_bytes(settings, layout.file_size)
     update_bytes = estimate_update_size(layout, settings.update_encoding)
@@ -181,16 +188,16 @@ def print_study(genesis: Genesis, layout: ModelLayout, as_json: bool, **other_fi
         **other_fields,
     }
     if as_json:
-        print_json(
-            {**fields, "model_bytes": layout.file_size, "update_bytes": update_bytes, "disk_bytes_per_day": daily_bytes}
-        )
+        sizes = {"model_bytes": layout.file_size, "update_bytes": update_bytes, "disk_bytes_per_day": daily_bytes}
+        advice = {"recommended_compression": recommend_compression(layout, settings, link_rate)} if link_rate else {}
+        print_json(fields | sizes | advice)
         return
     disk_use = f"{format_bytes(daily_bytes)} per day on each site" if daily_bytes else "bounded by [retention]"
-    savings = describe_savings(layout, settings.update_encoding, settings.merge)
-    compression = f"{settings.update_encoding}; {savings or f'an update takes about {format_bytes(update_bytes)}'}"
-    print_fields(
-        {**fields, "model_size": format_bytes(layout.file_size), "compression": compression, "disk_use": disk_use}
-    )
+    fields["model_size"] = format_bytes(layout.file_size)
+    fields["compression"] = f"{settings.update_encoding}; an update takes about {format_bytes(update_bytes)}"
+    if recommendation := describe_advice(layout, settings, link_rate):
+        fields["recommendation"] = recommendation
+    print_fields({**fields, "disk_use": disk_use})
 
 
 def _estimate_daily_bytes(settings: StudySettings, model_bytes: int) -> int:

@@ -113,7 +113,8 @@ def _check_handover(connection: ApiConnection) -> Check:
 
 def _describe_measurements(status: dict[str, Any], diagnostics: dict[str, Any]) -> Iterator[Check]:
     yield Check("disk", "ok", _format_disk(diagnostics["free_bytes"], diagnostics["model_bytes"]))
-    yield _check_link_rate(diagnostics["link_bytes_per_second"], diagnostics["required_link_bytes_per_second"])
+    link_check = _check_link_rate(diagnostics["link_bytes_per_second"], diagnostics["required_link_bytes_per_second"])
+    yield link_check._replace(message="; ".join(filter(None, (link_check.message, diagnostics["compression_advice"]))))
     if diagnostics["last_submitted_round"] is None:
         yield Check("trainer", "unknown", "no update since the peer started")
     else:

@@ -103,8 +103,12 @@ def check_reports(view: PeerView) -> Iterator[Alert]:
         )
     if names := view.list_names((key for key, status in others.items() if not status.can_store_model)):
         yield Alert("disk_full", f"the disk is full at {format_list(names)}; {DISK_REMEDY}", names)
-    if names := view.list_names((key for key, status in others.items() if status.is_link_too_slow)):
-        remedy = SLOW_LINK_REMEDY.format(rate=format_rate(get_required_link_rate(view))) + suggest_compression(view)
+    if slow_keys := [key for key, status in others.items() if status.is_link_too_slow]:
+        names = view.list_names(slow_keys)
+        online = view.get_online_members()
+        download_seconds = max(online[key].progress.model_download_seconds or 0 for key in slow_keys)
+        remedy = SLOW_LINK_REMEDY.format(rate=format_rate(get_required_link_rate(view)))
+        remedy += suggest_compression(view, view.model_bytes / download_seconds if download_seconds else None)
         yield Alert("slow_link", f"the link is too slow to catch up at {format_list(names)}; {remedy}", names)
 
 

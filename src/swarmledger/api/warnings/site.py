@@ -7,10 +7,10 @@ from swarmledger import tuning
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_change
-from swarmledger.merge.codecs import describe_savings
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.messages import TrainerState
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
+from swarmledger.storage.compression_advice import describe_advice
 from swarmledger.text import format_bytes, format_change, format_duration, format_rate
 
 DISK_REMEDY = "free disk space, or propose a retention policy with `swarmledger study set`"
@@ -23,10 +23,10 @@ def get_required_link_rate(view: PeerView) -> float:
     return compute_required_link_rate(byte_count, settings.round_interval_seconds)
 
 
-def suggest_compression(view: PeerView) -> str:
+def suggest_compression(view: PeerView, link_rate: float | None) -> str:
     """Return a suffix for a message about a slow link, which is empty if no compression would help."""
-    savings = describe_savings(view.layout, view.state.settings.update_encoding, view.state.settings.merge)
-    return f"; {savings}" if savings else ""
+    advice = describe_advice(view.layout, view.state.settings, link_rate)
+    return f"; {advice}" if advice else ""
 
 
 def forecast_disk(view: PeerView) -> int | None:
@@ -94,7 +94,7 @@ def check_link_rate(view: PeerView) -> Iterator[Alert]:
             "slow_link",
             f"the link of {view.name} is too slow: it reaches {format_rate(rate)} and needs more than "
             f"{format_rate(required_rate)}; use a faster link, or propose a longer round_interval_seconds"
-            + suggest_compression(view),
+            + suggest_compression(view, rate),
         )
 
 

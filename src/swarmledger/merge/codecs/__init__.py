@@ -4,13 +4,13 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
-from swarmledger.merge.codecs.sizes import describe_savings, estimate_update_size
+from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.rules import MergeInput, create_rule
 from swarmledger.merge.rules.mean import MeanRule
 
-__all__ = ["COMPRESSION_NAMES", "Codec", "MergeInput", "create_codec", "describe_savings", "estimate_update_size"]
+__all__ = ["COMPRESSION_NAMES", "Codec", "MergeInput", "create_codec", "estimate_update_size"]
 
 COMPRESSION_NAMES = ("lossless", *CODE_BITS)
 

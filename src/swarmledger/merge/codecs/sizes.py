@@ -8,12 +8,9 @@ from swarmledger.merge.quantization import CODE_BITS, STEP_BYTES, get_block_size
 from swarmledger.merge.ring.lanes import LANE_BYTES, NARROW_CODE_BITS
 from swarmledger.merge.ring.vectors import count_wide_lanes
 from swarmledger.merge.schema import NUMPY_DTYPES, compute_tensor_size
-from swarmledger.text import format_bytes
 
 # Encoded size / raw size. Real training leaves 0.35 to 0.86 of float32; a 16-bit float has fewer random low bits.
 _LOSSLESS_FRACTIONS = {"F32": 0.7, "F16": 0.6, "BF16": 0.45}
-# The largest size ratio for which a change of `compression` is suggested.
-_MAX_SUGGESTED_RATIO = 0.8
 
 
 @functools.lru_cache(maxsize=16)
@@ -33,16 +30,3 @@ def estimate_update_size(layout: ModelLayout, encoding: str) -> int:
             size = min(size, math.prod(spec.shape) * bits_per_element / 8)
         total_size += size
     return math.ceil(total_size)
-
-
-def describe_savings(layout: ModelLayout, encoding: str, rule_name: str) -> str | None:
-    """Return a sentence on the settings that would make updates markedly smaller, or None if there are none."""
-    current_size = estimate_update_size(layout, encoding)
-    options = [
-        f'{format_bytes(size)} with compression = "{name}"'
-        for name in CODE_BITS
-        if (size := estimate_update_size(layout, name)) <= _MAX_SUGGESTED_RATIO * current_size
-    ]
-    if not options or rule_name == "median" or encoding == "masked":
-        return None
-    return f"an update of about {format_bytes(current_size)} would shrink to {', or '.join(options)}"
