@@ -12,6 +12,7 @@ from pathlib import Path
 from benchmarks.workload import Workload
 from harness import HarnessError
 from harness.cluster import StudyDirectory, map_in_parallel
+from harness.firewall import PortFilter
 from harness.namespaces import Namespace, PrivateNetwork
 from harness.polling import wait_until
 from harness.processes import COMMAND, read_log_tail, run_command
@@ -31,6 +32,7 @@ class LocalCluster(StudyDirectory):
         self.model_size = 0
         self._site_indices, self._namespaces = site_indices, namespaces
         self._launcher: subprocess.Popen | None = None
+        self._port_filter = PortFilter(())
 
     def create_sites(
         self, settings: dict, workload: Workload, hosts: list[str], base_port: int, rendezvous: Rendezvous
@@ -38,6 +40,7 @@ class LocalCluster(StudyDirectory):
         lines = [f"{key} = {json.dumps(value)}\n" for key, value in {"name": "benchmark", **settings}.items()]
         self.study_path.write_text("".join(lines))
         workload.write_initial_model(self.model_path)
+        self._port_filter = PortFilter(base_port + 2 * index for index in range(len(hosts)))
         self.model_size = self.model_path.stat().st_size
 
         def create_site(index: int) -> Site:
@@ -118,7 +121,7 @@ class LocalCluster(StudyDirectory):
     def inject_fault(self, site_index: int, action: str) -> None:
         self.failed_sites.add(site_index)
         if action == "cut":
-            self.sites[site_index].namespace.set_connected(False)
+            (self.sites[site_index].namespace or self._port_filter).set_connected(False)
         else:
             self.sites[site_index].send_signal(signal.SIGKILL if action == "kill" else signal.SIGSTOP)
 
@@ -130,10 +133,11 @@ class LocalCluster(StudyDirectory):
         elif action == "pause":
             site.resume()
         else:
-            site.namespace.set_connected(True)
+            (site.namespace or self._port_filter).set_connected(True)
         self.failed_sites.remove(site_index)
 
     def stop_peers(self) -> None:
+        self._port_filter.set_connected(True)
         for site in self.sites.values():
             site.send_signal(signal.SIGKILL)
         if self._launcher:

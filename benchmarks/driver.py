@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.scenario import Scenario
+from benchmarks.slowest_link import find_upload_end
 from benchmarks.workload import SHARED_VARIANT_COUNT, Weights, get_site_index
 from swarmledger import Client
 from swarmledger.client.http import HttpStatusError, PeerUnreachableError
@@ -22,6 +23,7 @@ from swarmledger.client.update import encode_weights
 
 _LONG_POLL_SECONDS = 5
 _RETRY_SECONDS = 0.1
+_SAMPLE_SECONDS = 0.1
 
 
 class Schedule:
@@ -73,6 +75,7 @@ class SiteDriver:
         self._model_round = 0
         self._checked_round = -1
         self._base_blocks: dict[int, np.ndarray] = {}
+        self._traffic_samples: list[tuple[float, int]] = []
         self._pending_checks: list[tuple[dict, str, dict, dict]] = []
 
     def run_rounds(self) -> None:
@@ -122,6 +125,8 @@ class SiteDriver:
             return
         submit_time = last_time - self._scenario.get_lead_seconds(round_number, self._site_index)
         time.sleep(max(0, submit_time - time.monotonic()))
+        if self._scenario.has_slowest_link(self._site_index):
+            self._traffic_samples = [self._sample_traffic()]
         start_time = time.monotonic()
         self._task.submit(update, self._scenario.site_sample_counts[self._site_index])
         self._report_event("submitted", round_number, start_time=start_time, end_time=time.monotonic())
@@ -149,11 +154,20 @@ class SiteDriver:
 
     def _wait_for_commit(self, round_number: int) -> float | None:
         """Return None after an outage, which the client then waits through."""
+        samples, self._traffic_samples = self._traffic_samples, []
         with contextlib.suppress(HttpStatusError, PeerUnreachableError):
-            while self._client.get_entry(round_number, _LONG_POLL_SECONDS) is None:
-                pass
+            while self._client.get_entry(round_number, _SAMPLE_SECONDS if samples else _LONG_POLL_SECONDS) is None:
+                if samples:
+                    samples.append(self._sample_traffic())
+            if samples:
+                self._report_event(
+                    "uploaded", round_number, start_time=samples[0][0], end_time=find_upload_end(samples)
+                )
             return time.monotonic()
         return None
+
+    def _sample_traffic(self) -> tuple[float, int]:
+        return time.monotonic(), retry_request(self._client.get_status)["bytes_sent"]
 
     def _prepare_update(self, round_number: int) -> Weights | None:
         """Check the base model and generate the update. Return None if a later round is already open."""

@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from typing import TextIO
 
 from benchmarks.scenario import Scenario
+from benchmarks.slowest_link import describe_slowest_link
 from harness.site import format_site_name
 from swarmledger.text import format_list
 
@@ -209,6 +210,8 @@ class Report:
             **_describe_values("submit_seconds", [event["end_time"] - event["start_time"] for event in submissions]),
             "adopting_sites": len(adoptions),
         }
+        uploads = self._events["uploaded", round_number]
+        description |= describe_slowest_link(uploads, adoptions, origin_time, self._scenario.interval)
         if rates_mbit := self._scenario.link_mbit:
             description["max_adoption_after_commit_in_own_downloads"] = max(
                 (event["end_time"] - commit_time) / (8e-6 * self._model_size / rates_mbit[event["site"]])

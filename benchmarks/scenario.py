@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.workload import Workload
+from swarmledger.tuning import MIN_WEIGHT_RATE_RATIO
 
 DEFAULT_INTERVAL_SECONDS = 600
 _LARGEST_SITE_SHARE = 0.52
@@ -140,6 +141,11 @@ class Scenario:
         order = random.Random(f"order {self.seed} {round_number}").sample(range(self.peers), self.peers)
         return self.spread_seconds * order[site_index] / max(1, self.peers - 1)
 
+    def has_slowest_link(self, site_index: int) -> bool:
+        """Return whether to time the site's upload. That needs deadlines, and a link too slow for it to own chunks."""
+        rates = self.link_mbit
+        return bool(self.interval and rates) and rates[site_index] == rates[-1] < MIN_WEIGHT_RATE_RATIO * rates[0]
+
     def get_fault(self, round_number: int) -> Fault | None:
         return next((fault for fault in self.faults if fault.round == round_number), None)
 
@@ -246,7 +252,7 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
         action="append",
         default=[],
         metavar="ROUND:kill|pause|cut:leader|owner|leader-host|PERCENT%",
-        help="repeatable; undone once the other sites have adopted that round; cut requires network namespaces; one "
+        help="repeatable; undone once the other sites have adopted that round; cut requires root; one "
         f"host counts as {_EMULATED_HOST_COUNT} for leader-host; a percentage selects the last sites",
     )
     add(
@@ -283,6 +289,7 @@ def _find_problem(scenario: Scenario) -> str | None:
         return f"--fault rounds must be distinct and at most {scenario.rounds}, got {fault_rounds}"
     if scenario.faults and scenario.peers < 3:
         return f"--fault requires at least 3 peers, got {scenario.peers}"
-    if any(fault.action == "cut" for fault in scenario.faults) and (len(scenario.hosts) > 1 or not scenario.link_mbit):
-        return "--fault ROUND:cut requires --link-mbit on one host"
+    can_cut = scenario.link_mbit if len(scenario.hosts) == 1 else len(set(scenario.hosts)) == scenario.peers
+    if any(fault.action == "cut" for fault in scenario.faults) and not can_cut:
+        return "--fault ROUND:cut requires --link-mbit on one host, or one machine for each peer"
     return None
