@@ -14,7 +14,14 @@ import zlib
 from collections.abc import Callable
 
 from simulator.loop import Process, VirtualLoop
-from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, Connection, RefusalError, Traffic
+from swarmledger.transport.network import (
+    MAX_UNAUTHORIZED_FRAME_BYTES,
+    Buffer,
+    Connection,
+    Payload,
+    RefusalError,
+    Traffic,
+)
 
 _DIAL_TIMEOUT_SECONDS = 10
 _FRAGMENT_SECONDS = 0.05
@@ -99,7 +106,7 @@ class SimulatedConnection:
         self._on_frame, self._on_close = on_frame, on_close
         self.schedule_delivery(self._loop.now)
 
-    def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
+    def send_frame(self, header: bytes, payload: Payload = b"") -> None:
         if self._is_closed:
             return
         fabric, remote, byte_count = self._fabric, self.remote, len(header) + len(payload)

@@ -183,7 +183,7 @@ KEPT_PLAN_COUNT = 4
 # The bytes that a worker thread takes at once: a few milliseconds, so that the stages overlap.
 WORK_BATCH_BYTES = 4 * MIB
 # Below this size, handing work to a thread costs more than the work.
-INLINE_WORK_BYTES = 128 * KIB
+INLINE_WORK_BYTES = 512 * KIB
 # Enough that a vote's fsync does not queue behind a model's.
 BLOCKING_THREAD_COUNT = 8
 # For how many rounds a trainer can ask what became of its update.

@@ -4,7 +4,7 @@ import tracemalloc
 
 import pytest
 
-from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES
+from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES, BufferList
 from tests.transport.endpoints import CLOSED, LENGTHS, encode_fragment, encode_unit
 
 
@@ -65,6 +65,15 @@ def test_any_split_into_tls_records_and_tcp_segments_gives_the_same_frames(liste
         # A pass through the event loop makes the listener read this segment by itself.
         listener.call_in_loop(int)
     assert [listener.get_event() for _ in frames] == frames
+
+
+@pytest.mark.parametrize("sizes", [(1,), (0, 3, 0), (65_528, 65_528), (65_527, 2, 200_000, 0), (1000,) * 300])
+def test_buffer_list_arrives_as_one_payload(listener, sizes):
+    client, connection = listener.connect_client(), listener.get_connection()
+    generator = random.Random(0)
+    buffers = [generator.randbytes(size) for size in sizes]
+    listener.call_in_loop(connection.send_frame, b"h", BufferList(buffers))
+    assert next(read_frames(client)) == (b"h", b"".join(buffers))
 
 
 def test_control_frame_overtakes_queued_bulk_frames(listener):

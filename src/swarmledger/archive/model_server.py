@@ -9,6 +9,7 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
+from swarmledger.transport.network import BufferList
 from swarmledger.transport.rpc import BulkReply, RpcError
 
 
@@ -33,7 +34,7 @@ class ModelServer:
         return await self._store.open_model(model_hash)
 
 
-def _encode_chunks(model: StoredModel, base: StoredModel | None, indices: list[int]) -> tuple[ChunkReply, Buffer]:
+def _encode_chunks(model: StoredModel, base: StoredModel | None, indices: list[int]) -> tuple[ChunkReply, BufferList]:
     chunks, model_chunks, base_chunks = [], model.read_chunk_set(indices), base.read_chunk_set(indices) if base else {}
     for index in indices:
         data: Buffer = model_chunks[index]

@@ -19,7 +19,10 @@ def hash_chunks(chunks: Sequence[Buffer]) -> list[bytes]:
     """Return the `hash_chunk` of each. One native call releases the GIL once, instead of once for each chunk."""
     if not (chunks and native.HAS_BATCH_KERNELS):
         return [hash_chunk(data) for data in chunks]
-    digests = native.batch.compute_digests(tuple(chunks))
+    return split_digests(native.batch.compute_digests(tuple(chunks)))
+
+
+def split_digests(digests: bytes) -> list[bytes]:
     return [digests[offset : offset + DIGEST_SIZE] for offset in range(0, len(digests), DIGEST_SIZE)]
 
 

@@ -14,7 +14,7 @@ if HAS_BATCH_IO:
     from swarmledger.merge import _batch as batch
 
 # The digests and the keystreams of `batch` need AVX-512 with VAES.
-HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "compute_digests")
+HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "read_and_hash")
 
 __all__ = ["HAS_BATCH_IO", "HAS_BATCH_KERNELS", "IS_AVAILABLE", "KERNEL_TYPES", "KernelInputs", "batch", "kernels"]
 

@@ -6,7 +6,6 @@ from collections.abc import Iterator, Mapping
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import Announcement
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.aggregation import Aggregation
@@ -14,6 +13,7 @@ from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.upload import Upload
 from swarmledger.transfer.pacer import compute_rank
+from swarmledger.transport.network import Payload
 from swarmledger.transport.rpc import BulkReply
 
 
@@ -112,7 +112,7 @@ class OwnUpdate:
         upload = self._upload
         await self._services.pacer.acquire_send_budget(compute_rank(indices[0], self._state.members), byte_count)
 
-        async def send_update_chunks() -> tuple[object, Buffer]:
+        async def send_update_chunks() -> tuple[object, Payload]:
             header, payload = await reply.produce()
             upload.record_sent_chunks(indices, recipient, len(payload), self._services.context.get_time())
             return header, payload

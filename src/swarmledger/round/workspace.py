@@ -2,12 +2,13 @@
 
 import collections
 import functools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.disk import Disk
+from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.ranges import load_page_cache
 from swarmledger.storage.scratch import Scratch
 
@@ -80,16 +81,19 @@ class Workspace:
         for scratch, byte_count in zip(scratches, sizes, strict=True):
             if scratch is not None:
                 await run_blocking(functools.partial(scratch.prepare_space, byte_count))
-
-        def is_file_current() -> bool:
-            return self.file_name == name
-
-        # The oldest difference file was closed just now, so its pages are the cheapest ones for the new one.
+        files: list[tuple[File, Sequence[File]]] = []
         if difference_capacity_bytes:
-            writer = await self._store.open_difference(name, difference_capacity_bytes, b"")
-            await run_blocking(functools.partial(load_page_cache, writer.file, is_file_current))
-        stale_files = self._store.list_superseded_files()
-        await run_blocking(functools.partial(load_page_cache, content.file, is_file_current, stale_files))
+            # It comes first, because the oldest difference file's pages were freed just now.
+            files.append(((await self._store.open_difference(name, difference_capacity_bytes, b"")).file, ()))
+        files.append((content.file, self._store.list_superseded_files()))
+
+        def load_files() -> None:
+            """Drop the references in the worker too, because closing a pruned file frees its blocks."""
+            while files:
+                file, stale_files = files.pop(0)
+                load_page_cache(file, lambda: self.file_name == name, stale_files)
+
+        await run_blocking(load_files)
 
     def close_round(self, *, was_file_used: bool, has_next_merge: bool) -> None:
         self.input_scratch = self.input_scratch.reuse_buffers()

@@ -18,7 +18,7 @@ from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
 from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
 from swarmledger.storage.disk import Disk, File
-from swarmledger.storage.ranges import read_ranges, write_ranges
+from swarmledger.storage.ranges import HashedRanges, read_and_hash_ranges, read_ranges, write_ranges
 
 LOST_MODELS_NAME = "lost_models"
 """The database value that lists the retained models that no member holds."""
@@ -79,15 +79,16 @@ class ChunkFile:
         return self.file.read(len(self.layout.header) + offset, byte_count)
 
     def write_chunk(self, index: int, data: Buffer) -> None:
-        self.file.write(len(self.layout.header) + self.layout.get_chunk_range(index)[0], data)
+        self.file.write(self._get_file_range(index)[0], data)
 
     def read_chunk_list(self, indices: Iterable[int]) -> list[Buffer]:
-        ranges = map(self.layout.get_chunk_range, indices)
-        return read_ranges(self.file, [(len(self.layout.header) + offset, size) for offset, size in ranges])
+        return read_ranges(self.file, [*map(self._get_file_range, indices)])
+
+    def read_and_hash_chunks(self, indices: Iterable[int]) -> HashedRanges:
+        return read_and_hash_ranges(self.file, [*map(self._get_file_range, indices)])
 
     def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:
-        header_size, get_range = len(self.layout.header), self.layout.get_chunk_range
-        write_ranges(self.file, [(header_size + get_range(index)[0], data) for index, data in chunks.items()])
+        write_ranges(self.file, [(self._get_file_range(index)[0], data) for index, data in chunks.items()])
 
     def iterate_blocks(self, first_index: int = 0, end_index: int | None = None) -> Iterator[bytes]:
         """Yield the chunks of the range, several at a time."""
@@ -116,6 +117,10 @@ class ChunkFile:
         view, size = memoryview(block), self.layout.chunk_size
         return hash_chunks([view[offset : offset + size] for offset in range(0, len(view), size)])
 
+    def _get_file_range(self, index: int) -> tuple[int, int]:
+        offset, byte_count = self.layout.get_chunk_range(index)
+        return len(self.layout.header) + offset, byte_count
+
 
 class StoredModel(NamedTuple):
     """A model file whose manifest was computed from bytes that match `model_hash`."""
@@ -138,8 +143,8 @@ class StoredModel(NamedTuple):
         """Return verified chunks by their index, or raise CorruptModelError."""
         sorted_indices = sorted(set(indices))
         with _detect_unreadable_file(self.model_hash):
-            chunks = self.content.read_chunk_list(sorted_indices)
-        for index, digest in zip(sorted_indices, hash_chunks(chunks), strict=True):
+            chunks, digests, _ = self.content.read_and_hash_chunks(sorted_indices)
+        for index, digest in zip(sorted_indices, digests, strict=True):
             if digest != get_digest(self.manifest, index):
                 raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {index}")
         return dict(zip(sorted_indices, chunks, strict=True))

@@ -3,13 +3,23 @@
 import os
 import sys
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from swarmledger.merge import native
+from swarmledger.merge.manifest import hash_chunks, split_digests
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import WORK_BATCH_BYTES
+
+
+class HashedRanges(NamedTuple):
+    """Use a buffer only if its digest is the expected one. `blocks` has the same bytes in fewer buffers."""
+
+    buffers: Sequence[Buffer]
+    digests: list[bytes]
+    blocks: Sequence[Buffer]
 
 
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
@@ -20,6 +30,21 @@ def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
     targets = tuple((np.empty(byte_count, np.uint8).data, offset) for offset, byte_count in ranges)
     byte_counts = native.batch.read_ranges(file.descriptor, targets)
     return [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
+
+
+def read_and_hash_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> HashedRanges:
+    """Read each (offset, byte count). The digest of a range that passes the end of the file covers only what exists."""
+    if not (native.HAS_BATCH_KERNELS and isinstance(file, LocalFile)):
+        buffers = read_ranges(file, ranges)
+        return HashedRanges(buffers, hash_chunks(buffers), buffers)
+    block = np.empty(sum(byte_count for _, byte_count in ranges), np.uint8).data
+    targets = []
+    block_offset = 0
+    for offset, byte_count in ranges:
+        targets.append((block[block_offset : block_offset + byte_count], offset))
+        block_offset += byte_count
+    digests = split_digests(native.batch.read_and_hash(file.descriptor, tuple(targets)))
+    return HashedRanges([buffer for buffer, _ in targets], digests, [block])
 
 
 def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:

@@ -4,9 +4,10 @@ import asyncio
 import functools
 import hashlib
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from swarmledger import tuning
+from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job, Signal
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
@@ -32,10 +33,10 @@ class ModelAssembly:
         self._is_closed = False
         self._chunks_written = Signal()
 
-    async def add_chunks(self, decode_chunks: Callable[[], DecodedChunks]) -> None:
+    async def add_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         """Run `decode_chunks` through `Runtime.run_compute`, and write its result."""
         if not self._is_closed:
-            self._writes.add(write := self._context.tasks.start_task(self._write_chunks(decode_chunks)))
+            self._writes.add(write := self._context.tasks.start_task(self._write_chunks(chunk_count, decode_chunks)))
             write.add_done_callback(self._writes.discard)
             await asyncio.shield(write)
 
@@ -57,28 +58,29 @@ class ModelAssembly:
         reading = self._context.tasks.start_task(self._read_batch(batches[0]))
         try:
             for batch, next_batch in itertools.zip_longest(batches, batches[1:]):
-                block = await reading
+                blocks = await reading
                 if next_batch is not None:
                     # Reading ahead leaves only the SHA-256 itself sequential.
                     reading = self._context.tasks.start_task(self._read_batch(next_batch))
-                await runtime.run_blocking(functools.partial(file_hash.update, block))
+                await runtime.run_blocking(functools.partial(_hash_blocks, file_hash, blocks))
                 self.hashed_count = batch.stop
         finally:
             reading.cancel()
         manifest = b"".join(self.digests[index] for index in range(layout.chunk_count))
         return StoredModel(file_hash.digest(), manifest, self._content)
 
-    async def _write_chunks(self, decode_chunks: Callable[[], DecodedChunks]) -> None:
+    async def _write_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         def decode_and_write() -> dict[int, bytes]:
             chunks = {} if self._is_closed else decode_chunks()
             if not self._content.is_view:
                 self._content.write_chunks({index: data for index, (data, _) in chunks.items()})
             return {index: digest for index, (_, digest) in chunks.items()}
 
-        self.digests.update(await self._context.runtime.run_compute(self._layout.data_size, decode_and_write))
+        byte_count = chunk_count * self._layout.chunk_size
+        self.digests.update(await self._context.runtime.run_compute(byte_count, decode_and_write))
         self._chunks_written.notify()
 
-    async def _read_batch(self, indices: range) -> bytes:
+    async def _read_batch(self, indices: range) -> Sequence[Buffer]:
         """Return the chunks at `indices` once they are written, and start their writeback."""
         run_blocking = self._context.runtime.run_blocking
         await self._chunks_written.wait_until(lambda: all(map(self.digests.__contains__, indices)))
@@ -89,8 +91,13 @@ class ModelAssembly:
             self._writeback_offset = end_offset
         return await run_blocking(functools.partial(self._read_chunks, indices))
 
-    def _read_chunks(self, indices: range) -> bytes:
-        block = self._content.read_chunks(indices.start, len(indices))
-        if self._content.hash_chunks(block) != [self.digests[index] for index in indices]:
+    def _read_chunks(self, indices: range) -> Sequence[Buffer]:
+        _, digests, blocks = self._content.read_and_hash_chunks(indices)
+        if digests != [self.digests[index] for index in indices]:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
-        return block
+        return blocks
+
+
+def _hash_blocks(file_hash: "hashlib._Hash", blocks: Sequence[Buffer]) -> None:
+    for block in blocks:
+        file_hash.update(block)

@@ -11,9 +11,10 @@ from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.disk import File
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError, StoredChunk, read_stored_chunks
+from swarmledger.transport.network import BufferList
 from swarmledger.transport.rpc import BulkReply
 
-RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, Buffer]]], Awaitable[tuple[ChunkReply, Buffer]]]
+RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, BufferList]]], Awaitable[tuple[ChunkReply, BufferList]]]
 
 
 class EncodedChunk(NamedTuple):
@@ -27,10 +28,10 @@ class EncodedChunk(NamedTuple):
     encoding: str = ""
 
 
-def pack_chunks(chunks: Sequence[EncodedChunk]) -> tuple[ChunkReply, Buffer]:
+def pack_chunks(chunks: Sequence[EncodedChunk]) -> tuple[ChunkReply, BufferList]:
     """Return the header and the payload of a reply."""
     header = ChunkReply([(len(chunk.data), chunk.digest, chunk.encoding) for chunk in chunks])
-    return header, b"".join([chunk.data for chunk in chunks])
+    return header, BufferList([chunk.data for chunk in chunks])
 
 
 def unpack_chunks(header: ChunkReply, payload: Buffer) -> list[EncodedChunk]:
@@ -179,7 +180,7 @@ def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> l
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:
     """Return the reply with the stored chunks at `indices`, which are loaded when the link can send them."""
 
-    async def load_chunks() -> tuple[ChunkReply, Buffer]:
+    async def load_chunks() -> tuple[ChunkReply, BufferList]:
         return await run_compute(chunks.count_spilled_bytes(indices), lambda: pack_chunks(chunks.load_chunks(indices)))
 
     return BulkReply(load_chunks)

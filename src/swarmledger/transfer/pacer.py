@@ -14,7 +14,7 @@ from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transport.links import Links
-from swarmledger.transport.network import Buffer
+from swarmledger.transport.network import Payload
 from swarmledger.transport.rpc import BulkReply
 
 BACKFILL_RANK = sys.maxsize
@@ -53,7 +53,7 @@ class Pacer:
         """Wait for the budget of `expected_bytes`, and return `reply` so that sending it charges its actual size."""
         await self.acquire_send_budget(rank, expected_bytes)
 
-        async def produce_reply() -> tuple[object, Buffer]:
+        async def produce_reply() -> tuple[object, Payload]:
             header, payload = await reply.produce()
             self._correct_budget(len(payload) - expected_bytes)
             return header, payload

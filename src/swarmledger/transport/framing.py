@@ -20,7 +20,7 @@ from collections.abc import Callable
 import numpy as np
 
 from swarmledger.ledger.signing import Key
-from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, Traffic
+from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, BufferList, Payload, Traffic
 from swarmledger.transport.tls_stream import TlsStream
 from swarmledger.tuning import SLICE_BYTES
 
@@ -46,7 +46,8 @@ class FramedConnection(TlsStream):
         self._on_frame: Callable[[bytes, Buffer], None] = lambda header, payload: None
         self._on_close: Callable[[], None] | None = None
         # Sending.
-        self._bulk_frames: collections.deque[tuple[bytes, memoryview]] = collections.deque()
+        self._bulk_frames: collections.deque[tuple[bytes, list[memoryview]]] = collections.deque()
+        """Each frame's unsent prefix, and the unsent buffers of its payload in reverse order."""
         self._bulk_byte_count = 0
         self._is_drained = asyncio.Event()
         self._is_drained.set()
@@ -67,13 +68,14 @@ class FramedConnection(TlsStream):
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
         self._on_frame, self._on_close, self.last_received_at = on_frame, on_close, self._get_time()
 
-    def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
+    def send_frame(self, header: bytes, payload: Payload = b"") -> None:
         if self.is_closed:
             return
         prefix = _LENGTHS.pack(len(header), len(payload)) + header
         self._traffic.bytes_sent += len(prefix) + len(payload)
         if payload:
-            self._bulk_frames.append((prefix, memoryview(payload)))
+            buffers = payload.buffers if isinstance(payload, BufferList) else [payload]
+            self._bulk_frames.append((prefix, [memoryview(buffer) for buffer in reversed(buffers) if buffer]))
             self._bulk_byte_count += len(payload)
             self._write_fragments()
         else:
@@ -92,12 +94,21 @@ class FramedConnection(TlsStream):
 
     def _write_fragments(self) -> None:
         while self._bulk_frames and self.is_writable and not self.is_closed:
-            prefix, payload = self._bulk_frames.popleft()
-            fragment = payload[:_FRAGMENT_BYTES]
-            if len(payload) > _FRAGMENT_BYTES:
-                self._bulk_frames.appendleft((b"", payload[_FRAGMENT_BYTES:]))
-            self._bulk_byte_count -= len(fragment)
-            self.write(prefix, _LENGTHS.pack(0, len(fragment)) + fragment)
+            prefix, buffers = self._bulk_frames.popleft()
+            pieces = []
+            free_count = _FRAGMENT_BYTES
+            while buffers and free_count:
+                buffer = buffers.pop()
+                if len(buffer) > free_count:
+                    buffers.append(buffer[free_count:])
+                    buffer = buffer[:free_count]
+                pieces.append(buffer)
+                free_count -= len(buffer)
+            if buffers:
+                self._bulk_frames.appendleft((b"", buffers))
+            byte_count = _FRAGMENT_BYTES - free_count
+            self._bulk_byte_count -= byte_count
+            self.write(prefix, b"".join([_LENGTHS.pack(0, byte_count), *pieces]))
         if self._bulk_frames and not self.is_closed:
             self._is_drained.clear()
         else:

@@ -3,7 +3,7 @@
 import dataclasses
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeAlias
 
 from swarmledger.ledger.signing import Key
@@ -12,6 +12,23 @@ Buffer: TypeAlias = bytes | bytearray | memoryview
 
 MAX_FRAME_BYTES = 128 * 1024 * 1024
 MAX_UNAUTHORIZED_FRAME_BYTES = 1024 * 1024
+
+
+class BufferList:
+    """A payload that is sent from several buffers without joining them. They must not change until it is dropped."""
+
+    def __init__(self, buffers: Sequence[Buffer]) -> None:
+        self.buffers = buffers
+        self._byte_count = sum(map(len, buffers))
+
+    def __len__(self) -> int:
+        return self._byte_count
+
+    def __bytes__(self) -> bytes:
+        return b"".join(self.buffers)
+
+
+Payload: TypeAlias = Buffer | BufferList
 
 
 class RefusalError(ConnectionError):
@@ -61,7 +78,7 @@ class Connection(Protocol):
         """Return how many sent bytes the other machine has not confirmed yet."""
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None: ...
-    def send_frame(self, header: bytes, payload: Buffer = b"") -> None:
+    def send_frame(self, header: bytes, payload: Payload = b"") -> None:
         """Queue a frame without blocking. Frames on a closed connection are dropped."""
 
     async def wait_writable(self) -> None:

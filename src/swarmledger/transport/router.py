@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.signing import Key
 from swarmledger.transport.frames import Packet, PacketKind, create_packet, decompress_packet, encode_frame
 from swarmledger.transport.links import Link, Links
-from swarmledger.transport.network import Buffer
+from swarmledger.transport.network import Buffer, Payload
 
 
 class Router:
@@ -70,7 +70,7 @@ class Router:
             relay.connection.send_frame(encode_frame(replace(packet, destinations=tuple(keys))))
 
     def send_reply(
-        self, link: Link, caller: Key, kind: PacketKind, call_id: int, body: object, payload: Buffer = b""
+        self, link: Link, caller: Key, kind: PacketKind, call_id: int, body: object, payload: Payload = b""
     ) -> None:
         """Send along `link`, on which the request arrived. The caller notices if that route fails, but no other."""
         destinations = () if link.connection.remote_key == caller else (caller,)

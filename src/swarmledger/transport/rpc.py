@@ -20,7 +20,7 @@ from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.transport.frames import Packet, PacketKind
 from swarmledger.transport.links import Link
-from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES, Buffer
+from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, Payload
 from swarmledger.transport.router import Router
 
 ReplyT = TypeVar("ReplyT")
@@ -33,7 +33,7 @@ class RpcError(TransientError):
 class BulkReply(NamedTuple):
     """`produce` returns the body and the payload. It runs when the link can send them, which bounds memory."""
 
-    produce: Callable[[], Awaitable[tuple[object, Buffer]]]
+    produce: Callable[[], Awaitable[tuple[object, Payload]]]
 
 
 class RpcDelegate(Protocol):
