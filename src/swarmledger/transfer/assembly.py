@@ -4,7 +4,7 @@ import asyncio
 import functools
 import hashlib
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
@@ -58,11 +58,11 @@ class ModelAssembly:
         reading = self._context.tasks.start_task(self._read_batch(batches[0]))
         try:
             for batch, next_batch in itertools.zip_longest(batches, batches[1:]):
-                blocks = await reading
+                block = await reading
                 if next_batch is not None:
                     # Reading ahead leaves only the SHA-256 itself sequential.
                     reading = self._context.tasks.start_task(self._read_batch(next_batch))
-                await runtime.run_blocking(functools.partial(_hash_blocks, file_hash, blocks))
+                await runtime.run_blocking(functools.partial(file_hash.update, block))
                 self.hashed_count = batch.stop
         finally:
             reading.cancel()
@@ -80,7 +80,7 @@ class ModelAssembly:
         self.digests.update(await self._context.runtime.run_compute(byte_count, decode_and_write))
         self._chunks_written.notify()
 
-    async def _read_batch(self, indices: range) -> Sequence[Buffer]:
+    async def _read_batch(self, indices: range) -> Buffer:
         """Return the chunks at `indices` once they are written, and start their writeback."""
         run_blocking = self._context.runtime.run_blocking
         await self._chunks_written.wait_until(lambda: all(map(self.digests.__contains__, indices)))
@@ -91,13 +91,8 @@ class ModelAssembly:
             self._writeback_offset = end_offset
         return await run_blocking(functools.partial(self._read_chunks, indices))
 
-    def _read_chunks(self, indices: range) -> Sequence[Buffer]:
+    def _read_chunks(self, indices: range) -> Buffer:
         _, digests, blocks = self._content.read_and_hash_chunks(indices)
         if digests != [self.digests[index] for index in indices]:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
-        return blocks
-
-
-def _hash_blocks(file_hash: "hashlib._Hash", blocks: Sequence[Buffer]) -> None:
-    for block in blocks:
-        file_hash.update(block)
+        return blocks[0] if len(blocks) == 1 else b"".join(blocks)
