@@ -180,6 +180,7 @@ class Machine:
             first_round=disk["first_round"],
             entry_hash=disk["entry_hash"],
             accepted=disk["accepted"],
+            difference_hashes=[path.name[:HASH_PREFIX_LENGTH] for path in site.data_path.glob("models/*.difference")],
             model_hashes=sorted(model_hash[:HASH_PREFIX_LENGTH] for model_hash in disk["model_hashes"]),
         )
 

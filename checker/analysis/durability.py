@@ -109,6 +109,9 @@ def check_round(timeline: Timeline, report: Report, first: Event, kept_round_cou
         if len(members) - len(lacking_sites) < majority:
             message = f"{first['site']} reported round {round_number} of {len(members)} members"
             report.add_violation(check, first["time"], f"{message}, but these disks lack it: {sorted(lacking_sites)}")
+    difference_count = sum(first["model_hash"] in disk.get("difference_hashes", ()) for disk in disks)
+    if difference_count and len(members) - len(without_model) - difference_count < majority:
+        report.coverage["rounds whose majority depends on difference files"] += 1
     if len(disks) >= majority:
         report.coverage["rounds checked on a majority of disks"] += 1
         if all(disk["committed_round"] <= round_number for disk in disks) and first["time"] < timeline.end_time:

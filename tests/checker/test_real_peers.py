@@ -53,6 +53,22 @@ def test_starts_from_checkpoints_pass(tmp_path, compression):
     )
 
 
+DIFFERENCE_OPTIONS = ["--peers", 3, "--seconds", 15, "--faults", "audit", "--study", 'compression="int8"']
+
+
+@pytest.mark.slow
+def test_differences_are_durable_at_the_first_report(tmp_path, capfd):
+    assert run_checker("run", "--directory", tmp_path, *DIFFERENCE_OPTIONS, "--study", "retention.keep_last=1") == 0
+    assert "rounds whose majority depends on difference files" in capfd.readouterr().out
+
+
+@pytest.mark.slow
+def test_planted_chain_of_differences_fails(tmp_path, capfd):
+    command = f"{sys.executable} -m simulator.planted_bugs difference_chain --"
+    assert run_checker("run", "--directory", tmp_path, *DIFFERENCE_OPTIONS, "--peer-command", command) == 1
+    assert "VIOLATION model_durability " in capfd.readouterr().out
+
+
 KEEP_BEST_OPTIONS = ["--study", 'retention.keep_best={metric="score",mode="max",count=3}', "--interval", 0.5]
 
 

@@ -15,7 +15,7 @@ from tests.support.invariants import check_invariants
 NO_WRITEBACK = (
     "import sys; from swarmledger.archive.model_store import ModelStore; from swarmledger.cli.main import main; "
     "from swarmledger.archive.writeback import DirtyPageLimit; DirtyPageLimit.would_delay_vote = {is_decoded}; "
-    "ModelStore.find_incomplete_model = lambda store: None; main(sys.argv[1:])"
+    "ModelStore.find_incomplete_model = lambda *_: None; main(sys.argv[1:])"
 )
 
 

@@ -51,7 +51,9 @@ def writeback(monkeypatch):
 
     find_model = ModelStore.find_incomplete_model
     monkeypatch.setattr(
-        ModelStore, "find_incomplete_model", lambda store: None if Writeback.is_suspended else find_model(store)
+        ModelStore,
+        "find_incomplete_model",
+        lambda *arguments: None if Writeback.is_suspended else find_model(*arguments),
     )
     return Writeback
 

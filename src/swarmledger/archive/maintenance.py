@@ -58,13 +58,16 @@ class DiskMaintenance:
     def record_full_disk(self) -> None:
         self._full_until = self._context.get_time() + self._context.get_timeout_seconds()
 
+    def start_writeback(self, *, is_round_busy: bool) -> None:
+        """Write the full file of a model that is stored as a difference. Call it in every step."""
+        if self._complete_job.is_idle and (model_hash := self._store.find_incomplete_model(is_round_busy)):
+            self._complete_job.start(self._store.complete_model(model_hash))
+
     def start_jobs(self, lost_hashes: frozenset[bytes], *, is_current: bool, is_busy: bool) -> None:
         """`lost_hashes` is stored for `verify`. The scrub waits while the peer `is_busy`."""
         if self._sweep_job.is_idle:
             self._sweep_job.start(self._sweep_disk(is_current))
             self._sweep_job.delay(self._context.get_timeout_seconds() / 2)
-        if self._complete_job.is_idle and (model_hash := self._store.find_incomplete_model()):
-            self._complete_job.start(self._store.complete_model(model_hash))
         if self._prune_job.is_idle and is_current and self._store.find_prunable():
             self._prune_job.start(self._store.prune_models())
         if self._scrub_job.is_idle and not is_busy:

@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
-from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, write_back_file
+from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, get_writeback_delay, write_back_file
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
@@ -152,13 +152,15 @@ class ModelStore:
         self.pin_model(model_hash, round_number)
         if is_committed():
             self._update_newest_model(round_number, model_hash)
+            self._schedule_writeback(model_hash)
         self._add_open_model(model)
 
-    def find_incomplete_model(self) -> bytes | None:
-        """Return a pending model whose full file is due."""
+    def find_incomplete_model(self, is_round_busy: bool) -> bytes | None:
+        """Return a pending model whose full file is due. The open round's votes need their base in full."""
+        now = self._context.get_time()
         for model_hash, pending in self._pending.items():
-            due_at = max(pending.retry_at, pending.deferred_until if model_hash in self._pinned_rounds else 0)
-            if model_hash in self.held and self._context.get_time() >= due_at and not self._is_prunable(model_hash):
+            is_due = now >= pending.due_at or (is_round_busy and model_hash not in self._pinned_rounds)
+            if is_due and now >= pending.retry_at and model_hash in self.held and not self._is_prunable(model_hash):
                 return model_hash
         return None
 
@@ -272,6 +274,7 @@ class ModelStore:
             self._prunable[model_hash] = None
         if entry.model_hash in self.held:
             self._update_newest_model(entry.round, entry.model_hash)
+            self._schedule_writeback(entry.model_hash)
         else:
             self.missing[entry.round] = entry.model_hash
 
@@ -298,6 +301,11 @@ class ModelStore:
         is_used = any(model_hash in hashes for hashes in users) or self._history.may_retain(model_hash)
         return model_hash in self.held and not is_used and not self._list_dependents(model_hash)
 
+    def _schedule_writeback(self, model_hash: bytes) -> None:
+        if (pending := self._pending.get(model_hash)) is not None:
+            delay_seconds = get_writeback_delay(self.files.layout.file_size)
+            pending.due_at = min(pending.due_at, self._context.get_time() + delay_seconds)
+
     def _list_dependents(self, base_hash: bytes) -> list[bytes]:
         return [model_hash for model_hash, pending in self._pending.items() if pending.base_hash == base_hash]
 
@@ -318,7 +326,7 @@ class ModelStore:
         if difference.base_hash not in self.held:
             return await self._install_model_file(pending.file_name, model)
         pending.content = None if model.content.is_view else model.content
-        pending.deferred_until = self._context.get_time() + self._context.get_timeout_seconds()
+        pending.due_at = self._context.get_time() + self._context.get_timeout_seconds()
         self._add_held_model(model.model_hash)
         return model
 

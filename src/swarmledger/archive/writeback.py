@@ -16,6 +16,10 @@ _DECODING_SECONDS_PER_BYTE = 2e-9
 _PROBE_BYTES = 8 * WRITEBACK_WINDOW_BYTES
 # Other writes may slow one probe down, so the fastest of several counts.
 _PROBE_COUNT = 3
+# Peers that share a disk store their last votes and entries in this time after the first commit.
+_COMMIT_SPREAD_SECONDS = 0.5
+# A larger model's writeback takes longer than that, and the next vote may be waiting for it.
+_MAX_DELAYED_BYTES = 16 * WRITEBACK_WINDOW_BYTES
 
 
 @dataclasses.dataclass
@@ -27,9 +31,14 @@ class PendingModel:
     """The partial file that becomes the full file."""
     content: ChunkFile | None = None
     """That file with all its bytes, or None if they have yet to be written."""
-    deferred_until: float = 0.0
-    """While the model's round is undecided, the writeback leaves the disk to the votes until this time."""
+    due_at: float = 0.0
+    """Until this time the writeback leaves the disk to the votes, unless the next round has begun."""
     retry_at: float = 0.0
+
+
+def get_writeback_delay(file_size: int) -> float:
+    """Return the seconds from a commit to the writeback of its model."""
+    return _COMMIT_SPREAD_SECONDS if file_size <= _MAX_DELAYED_BYTES else 0.0
 
 
 class DirtyPageLimit:

@@ -247,6 +247,7 @@ class Peer:
         self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:
             self.model_replicas.update_count(replica.detector.report_version)
+        self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         if replica.publish_status(self.create_status(), self._create_progress, self.now):
