@@ -23,8 +23,9 @@ def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
     durations = []
 
     def finish_writeback(offset, byte_count):
-        # The first probe competes with other writes.
-        durations.append(byte_count / disk_megabytes_per_second / MEGABYTE * (1 if durations else 10))
+        # A burst covers the start of each probe, and the first probe competes with other writes.
+        if offset:
+            durations.append(byte_count / disk_megabytes_per_second / MEGABYTE * (1 if durations else 10))
 
     class Context(TaskContext):
         def get_time(self):
@@ -41,7 +42,7 @@ def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
         )
         limit = DirtyPageLimit(files, Context(types.SimpleNamespace(run_blocking=run_inline), Tasks(None), None, None))
         assert not limit.would_delay_vote
-        for _ in range(20):
+        for _ in range(30):
             limit.start_probe()
             await asyncio.sleep(0)
         return limit.would_delay_vote

@@ -72,9 +72,11 @@ class DirtyPageLimit:
     async def _probe_disk(self) -> None:
         run_blocking = self._context.runtime.run_blocking
         byte_count = min(_PROBE_BYTES, self._files.layout.file_size)
-        file = await run_blocking(lambda: self._files.create_probe_file(byte_count))
-        started_at = self._context.get_time()
+        file = await run_blocking(lambda: self._files.create_probe_file(2 * byte_count))
+        # The first half uses up the burst that a rate-limited volume allows.
         await run_blocking(lambda: file.finish_writeback(0, byte_count))
+        started_at = self._context.get_time()
+        await run_blocking(lambda: file.finish_writeback(byte_count, byte_count))
         self._disk_seconds_per_byte.append((self._context.get_time() - started_at) / byte_count)
 
 

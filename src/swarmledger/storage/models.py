@@ -253,7 +253,9 @@ class ModelFiles:
         """Return an unnamed file with `byte_count` unsynced bytes, which no file system can compress."""
         file = self._disk.open_file("scratch/rate-probe", create=True)
         self._disk.remove_file("scratch/rate-probe")
-        file.write(0, random.Random(0).randbytes(byte_count))
+        block = random.Random(0).randbytes(min(byte_count, _READ_BYTES))
+        for offset in range(0, byte_count, len(block)):
+            file.write(offset, block)
         return file
 
     def list_partials(self) -> list[str]:
