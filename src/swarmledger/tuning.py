@@ -182,8 +182,8 @@ SCRATCH_MEMORY_BYTES = 128 * MIB
 KEPT_PLAN_COUNT = 4
 # The bytes that a worker thread takes at once: a few milliseconds, so that the stages overlap.
 WORK_BATCH_BYTES = 4 * MIB
-# Below this size, handing work to a thread costs more than the work.
-INLINE_WORK_BYTES = 512 * KIB
+# Below this size, handing work to a thread costs about as much as the work (journal/native-batches.md).
+INLINE_WORK_BYTES = 1 * MIB
 # Enough that a vote's fsync does not queue behind a model's.
 BLOCKING_THREAD_COUNT = 8
 # For how many rounds a trainer can ask what became of its update.

@@ -12,8 +12,8 @@ RESTART_COUNT = 12
 
 
 def count_input_bytes(site):
-    scratch = site.peer.data._services.workspace.input_scratch
-    return scratch._memory_extents.peak_offset + scratch._file_extents.peak_offset
+    space = site.peer.data._services.workspace.input_scratch._space
+    return space.memory_extents.peak_offset + space.file_extents.peak_offset
 
 
 @pytest.mark.parametrize("memory_bytes", [1, tuning.SCRATCH_MEMORY_BYTES], ids=["on_disk", "in_memory"])

@@ -28,6 +28,7 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 # The batches in flight are then a small part of a small model.
 _MIN_BATCH_COUNT = 32
+_MIN_BATCH_BYTES = 128 * tuning.KIB
 # One job hashes and one waits for it, so that the SHA-256 does not wait for the event loop.
 _MAX_HASH_JOB_COUNT = 2
 
@@ -87,6 +88,8 @@ class Submission:
         batch_bytes = choose_batch_bytes(layout)
 
         async def hash_batch(job: Callable[[], None]) -> None:
+            if batch_bytes <= tuning.INLINE_WORK_BYTES:
+                return job()
             async with hash_permits:
                 await runtime.run_blocking(job)
 
@@ -150,7 +153,7 @@ async def hash_body(body: AsyncIterator[bytes], runtime: Runtime) -> bytes:
 
 def choose_batch_bytes(layout: ModelLayout) -> int:
     """Return the size of one job's input, in whole chunks."""
-    byte_count = min(max(layout.data_size // _MIN_BATCH_COUNT, tuning.INLINE_WORK_BYTES), tuning.WORK_BATCH_BYTES)
+    byte_count = min(max(layout.data_size // _MIN_BATCH_COUNT, _MIN_BATCH_BYTES), tuning.WORK_BATCH_BYTES)
     return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
