@@ -2,8 +2,9 @@ PYTHON ?= $(firstword $(shell command -v python3.11) python3)
 VENV ?= .venv
 BIN := $(VENV)/bin
 
-# A test runs several peer processes, so more workers than this only add contention.
-PYTEST := $(BIN)/pytest -n auto --maxprocesses 8 --dist worksteal
+# A test runs several peer processes, and a slow test more of them, so each worker gets two or three cores.
+CORE_COUNT := $(shell nproc 2>/dev/null || echo 2)
+PYTEST := $(BIN)/pytest --dist worksteal
 
 .PHONY: demo test test-slow test-all lint spec check
 
@@ -11,10 +12,10 @@ demo: $(VENV)/.installed
 	$(BIN)/swarmledger demo
 
 test: $(VENV)/.installed-dev
-	$(PYTEST) -m "not slow"
+	$(PYTEST) -n $$(($(CORE_COUNT) / 2 + 1)) -m "not slow"
 
 test-slow: $(VENV)/.installed-dev $(VENV)/.installed-examples
-	$(PYTEST) --maxprocesses 4 -m slow
+	$(PYTEST) -n $$(($(CORE_COUNT) / 3 + 1)) -m slow
 
 test-all: test test-slow
 

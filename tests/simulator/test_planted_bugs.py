@@ -36,6 +36,7 @@ def run_module(*arguments):
     return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_one_of_the_first_100_seeds_catches_the_bug_and_passes_without_it(name):
     """The product's timing decides which schedules trigger a bug, so the test stops at the first one."""
