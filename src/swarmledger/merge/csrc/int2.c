@@ -119,23 +119,37 @@ INLINE int has_nonzero(const uint8_t *base, int start, int stop, ElementType typ
     return start < stop;
 }
 
-/* Returns the mask's size, or 0 if it selects no element. */
-INLINE size_t write_mask(uint8_t *restrict mask, const double *differences, int unchanged_count, Int2Block block) {
-    int keeps_zeros = DISPATCH_FLOAT(block.type, are_zeros_kept, differences, block.base, block.count);
+/* Writes the ranges of unchanged elements, and returns their number. The flags are padded with MIN_RANGE_LENGTH
+ * unchanged elements, so a range at either end of the block has no minimum length. Each range contains a whole word
+ * of flags, which avoids an unpredictable branch for each element. */
+INLINE int write_ranges(uint8_t *restrict bounds, const double *differences, int keeps_zeros, Int2Block block) {
+    enum { FLAGS_PER_WORD = 8, FIRST_INDEX = FLAGS_PER_WORD + MIN_RANGE_LENGTH };
+    uint64_t words[(INT2_BLOCK_SIZE + 2 * FIRST_INDEX) / FLAGS_PER_WORD];
+    uint8_t *is_changed = (uint8_t *)words + FIRST_INDEX;
+    memset(words, 1, sizeof(words));
+    memset(is_changed - MIN_RANGE_LENGTH, 0, (size_t)block.count + 2 * MIN_RANGE_LENGTH);
+    for (int i = 0; i < block.count; i++) is_changed[i] = differences[i] != 0;
     int range_count = 0;
-    if (unchanged_count >= MIN_RANGE_LENGTH || differences[0] == 0 || differences[block.count - 1] == 0) {
-        /* A range at either end of the block has no minimum length, because its row may continue in the next block. */
-        for (int stop = 0, start = 0; stop <= block.count; stop++) {
-            int is_end = stop == block.count, is_changed = is_end || differences[stop] != 0;
-            int min_length = is_end | !start ? 1 : MIN_RANGE_LENGTH;
-            if (is_changed & (stop - start >= min_length) &&
-                (!keeps_zeros || has_nonzero(block.base, start, stop, block.type))) {
-                mask[1 + 2 * range_count] = (uint8_t)start, mask[2 + 2 * range_count] = (uint8_t)(stop - 1);
-                range_count++;
-            }
-            start = is_changed ? stop + 1 : start;
-        }
+    for (int index = 1; index < (int)(sizeof(words) / sizeof(*words)); index++) {
+        if (words[index]) continue;
+        int start = FLAGS_PER_WORD * index - __builtin_clzll(words[index - 1]) / 8 - FIRST_INDEX;
+        while (!words[index]) index++;
+        int stop = FLAGS_PER_WORD * index + __builtin_ctzll(words[index]) / 8 - FIRST_INDEX;
+        if (stop - start < MIN_RANGE_LENGTH) continue;
+        start = start > 0 ? start : 0;
+        stop = stop < block.count ? stop : block.count;
+        if (start >= stop || (keeps_zeros && !has_nonzero(block.base, start, stop, block.type))) continue;
+        bounds[2 * range_count] = (uint8_t)start;
+        bounds[2 * range_count + 1] = (uint8_t)(stop - 1);
+        range_count++;
     }
+    return range_count;
+}
+
+/* Returns the mask's size, or 0 if it selects no element. */
+INLINE size_t write_mask(uint8_t *restrict mask, const double *differences, Int2Block block) {
+    int keeps_zeros = DISPATCH_FLOAT(block.type, are_zeros_kept, differences, block.base, block.count);
+    int range_count = write_ranges(mask + 1, differences, keeps_zeros, block);
     mask[0] = (uint8_t)(range_count | (keeps_zeros ? KEEPS_ZEROS : 0));
     return mask[0] ? 1 + 2 * (size_t)range_count : 0;
 }
@@ -155,7 +169,7 @@ INLINE size_t write_record(uint8_t *restrict record, double *restrict difference
     double unit = BIT_CAST(int64_t, double, amplitude_bits >> 52 << 52);
     double scale = unit * DISPATCH_AVX512(encode_values, block, record + SCALE_BYTES, differences, 1 / unit);
     size_t size = SCALE_BYTES + 4 * (size_t)count_code_words(block.count);
-    size_t mask_size = unchanged_count ? write_mask(record + size, differences, (int)unchanged_count, block) : 0;
+    size_t mask_size = unchanged_count ? write_mask(record + size, differences, block) : 0;
     uint64_t scale_bits = (BIT_CAST(double, uint64_t, scale) + (UINT64_C(1) << (SCALE_SHIFT - 1))) >> SCALE_SHIFT;
     *(Uint16 *)record = (uint16_t)((scale_bits - SCALE_BIAS) | (mask_size ? HAS_MASK : 0));
     return size + mask_size;

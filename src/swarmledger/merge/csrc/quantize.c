@@ -35,7 +35,8 @@ INLINE int advance_block(Block *block, Quantization quantization) {
     block->offset = (size_t)(run->offset + block->run_end * get_width(block->type));
     block->position = (uint32_t)run->position + (uint32_t)block->run_end;
     uint32_t block_size = (uint32_t)get_block_size(quantization.code_bits, block->type);
-    int64_t remaining_count = run->count - block->run_end, max_count = block_size - (block->position & (block_size - 1));
+    int64_t remaining_count = run->count - block->run_end;
+    int64_t max_count = block_size - (block->position & (block_size - 1));
     block->count = (int)(remaining_count < max_count ? remaining_count : max_count);
     block->run_end += block->count;
     return 1;
@@ -142,6 +143,7 @@ INLINE size_t quantize_blocks(
 ) {
     _Alignas(64) double differences[INT2_BLOCK_SIZE], squares[INT2_BLOCK_SIZE] = {0};
     size_t size = get_header_size(quantization), record_size;
+    int code_bits = quantization.code_bits;
     memset(output, 0, size);
     if (is_int2) *(Uint64 *)(output + size - SEED_BYTES) = seed;
     FOR_EACH_BLOCK(block, quantization) {
@@ -151,7 +153,7 @@ INLINE size_t quantize_blocks(
                                 base + block.offset, count, limit);
             Int2Block target = describe_int2_block(block, count, base, seed);
             if (is_int2) record_size = write_int2_record(output + size, differences, &target);
-            else record_size = write_record(output + size, differences, count, quantization.code_bits, block.position, seed);
+            else record_size = write_record(output + size, differences, count, code_bits, block.position, seed);
         })
         output[block.index / 8] |= (record_size != 0) << block.index % 8;
         size += record_size;
