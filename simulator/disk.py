@@ -16,6 +16,7 @@ from collections.abc import Callable
 from typing import Any
 
 from swarmledger.merge.schema import Buffer
+from swarmledger.storage.disk import DirtyPages
 
 _UNLIMITED_FREE_BYTES = 2**40
 _DATABASE_PAGE_BYTES = 4096
@@ -194,8 +195,8 @@ class SimulatedDisk:
     def get_free_bytes(self) -> int:
         return _UNLIMITED_FREE_BYTES if self.is_capacity_a_quota else self.get_allocatable_bytes()
 
-    def get_dirty_limit_bytes(self) -> float:
-        return self.dirty_limit_bytes
+    def get_dirty_pages(self) -> DirtyPages:
+        return DirtyPages(0, self.dirty_limit_bytes)
 
     def get_allocatable_bytes(self) -> int:
         if self.capacity_bytes == math.inf:

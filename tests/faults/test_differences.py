@@ -14,7 +14,8 @@ from tests.support.invariants import check_invariants
 # The full file is then written only when the next round's vote needs it, as on a very slow disk.
 NO_WRITEBACK = (
     "import sys; from swarmledger.archive.model_store import ModelStore; from swarmledger.cli.main import main; "
-    "from swarmledger.archive.writeback import DirtyPageLimit; DirtyPageLimit.would_delay_vote = {is_decoded}; "
+    "from swarmledger.archive.writeback import DirtyPageLimit; "
+    "DirtyPageLimit.would_delay_vote = lambda *_: {is_decoded}; "
     "ModelStore.find_incomplete_model = lambda *_: None; main(sys.argv[1:])"
 )
 

@@ -33,7 +33,7 @@ PARAMETER_COUNT = 2000
 @pytest.fixture(autouse=True, params=["cached", "decoded"])
 def is_decoded(request, monkeypatch):
     """Until the commit, the full file is in the page cache, or each read decodes the difference."""
-    monkeypatch.setattr(DirtyPageLimit, "would_delay_vote", request.param == "decoded")
+    monkeypatch.setattr(DirtyPageLimit, "would_delay_vote", lambda *_: request.param == "decoded")
     return request.param == "decoded"
 
 

@@ -14,11 +14,17 @@ MEGABYTE = 10**6
 
 
 @pytest.mark.parametrize(
-    ("limit_megabytes", "disk_megabytes_per_second", "would_delay_vote", "probe_count"),
-    [(1600, 130, False, 0), (750, 130, False, 3), (380, 130, True, 3), (380, 1000, False, 3)],
+    ("dirty_megabytes", "limit_megabytes", "disk_megabytes_per_second", "would_delay_vote", "probe_count"),
+    [
+        (150, 3200, 130, False, 0),
+        (150, 1600, 130, False, 3),
+        (950, 1600, 130, True, 3),
+        (0, 380, 130, True, 3),
+        (0, 380, 1000, False, 3),
+    ],
 )
 def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
-    limit_megabytes, disk_megabytes_per_second, would_delay_vote, probe_count
+    dirty_megabytes, limit_megabytes, disk_megabytes_per_second, would_delay_vote, probe_count
 ):
     durations = []
 
@@ -37,15 +43,15 @@ def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
     async def measure_disk():
         files = types.SimpleNamespace(
             layout=types.SimpleNamespace(file_size=800 * MEGABYTE),
-            get_dirty_limit_bytes=lambda: limit_megabytes * MEGABYTE,
+            get_dirty_pages=lambda: disk.DirtyPages(dirty_megabytes * MEGABYTE, limit_megabytes * MEGABYTE),
             create_probe_file=lambda byte_count: types.SimpleNamespace(finish_writeback=finish_writeback),
         )
         limit = DirtyPageLimit(files, Context(types.SimpleNamespace(run_blocking=run_inline), Tasks(None), None, None))
-        assert not limit.would_delay_vote
+        assert not limit.would_delay_vote(False)
         for _ in range(30):
             limit.start_probe()
             await asyncio.sleep(0)
-        return limit.would_delay_vote
+        return limit.would_delay_vote(False)
 
     assert asyncio.run(measure_disk()) == would_delay_vote
     assert len(durations) == probe_count

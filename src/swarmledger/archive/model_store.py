@@ -174,7 +174,6 @@ class ModelStore:
                 return
             try:
                 await self._write_pending_model(model_hash, pending)
-                self._dirty_limit.start_probe()
             except (OSError, CorruptModelError) as error:
                 logger.warning("cannot write the full file of the model %s: %s", model_hash.hex(), error)
                 pending.retry_at = self._context.get_time() + self._context.get_timeout_seconds()
@@ -252,7 +251,7 @@ class ModelStore:
     def create_view(self, difference: DifferenceWriter) -> ChunkFile | None:
         """Return the file to assemble in place of the full file, if writing that would delay the vote."""
         base = self.get_model(difference.base_hash)
-        if base is None or not self._dirty_limit.would_delay_vote:
+        if base is None or not self._dirty_limit.would_delay_vote(difference.base_hash in self._pending):
             return None
         return ChunkFile(difference.create_view(base.content.file), self.files.layout)
 
@@ -358,6 +357,7 @@ class ModelStore:
         model = await self._copy_model(await self.open_model(model_hash), pending.file_name)
         await self._install_full_file(pending.file_name, model.content, model_hash)
         self._add_open_model(model)
+        self._dirty_limit.start_probe()
 
     async def _copy_model(self, model: StoredModel, name: str) -> StoredModel:
         """Return `model` in the partial file `name`."""

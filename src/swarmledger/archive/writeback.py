@@ -13,6 +13,10 @@ from swarmledger.tuning import WRITEBACK_WINDOW_BYTES
 
 # What a peer and its trainer lose by reading a model from its difference. See journal/difference-votes.md.
 _DECODING_SECONDS_PER_BYTE = 2e-9
+# A gather dirties the model's pages, and others for its difference and its inputs.
+_GATHER_MODEL_COUNT = 1.3
+# The temporary chunks of a secure round add less than two models to that.
+_MAX_ROUND_MODEL_COUNT = 3
 _PROBE_BYTES = 8 * WRITEBACK_WINDOW_BYTES
 # Other writes may slow one probe down, so the fastest of several counts.
 _PROBE_COUNT = 3
@@ -50,7 +54,7 @@ class DirtyPageLimit:
     def __init__(self, files: ModelFiles, context: TaskContext) -> None:
         self._files = files
         self._context = context
-        self._excess_bytes = files.layout.file_size - files.get_dirty_limit_bytes()
+        self._may_exceed_limit = _MAX_ROUND_MODEL_COUNT * files.layout.file_size > files.get_dirty_pages().limit_bytes
         self._disk_seconds_per_byte: list[float] = []
         self._probe_job = Job(context.tasks)
 
@@ -58,15 +62,22 @@ class DirtyPageLimit:
     def is_measured(self) -> bool:
         return bool(self._disk_seconds_per_byte)
 
-    @property
-    def would_delay_vote(self) -> bool:
-        """Whether the disk needs longer for the pages above the limit than it takes to decode the model again."""
-        delay_seconds = self._excess_bytes * min(self._disk_seconds_per_byte, default=0.0)
-        return delay_seconds > self._files.layout.file_size * _DECODING_SECONDS_PER_BYTE
+    def would_delay_vote(self, is_base_pending: bool) -> bool:
+        """Return whether the disk needs longer for the pages above the limit than decoding the model again takes.
+
+        The present dirty pages do not count while they are the base model's, which are being written.
+        """
+        if not self.is_measured:
+            return False
+        file_size = self._files.layout.file_size
+        pages = self._files.get_dirty_pages()
+        dirty_bytes = _GATHER_MODEL_COUNT * file_size + (0 if is_base_pending else pages.byte_count)
+        delay_seconds = (dirty_bytes - pages.limit_bytes) * min(self._disk_seconds_per_byte)
+        return delay_seconds > file_size * _DECODING_SECONDS_PER_BYTE
 
     def start_probe(self) -> None:
         """Measure the disk's rate if it matters. Call while the peer writes no model."""
-        if self._excess_bytes > 0 and len(self._disk_seconds_per_byte) < _PROBE_COUNT and self._probe_job.is_idle:
+        if self._may_exceed_limit and len(self._disk_seconds_per_byte) < _PROBE_COUNT and self._probe_job.is_idle:
             self._probe_job.start(self._probe_disk())
 
     async def _probe_disk(self) -> None:

@@ -15,7 +15,7 @@ import sqlite3
 import tempfile
 import weakref
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory
 from swarmledger.merge.schema import Buffer
@@ -50,6 +50,13 @@ class File(Protocol):
     def sync(self) -> None: ...
 
 
+class DirtyPages(NamedTuple):
+    """The unsynced bytes in the page cache, and how many it holds before the kernel starts to write them."""
+
+    byte_count: float
+    limit_bytes: float
+
+
 class Disk(Protocol):
     def open_file(self, name: str, *, create: bool = False) -> File:
         """Open a file for reading. With `create`, open it for writing too, and create it if it is missing."""
@@ -69,8 +76,7 @@ class Disk(Protocol):
     def get_free_bytes(self) -> int:
         """Return the space for new files, which is 0 without a free inode. A quota may allow less."""
 
-    def get_dirty_limit_bytes(self) -> float:
-        """Return how many unsynced bytes the page cache holds before the kernel starts to write them."""
+    def get_dirty_pages(self) -> DirtyPages: ...
 
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
@@ -195,18 +201,20 @@ class LocalDisk:
         # A file system that allocates inodes dynamically reports 0 in total.
         return 0 if status.f_files and not status.f_favail else status.f_bavail * status.f_frsize
 
-    def get_dirty_limit_bytes(self) -> float:
+    def get_dirty_pages(self) -> DirtyPages:
         """Linux scales its limit to a container's memory. Another system counts as having none."""
         try:
             counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
-            limit_bytes = int(counters["nr_dirty_background_threshold"]) * mmap.PAGESIZE
+            dirty_count = int(counters["nr_dirty"])
+            limit_count = int(counters["nr_dirty_background_threshold"])
         except (OSError, KeyError):
-            return math.inf
+            return DirtyPages(0, math.inf)
+        page_bytes: float = mmap.PAGESIZE
         # The file is missing, or says "max", without a memory limit.
         with contextlib.suppress(OSError, ValueError):
-            container_pages = int(Path("/sys/fs/cgroup/memory.max").read_text()) / mmap.PAGESIZE
-            return limit_bytes * min(1, container_pages / os.sysconf("SC_PHYS_PAGES"))
-        return limit_bytes
+            container_bytes = int(Path("/sys/fs/cgroup/memory.max").read_text())
+            page_bytes = min(page_bytes, container_bytes / os.sysconf("SC_PHYS_PAGES"))
+        return DirtyPages(dirty_count * page_bytes, limit_count * page_bytes)
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME

@@ -17,7 +17,7 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
 from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
-from swarmledger.storage.disk import Disk, File
+from swarmledger.storage.disk import DirtyPages, Disk, File
 from swarmledger.storage.ranges import HashedRanges, read_and_hash_ranges, read_ranges, write_ranges
 
 LOST_MODELS_NAME = "lost_models"
@@ -246,8 +246,8 @@ class ModelFiles:
     def get_free_bytes(self) -> int:
         return self._disk.get_free_bytes()
 
-    def get_dirty_limit_bytes(self) -> float:
-        return self._disk.get_dirty_limit_bytes()
+    def get_dirty_pages(self) -> DirtyPages:
+        return self._disk.get_dirty_pages()
 
     def create_probe_file(self, byte_count: int) -> File:
         """Return an unnamed file with `byte_count` unsynced bytes, which no file system can compress."""
