@@ -27,8 +27,9 @@ def create_entry(base, updates):
 def decode_sum(entry, base, codes):
     """Return the sum of the weighted differences."""
     scale, parts = entry["ring_scale"], []
-    for run in find_runs(entry, {"tensor": base})["tensor"]:
-        values = codes[run.start : run.stop].astype(np.float64)
+    for index, run in enumerate(find_runs(entry, {"tensor": base})["tensor"]):
+        flag_count = 0 if run.segment is None else index
+        values = codes[run.start + flag_count : run.stop + flag_count].astype(np.float64)
         for window, signs in [] if run.segment is None else reversed(_list_windows(entry["parent_hash"], values.size)):
             values[window] = _apply_hadamard(values[window]) * signs
         parts.append(values * (scale["vector_steps"][0] if run.segment is None else scale["steps"][run.segment]))

@@ -73,7 +73,11 @@ def merge_codes(
     sums = functools.reduce(lambda total, codes: {name: total[name] + codes[name] for name in total}, site_codes)
     model = {}
     for name, runs in find_runs(entry, base_model).items():
-        merged = [merge_run_codes(entry, *part) for part in _split_runs(runs, base_model[name], sums[name])]
+        base = base_model[name].reshape(-1)
+        flag_count = (len(sums[name]) - base.size) // len(runs)
+        run_sums = np.split(sums[name], [run.start + flag_count * index for index, run in enumerate(runs) if index])
+        pairs = zip(runs, run_sums, strict=True)
+        merged = [merge_run_codes(entry, run, base[run.start : run.stop], item) for run, item in pairs]
         model[name] = np.concatenate(merged).reshape(base_model[name].shape)
     return model
 
@@ -105,7 +109,10 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
 
 
 def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base: Array, values: Array) -> Array:
-    """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers."""
+    """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers.
+
+    A matrix's codes end with one more, which is 1 if `values` changes a zero of `base`.
+    """
     if base.dtype.kind in "iub":
         integers = values.astype(object) + 0
         return np.where(values != base, integers + VOTE_UNIT, 0) if run.has_votes else np.asarray(integers)
@@ -125,9 +132,10 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     rotated = _scale_difference(difference, weight / scale["steps"][run.segment], 2.0**30).astype(np.float32)
     for window, multipliers in _list_windows(entry["parent_hash"], rotated.size):
         rotated[window] = _apply_hadamard(rotated[window] * multipliers)
+    if is_format_2:
+        return np.asarray(np.rint(rotated).clip(-scale["limits"][member_name], scale["limits"][member_name]), np.int64)
     # Since format 3 no code has a limit. A peer's model therefore differs if it clamps a code or a sum overflows.
-    limit = scale["limits"][member_name] if is_format_2 else np.inf
-    return np.asarray(np.rint(rotated).clip(-limit, limit), np.int64)
+    return np.append(np.rint(rotated).astype(np.int64), np.any(values[base == 0] != 0))
 
 
 def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array) -> Array:
@@ -143,9 +151,11 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     scale, total_sample_count = entry["ring_scale"], sum(fields["sample_count"] for fields in entry["updates"])
     if run.segment is None:
         return add_difference(base, sums.astype(np.float64) * (_get_vector_step(scale, run) / total_sample_count))
-    values = sums.astype(np.float32)
+    values = sums[: base.size].astype(np.float32)
     for window, multipliers in reversed(_list_windows(entry["parent_hash"], values.size)):
         values[window] = _apply_hadamard(values[window]) * multipliers
+    if "limits" not in scale and not sums[-1]:
+        values[base == 0] = 0
     mean = values.astype(np.float64) * (scale["steps"][run.segment] / total_sample_count)
     encoding = entry if entry["compression"] == "int2" else {"compression": "int8"}
     return add_difference(base, quantize(encoding, "", mean, base, run.position))

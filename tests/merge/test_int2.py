@@ -126,3 +126,20 @@ def test_secure_round_encodes_the_merged_difference(dtype_name):
     assert model["bias"].tobytes() == RingRound(base, updates).merge_updates(scale)["bias"].tobytes()
     if dtype_name in ("F32", "F64"):
         assert measure_error(base, updates, model) == pytest.approx(0.365, abs=0.01)
+
+
+@pytest.mark.parametrize("merged_encoding", ["int8", "int2"])
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+def test_secure_round_keeps_pruned_zeros_unless_a_site_changes_one(dtype_name, merged_encoding):
+    base, updates = create_steps(4)
+    is_kept = np.random.default_rng(1).random(base["w"].shape) > 0.8
+    base, *updates = ({"w": (item["w"] * is_kept).astype(NUMPY_DTYPES[dtype_name])} for item in (base, *updates))
+    regrown_index = tuple(np.argwhere(~is_kept)[0])
+    updates[2]["w"][regrown_index] = 0.4
+    ring_round = RingRound(base, updates, group_count=2, merged_encoding=merged_encoding)
+    scale = ring_round.choose_scale()
+    model = ring_round.merge_updates(scale)
+    assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))
+    assert float(model["w"][regrown_index]) == pytest.approx(0.1, abs=0.02)
+    # The first run, which has the regrown weight, is shorter than two rows.
+    assert model["w"][2:][~is_kept[2:]].tobytes() == base["w"][2:][~is_kept[2:]].tobytes()

@@ -18,7 +18,8 @@ spec = importlib.util.spec_from_file_location("swarmledger.merge._native", sys.a
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
 from swarmledger.merge import native
 assert native.kernels.__file__ == sys.argv[1]
-sys.exit(pytest.main(["-x", "-q", "-s", *(f"tests/merge/test_{name}.py" for name in ("codecs", "delta", "ring"))]))
+paths = [f"tests/merge/test_{name}.py" for name in ("codecs", "delta", "int2", "ring")]
+sys.exit(pytest.main(["-x", "-q", "-s", *paths]))
 """
 
 
@@ -26,7 +27,8 @@ sys.exit(pytest.main(["-x", "-q", "-s", *(f"tests/merge/test_{name}.py" for name
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 @pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
 def test_kernels_pass_under_sanitizers(flags, tmp_path):
-    (extension,) = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
+    extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
+    (extension,) = (item for item in extensions if item["name"] == "swarmledger.merge._native")
     module_path = tmp_path / "_native.so"
     command = [
         "gcc",

@@ -1,7 +1,9 @@
 """Encodes updates as payloads that can be masked, and turns their unmasked sums into a merged chunk.
 
-A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, and a last lane of 0, which
-shows whether a sum's masks were removed. The merged chunk has the format of `merged_encoding`, int8 or int2.
+A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, a flag for each matrix run,
+and a last lane of 0, which shows whether a sum's masks were removed. A flag is 1 if the site changes a zero of the
+base. If no site does, the rounding noise is removed from the run's zeros, so a pruned matrix stays pruned.
+The merged chunk has the format of `merged_encoding`, int8 or int2.
 """
 
 import functools
@@ -130,7 +132,7 @@ class RingCodec:
             )
 
     def get_payload_size(self, index: int) -> int:
-        return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._ring_layout.count_wide_lanes(index) + 1)
+        return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._count_wide_lanes(index))
 
     def encode_update(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, distance: float, scale: RingScale
@@ -159,9 +161,12 @@ class RingCodec:
         if sums[-1]:
             raise WrongMaskError(f"a sum of chunk {index} is still masked: its last lane is {sums[-1]}, expected 0")
         differences = np.empty(self._ring_layout.count_codes(index))
-        for run in self._ring_layout.matrix_runs[index]:
+        runs = self._ring_layout.matrix_runs[index]
+        for run, zero_change_count in zip(runs, sums[-1 - len(runs) : -1], strict=True):
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
+            if not zero_change_count:
+                values[_find_zeros(run, base)] = 0
             factor = scale.steps[run.segment] / total_sample_count
             np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
         wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
@@ -186,6 +191,9 @@ class RingCodec:
 
     def _count_packed_lanes(self, index: int) -> int:
         return lanes.count_packed_lanes(self._ring_layout.count_codes(index), self.code_bits)
+
+    def _count_wide_lanes(self, index: int) -> int:
+        return self._ring_layout.count_wide_lanes(index) + len(self._ring_layout.matrix_runs[index]) + 1
 
     def _allocate_codes(self, index: int) -> NDArray[np.int32]:
         """Return an array for the codes of whole lanes. Only its padding is initialized."""
@@ -229,7 +237,9 @@ class RingCodec:
         weight: float,
         scale: RingScale,
     ) -> bytearray:
-        wide_codes = np.zeros(self._ring_layout.count_wide_lanes(index) + 1, np.int64)
+        wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
+        runs = self._ring_layout.matrix_runs[index]
+        wide_codes[-1 - len(runs) : -1] = [_changes_zeros(run, chunk, base) for run in runs]
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is None:
                 wide_codes[run.lane_range] = vectors.encode_integers(
@@ -250,6 +260,17 @@ def _dither_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
     values = np.frombuffer(data, dtype)
     differences = vectors.subtract_with_dither(values, np.frombuffer(run_base, dtype), _MATRIX_DITHER_BITS)
     return differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64")
+
+
+def _find_zeros(run: MatrixRun, chunk: Buffer) -> NDArray[np.bool]:
+    """NumPy compares 16-bit floats slowly, so their sign bit is shifted out instead."""
+    values = np.frombuffer(memoryview(chunk)[run.byte_range], NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]])
+    return np.asarray((values.view(np.uint16) << 1 if values.itemsize == 2 else values) == 0)
+
+
+def _changes_zeros(run: MatrixRun, chunk: Buffer, base: Buffer) -> bool:
+    is_zero = _find_zeros(run, base)
+    return bool(is_zero.any() and (is_zero > _find_zeros(run, chunk)).any())
 
 
 def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
