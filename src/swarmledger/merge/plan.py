@@ -36,6 +36,14 @@ class MergePlan:
     def active_groups(self) -> list[int]:
         return sorted({member % self.group_count for member in self.active_owners})
 
+    @functools.cached_property
+    def _column_groups(self) -> list[list[int]]:
+        """For each column, the groups whose member in that column is an owner."""
+        groups: list[list[int]] = [[] for _ in range(self._width + 1)]
+        for member in self.active_owners:
+            groups[member // self.group_count].append(member % self.group_count)
+        return groups
+
     def get_owners(self, group: int) -> list[int]:
         """Return the owner of each chunk in `group`, or an empty list if the group has no owner."""
         if group not in self._owners:
@@ -46,8 +54,13 @@ class MergePlan:
         return [index for index, owner in enumerate(self.get_owners(member % self.group_count)) if owner == member]
 
     def get_combiner(self, index: int) -> int:
+        """Prefer an owner in the chunk's own column. Any other would get every group's sum through a relay."""
         row, column = divmod(index, self._width)
-        group = self.active_groups[(row + _COMBINER_STRIDE * column) % len(self.active_groups)]
+        rank = row + _COMBINER_STRIDE * column
+        group = self.active_groups[rank % len(self.active_groups)]
+        groups = self._column_groups[column]
+        if group not in groups and 2 * len(groups) > len(self.active_groups):
+            group = groups[rank % len(groups)]
         return self.get_owners(group)[index]
 
     def _assign_chunks(self, group: int) -> list[int]:

@@ -9,7 +9,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, check_update_header
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import MergeResult, Status, TrainerState
+from swarmledger.protocol.messages import Announcement, MergeResult, Status, TrainerState
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +29,10 @@ class MemberTable:
         self.training: set[Key] = set()
         """Those of `expected` whose trainers work on one."""
         self.submitting: set[Key] = set()
+        self.streaming: dict[Key, Announcement] = {}
+        """The unsigned updates of `submitting` that the owners can already pull."""
+        self.streaming_version = 0
+        """Increases when `streaming` changes."""
         self.recovering: set[Key] = set()
         """The members and learners that are downloading a committed model."""
         self._state = state
@@ -49,8 +53,10 @@ class MemberTable:
                 key_set.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
+            previous_announcement = self.streaming.pop(key, None)
             if observation is not None:
                 self._record_status(key, observation.status)
+            self.streaming_version += self.streaming.get(key) != previous_announcement
             if self.announced.get(key) != previous[0]:
                 self.announced_at[key] = now
             is_changed |= previous != (self.announced.get(key), key in self.candidates)
@@ -76,6 +82,8 @@ class MemberTable:
         ):
             if is_included:
                 key_set.add(key)
+        if key in self.submitting and status.announcement:
+            self.streaming[key] = status.announcement
 
     def _is_valid(self, update: UpdateHeader) -> bool:
         if update.signature not in self._validity:

@@ -10,7 +10,7 @@ from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader, 
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
-from swarmledger.protocol.messages import ModelId, compute_plan_id
+from swarmledger.protocol.messages import ModelId, PredictedUpdate, compute_plan_id
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +46,8 @@ class RoundPlan(NamedTuple):
     """With secure aggregation, the list to propose as a decision."""
     stall: NoMergeReport | None = None
     """Set only in the phase COLLECTING, while the round is overdue and has no list that it could merge."""
+    predicted_updates: tuple[PredictedUpdate, ...] = ()
+    """Set only in the phase COLLECTING. See `planning/prediction.py`."""
 
 
 class PlanDraft:
@@ -85,6 +87,10 @@ class PlanDraft:
         assert len(sealed) >= self.state.min_updates
         if sealed != self.plan.updates:
             self._set_list(Phase.SEALED, sealed, self.plan.scale)
+
+    def predict_updates(self, updates: tuple[PredictedUpdate, ...]) -> None:
+        assert self.phase is Phase.COLLECTING
+        self.plan = self.plan._replace(predicted_updates=updates)
 
     def reopen_collection(self) -> None:
         assert self.phase in (Phase.COLLECTING, Phase.SEALED)
@@ -152,6 +158,6 @@ class PlanDraft:
 
     def _set_list(self, phase: Phase, updates: tuple[UpdateHeader, ...], scale: bytes) -> None:
         self.phase = phase
-        self.plan = self.plan._replace(updates=updates, scale=scale, stall=None)
+        self.plan = self.plan._replace(updates=updates, scale=scale, stall=None, predicted_updates=())
         self.merge_id = compute_merge_id(self.state.entry_hash, updates, scale) if updates else b""
         self.progressed_at = self.now

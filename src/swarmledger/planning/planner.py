@@ -4,6 +4,7 @@
 |---|---|
 | `PlanDraft` | The plan, its phase and the transitions |
 | `UpdateCollector` | Which updates are listed, and when the list is sealed |
+| `ListPredictor` | Which list the members merge before the seal |
 | `SlowMemberHandler` | The owners, and which slow sites to drop |
 | `StallMonitor` | New owners or another leader when nothing progresses |
 | `ListPolicy` | What differs between plain and masked updates |
@@ -22,6 +23,7 @@ from swarmledger.planning.list_policy import ListPolicy
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.owners import Owners
 from swarmledger.planning.plan import Phase, PlanDraft, RoundPlan
+from swarmledger.planning.prediction import ListPredictor
 from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
 from swarmledger.protocol.failure_detector import FailureDetector
@@ -57,6 +59,7 @@ class Planner:
         self._slow_members = SlowMemberHandler(
             self._draft, self._collector, self._table, detector, policy.update_bytes, has_address
         )
+        self._predictor = ListPredictor(self._draft, self._table)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
@@ -108,6 +111,8 @@ class Planner:
             self._review_members()
         if self.phase is Phase.COLLECTING and now >= self._frozen_until and self._collector.collect_updates():
             self._slow_members.review_seal()
+        if self.phase is Phase.COLLECTING and self._policy.can_predict_list and self._state.is_training:
+            self._predictor.update_prediction(self._collector.selection, self._detector.tick_seconds)
         self._report_stall()
         draft.propose_masked_list(self._build_masked_list())
         return self.plan

@@ -1,7 +1,15 @@
-"""The grace period after a round's deadline."""
+"""The margin before a round's deadline, and the grace period after it."""
 
 from swarmledger import tuning
 from swarmledger.ledger.settings import StudySettings
+
+_MARGIN_INTERVALS = 1 / 20
+_MAX_MARGIN_SECONDS = 2.0
+
+
+def get_margin_seconds(settings: StudySettings) -> float:
+    """Return how long before the deadline a site aims to have uploaded its update."""
+    return min(_MARGIN_INTERVALS * settings.round_interval_seconds, _MAX_MARGIN_SECONDS)
 
 
 def get_grace_seconds(settings: StudySettings) -> float:

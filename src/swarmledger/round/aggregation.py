@@ -57,9 +57,6 @@ class Aggregation(Protocol):
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
         """Take note of this site's complete update, and return the header to sign."""
 
-    def predict_updates(self, announcements: Announcements) -> tuple[UpdateHeader, ...]:
-        """Return the list to merge before the leader seals one, or ()."""
-
     def create_reducer(self, merge: Merge) -> Reducer: ...
 
     def advance_round(self, announcements: Announcements) -> None:
@@ -121,19 +118,6 @@ class PlainAggregation:
         self.update_bytes = submission.chunks.count_bytes(range(self._layout.chunk_count))
         return header
 
-    def predict_updates(self, announcements: Announcements) -> tuple[UpdateHeader, ...]:
-        """Return the list that the leader will seal if every announced update gets signed, or () while that is open.
-
-        Merging it at once overlaps the gather with the slowest submission. `clipped_mean` needs the signed distances.
-        """
-        state = self._state
-        announced = {key: item for key, item in announcements.items() if item}
-        is_complete = len(announced) == len(announcements if state.settings.close_early else state.members)
-        is_predictable = state.members.group_count == 1 and state.settings.merge != "clipped_mean"
-        if not (is_complete and is_predictable and len(announced) >= state.min_updates):
-            return ()
-        return tuple(_create_unsigned_header(key, state.round + 1, item) for key, item in announced.items())
-
     def create_reducer(self, merge: Merge) -> Reducer:
         return PlainReducer(merge, self._inputs, self._codec, self._state.settings.compression)
 
@@ -151,21 +135,3 @@ class PlainAggregation:
 
     def close(self, *, is_committed: bool) -> None:
         """A plain aggregation owns no task and no file."""
-
-
-def _create_unsigned_header(site: Key, round_number: int, announcement: Announcement) -> UpdateHeader:
-    """Return a header with the only fields that a predicted merge reads: the site, the ID and the sample count."""
-    return UpdateHeader(
-        signer=site,
-        signature=b"",
-        round=round_number,
-        base_model_hash=b"",
-        update_hash=b"",
-        manifest_hash=b"",
-        sample_count=announcement.sample_count,
-        step_count=None,
-        metrics={},
-        base_model_metrics={},
-        distance=0.0,
-        update_id=announcement.update_id,
-    )

@@ -17,6 +17,7 @@ from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.protocol.messages import (
     Directive,
     MergeProgress,
+    PredictedUpdate,
     RoundChunkRequest,
     SeedRequest,
 )
@@ -57,6 +58,7 @@ class RoundSession:
         self._assignment: Assignment | None = None
         self._scattered_ids: Mapping[Key, bytes] | None = None
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
+        self._predicted_updates: tuple[PredictedUpdate, ...] = ()
         self._reducer: Reducer | None = None
         self._reduce_job = services.context.create_job()
         self._prepare_job = services.context.create_job()
@@ -124,9 +126,12 @@ class RoundSession:
         assignment = self._assign_owners(directive)
         if directive is not None and directive.model is None:
             if directive.updates:
+                self._predicted_updates = ()
                 self._seal_updates(directive.updates, assignment)
-            elif self._reducer is None:
-                self._seal_updates(self._aggregation.predict_updates(announcements), assignment)
+            elif directive.predicted_updates not in ((), self._predicted_updates):
+                self._predicted_updates = directive.predicted_updates
+                headers = (_create_unsigned_header(self._state, item) for item in directive.predicted_updates)
+                self._seal_updates(tuple(headers), assignment)
         self.own_update.withdraw_if_corrupt()
         self._scatter_updates({} if directive and directive.sealed_updates else announcements, assignment)
         self._reduce_chunks()
@@ -220,3 +225,21 @@ class RoundSession:
         )
         sizes = self._aggregation.prepare_round(expected_sizes)
         self._prepare_job.start(self._services.workspace.prepare_round(sizes, self._difference_capacity))
+
+
+def _create_unsigned_header(state: StudyState, update: PredictedUpdate) -> UpdateHeader:
+    """Return a header with the only fields that a merge reads."""
+    return UpdateHeader(
+        signer=state.members.keys[update.member_index],
+        signature=b"",
+        round=state.round + 1,
+        base_model_hash=b"",
+        update_hash=b"",
+        manifest_hash=b"",
+        sample_count=update.sample_count,
+        step_count=None,
+        metrics={},
+        base_model_metrics={},
+        distance=update.distance,
+        update_id=update.update_id,
+    )

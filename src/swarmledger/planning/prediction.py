@@ -1,0 +1,82 @@
+"""The list that the leader expects to seal. The members merge it at once, and only the proposal waits for the seal.
+
+| The list is predicted when | The merge then overlaps |
+|---|---|
+| Every site that trains has announced an update | The slowest submission, and the time until the deadline |
+| The sites' margin before the deadline has begun | The wait for the stragglers |
+
+The signed updates of a predicted list satisfy the contribution rule by themselves. See journal/groups.md.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from swarmledger.ledger.contributions import Selection
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.plan import PlanDraft
+from swarmledger.protocol.deadlines import get_margin_seconds
+from swarmledger.protocol.messages import PredictedUpdate
+
+# A wrong prediction costs every member up to one gather.
+_MAX_PREDICTION_COUNT = 2
+
+
+class ListPredictor:
+    """Serves one planner of a round without secure aggregation."""
+
+    def __init__(self, draft: PlanDraft, table: MemberTable) -> None:
+        self._draft = draft
+        self._table = table
+        self._state = draft.state
+        self._prediction_count = 0
+        self._expected_updates: tuple[PredictedUpdate, ...] = ()
+        self._changed_at = -math.inf
+        """When `_expected_updates` last changed."""
+        self._selection: Selection | None = None
+        self._streaming_version = -1
+
+    def update_prediction(self, selection: Selection, settle_seconds: float) -> None:
+        """Call while the round collects. A second prediction waits until the list was the same for `settle_seconds`."""
+        draft = self._draft
+        table = self._table
+        is_in_margin = draft.now >= draft.deadline - get_margin_seconds(self._state.settings)
+        if not (is_in_margin or table.streaming.keys() >= table.training):
+            return
+        if selection is not self._selection or table.streaming_version != self._streaming_version:
+            self._selection = selection
+            self._streaming_version = table.streaming_version
+            if (updates := self._list_expected_updates(selection)) != self._expected_updates:
+                self._expected_updates = updates
+                self._changed_at = draft.now
+                draft.predict_updates(())
+        is_settled = not self._prediction_count or draft.now >= self._changed_at + settle_seconds
+        is_new = bool(self._expected_updates) and not draft.plan.predicted_updates
+        if is_new and is_settled and self._prediction_count < _MAX_PREDICTION_COUNT:
+            self._prediction_count += 1
+            draft.predict_updates(self._expected_updates)
+
+    def _list_expected_updates(self, selection: Selection) -> tuple[PredictedUpdate, ...]:
+        """Return `selection` and the updates that are arriving from their trainers, or () if that cannot be merged."""
+        state = self._state
+        streaming = self._table.streaming
+        needs_distances = state.settings.merge == "clipped_mean"
+        if not selection.updates or (streaming and needs_distances):
+            return ()
+        # An unsigned update is assumed to be as far as a typical signed one. Its sample count is known.
+        typical = sorted(selection.updates, key=lambda update: update.distance)[len(selection.updates) // 2]
+        updates = selection.updates + [
+            replace(typical, signer=key, update_id=item.update_id, sample_count=item.sample_count)
+            for key, item in streaming.items()
+        ]
+        if streaming and state.find_outliers(updates):
+            return ()
+        return tuple(
+            PredictedUpdate(
+                member_index=state.members.indices[update.signer],
+                update_id=update.update_id,
+                sample_count=update.sample_count,
+                distance=update.distance if needs_distances else 0.0,
+            )
+            for update in sorted(updates, key=lambda update: state.members.get_merge_position(update.signer))
+        )

@@ -1,0 +1,62 @@
+"""With several groups, members that fail together leave the sealed list together, and soon."""
+
+import asyncio
+
+import pytest
+
+from swarmledger import tuning
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_phase,
+)
+
+MEMBER_COUNT = 32
+STUDY = {"parameter_count": 12_000, "max_group_size": 16, "round_interval_seconds": 40.0, "close_early": True}
+
+
+@pytest.fixture(autouse=True)
+def use_heartbeat_interval_of_1000_members(monkeypatch):
+    monkeypatch.setattr(tuning, "LEADER_HEARTBEATS_PER_SECOND", MEMBER_COUNT / 2.5)
+
+
+@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 3)])
+@pytest.mark.parametrize("victim_count", [1, 6])
+def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbeat_count):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_phase(study, "sealed")
+        failed_at = study.loop.now
+        detector = leader.peer.replica.detector
+        planner = leader.peer.replica.election.leadership.builder.planner
+        # One victim is the leader's neighbor, and the others are not.
+        neighbors = [site for site in study.sites if site.key in leader.peer.get_neighbors()]
+        others = [site for site in study.sites if site is not leader and site not in neighbors]
+        victims = [others[0], neighbors[0], *others[4::4]][:victim_count]
+        for site in victims:
+            site.stop_process(loses_power=loses_power)
+        list_sizes = set()
+        round_number = study.checker.state.round
+        while study.checker.state.round == round_number:
+            list_sizes.add(len(planner.plan.updates))
+            await asyncio.sleep(0.01)
+        print(victim_count, loses_power, list_sizes, study.loop.now - failed_at)
+        assert list_sizes == {MEMBER_COUNT, MEMBER_COUNT - victim_count}
+        assert study.loop.now - failed_at < max_heartbeat_count * detector.heartbeat_seconds
+
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+
+
+def test_member_whose_links_are_reset_keeps_its_update():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_phase(study, "sealed")
+        site = next(site for site in study.sites if site is not leader and site.key not in leader.peer.get_neighbors())
+        for connection in [connection for connection in study.fabric.connections if connection.host is site.host]:
+            connection.close()
+        await wait_for_more_rounds(study, 1)
+        assert len(get_latest_entry(study).updates) == MEMBER_COUNT
+
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
