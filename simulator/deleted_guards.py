@@ -9,8 +9,8 @@ from typing import Any
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.peer.driver import Driver
+from swarmledger.planning.list_policy import PlainListPolicy
 from swarmledger.round import inputs
-from swarmledger.round.aggregation import PlainAggregation
 from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.scratch import ChunkHandle, Scratch
 from swarmledger.transfer import decoding
@@ -68,7 +68,7 @@ def delete_buffer_reference_count() -> None:
 
 
 def delete_merge_before_the_seal() -> None:
-    _replace_attribute(PlainAggregation, "predict_updates", lambda *arguments: ())
+    _replace_attribute(PlainListPolicy, "can_predict_list", False)
 
 
 def delete_pin_before_a_vote() -> None:

@@ -11,6 +11,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
+from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
@@ -178,7 +179,7 @@ def get_training_seconds(peer: Peer) -> float | None:
     data, state = peer.data, peer.history.state
     if not state.is_training or peer.key not in state.members:
         return None
-    margin_seconds = min(state.settings.round_interval_seconds / 20, 2.0) + peer.links.round_trip_seconds
+    margin_seconds = get_margin_seconds(state.settings) + peer.links.round_trip_seconds
     delivery_seconds = data.submit_seconds + ESTIMATE_MARGIN * data.bandwidth.estimate_upload_seconds(
         data.session.update_bytes
     )

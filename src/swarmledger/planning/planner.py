@@ -13,6 +13,7 @@
 import math
 from collections.abc import Callable
 
+from swarmledger import tuning
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
@@ -65,6 +66,7 @@ class Planner:
         self._next_report_at = -math.inf
         self._frozen_until = -math.inf
         """Until then the list stays as it is."""
+        self._failure_reported_at = math.inf
 
     @property
     def plan(self) -> RoundPlan:
@@ -106,10 +108,11 @@ class Planner:
         if self._table.record_changes(now):
             self._next_review_at = now
         draft.propose_merged_model(self._find_merged_model())
-        if self.plan.model is None and now >= max(self._next_review_at, self._frozen_until):
+        is_frozen = self._is_awaiting_confirmations() or now < self._frozen_until
+        if self.plan.model is None and now >= self._next_review_at and not is_frozen:
             self._next_review_at = now + self._detector.tick_seconds
             self._review_members()
-        if self.phase is Phase.COLLECTING and now >= self._frozen_until and self._collector.collect_updates():
+        if self.phase is Phase.COLLECTING and not is_frozen and self._collector.collect_updates():
             self._slow_members.review_seal()
         if self.phase is Phase.COLLECTING and self._policy.can_predict_list and self._state.is_training:
             self._predictor.update_prediction(self._collector.selection, self._detector.tick_seconds)
@@ -154,6 +157,15 @@ class Planner:
         models = [result.model for result in self._table.results.values() if result.merge_id == self._draft.merge_id]
         return models[0] if len(models) >= min(_MIN_RESULT_COUNT, self._state.members.majority) else None
 
+    def _is_awaiting_confirmations(self) -> bool:
+        """Wait for the other reported failures, for one heartbeat interval at most, so that one new plan covers all."""
+        now = self._draft.now
+        if not self._detector.is_failure_unconfirmed:
+            self._failure_reported_at = math.inf
+            return False
+        self._failure_reported_at = min(self._failure_reported_at, now)
+        return now < self._failure_reported_at + self._detector.heartbeat_seconds
+
     def _review_members(self) -> None:
         if self.phase is not Phase.DECIDED:
             self._collector.select_mergeable_updates()
@@ -167,7 +179,7 @@ class Planner:
         self._slow_members.review_merge(progresses)
         if self.plan.updates != sealed:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
-            self._frozen_until = self._draft.now + self._detector.heartbeat_seconds
+            self._frozen_until = self._draft.now + min(self._detector.heartbeat_seconds, tuning.MAX_HEARTBEAT_SECONDS)
         self._stalls.check_merge(sum(progress.processed_chunk_count for progress in progresses.values()))
 
     def _report_stall(self) -> None:

@@ -6,6 +6,7 @@ A peer is offline while one of these holds:
 |---|---|---|
 | Expired | No heartbeat and no route, or a closed link that stays closed | The failure timeout, or a third of it |
 | Silent | No byte arrives from the member, here and at as many peers as a majority of a group | About two heartbeats |
+| Disconnected | With several groups: most of its group reports a closed link to it | About one tick |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 | Stalled | Its status says that its disk completes no write (`peer/disk_watchdog.py`) | The failure timeout |
 
@@ -13,11 +14,11 @@ These are the other terms for a slow peer, here and in `planning/`:
 
 | Term | Meaning | Effect |
 |---|---|---|
-| Suspected | Silent, late or stalled | It does not lead, own chunks or relay, unless there is no quorum without it |
+| Suspected | Offline, but not expired | It does not lead, own chunks or relay, unless there is no quorum without it |
 | Overdue | Its heartbeat is two intervals old, its link has closed, or it is stalled | It is examined further |
 | Delayed | Its heartbeats are half a timeout old, or its link cannot carry chunks | It neither relays nor is relayed |
 | Congested | Its own link delays all heartbeats to it | It is delayed, and resigns if it leads |
-| Reported | Some peer names it in `silent_members` | A failover does not wait for it |
+| Reported | Some peer reports it as silent or disconnected | A failover does not wait for it |
 | Lagging | Most receivers lack its chunks, but have those of the others | Its chunks move, or its update is dropped |
 | Bottleneck | Lagging in the first stage of the merge in which any member lags | Its chunks move |
 """
@@ -41,6 +42,8 @@ _MAX_CLOCK_DRIFT = 0.001
 _MIN_CONGESTION_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 4
 # The least time between two reviews that a silence causes, in ticks. It bounds the work after a mass failure.
 _MIN_REVIEW_GAP_TICKS = 1 / 4
+# In failure timeouts. By then the leader has expired the member by itself.
+_DISCONNECTION_REPORT_TIMEOUTS = 2
 
 
 class Observation(NamedTuple):
@@ -95,6 +98,10 @@ class FailureDetector:
         """The members whose `link_delay_seconds` is far above that of most others. This peer may be among them."""
         self.silent_members: tuple[int, ...] = ()
         """The member indices that this peer reports: its silent neighbors, and a silent or delayed leader."""
+        self.disconnected_members: tuple[int, ...] = ()
+        """With several groups, the members of this peer's group whose links have closed. The leader has few links."""
+        self.is_failure_unconfirmed = False
+        """With several groups, whether several peers report a member that is still online."""
         self.reported_keys: set[Key] = set()
         """The members that any peer reports. A relay may still list them, but a failover should not wait for them."""
         self.version = 0
@@ -174,14 +181,17 @@ class FailureDetector:
             if previous.progress != progress:
                 self._record_report_change()
             return False
-        if previous is not None and previous.status.silent_members != status.silent_members and self.silent_members:
-            self._schedule_silence_review(now)
+        if previous is not None:
+            is_silence_reported = self.silent_members and previous.status.silent_members != status.silent_members
+            if is_silence_reported or previous.status.disconnected_members != status.disconnected_members:
+                self._schedule_silence_review(now)
         self._record_change(key)
         return True
 
     def record_closed_link(self, key: Key, now: float) -> None:
         if sender := self._senders.get(key):
             sender.link_closed_at = min(sender.link_closed_at, now)
+            self._schedule_silence_review(now)
             self.next_review_at = -math.inf
 
     def take_probe_keys(self, now: float) -> list[Key]:
@@ -252,23 +262,45 @@ class FailureDetector:
         if len(members) > tuning.MAX_PENDING_CONNECTIONS:
             # A delayed peer is dialed directly, and a handshake with every member would overload the leader further.
             self.delayed_keys -= leader_keys - links.keys()
-        report_counts = self._count_reports(state, silent_keys)
-        self.reported_keys = neighbor_keys | {members.keys[index] for index in report_counts if index < len(members)}
+        self._update_disconnected_members(members, links, now)
+        report_counts = self._count_reports(state, silent_keys, lambda status: status.silent_members)
+        disconnection_counts = self._count_reports(state, silent_keys, lambda status: status.disconnected_members)
+        disconnection_counts.update(self.disconnected_members)
+        all_counts = report_counts + disconnection_counts
+        self.reported_keys = neighbor_keys | {members.keys[index] for index in all_counts}
         # A column may have too few live members to confirm a silence, so a second report stops the relaying.
         column_keys = {key for key in neighbor_keys if members.get_group_index(key) != own_group}
         self.delayed_keys |= {key for key in column_keys if report_counts[members.indices[key]]}
         # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
         group_size = max(2, len(members) // members.group_count)
         confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}
+        disconnected_keys = {
+            members.keys[index] for index, count in disconnection_counts.items() if 2 * count > group_size
+        }
+        confirmed_keys |= disconnected_keys & self.observations.keys() - {self.key}
+        unconfirmed_keys = {members.keys[index] for index, count in all_counts.items() if count > 1} - confirmed_keys
+        self.is_failure_unconfirmed = members.group_count > 1 and not unconfirmed_keys.isdisjoint(self.online)
         # A lag that exceeds a tick is sampled in every tick, so that the timeouts follow it.
         is_steady = not (self.suspected_keys or self.congested_keys) and self.lag_seconds < self.tick_seconds
         self.next_review_at = min(overdue_times.values(), default=math.inf) if is_steady else -math.inf
-        if not overdue_keys and not self.suspected_keys:
+        if not (overdue_keys or confirmed_keys or self.suspected_keys):
             return
         suspected_keys = self._find_suspected_keys(state.members, confirmed_keys)
         changed_keys, self.suspected_keys = suspected_keys ^ self.suspected_keys, suspected_keys
         for key in sorted(changed_keys):
             self._update_online(key)
+
+    def _update_disconnected_members(self, members: MemberSet, links: Collection[Key], now: float) -> None:
+        """A member first gets the time to reconnect. Its next heartbeat, over any route, ends the report."""
+        reconnect_seconds = self.tick_seconds / 2 + 4 * self.round_trip_seconds + tuning.MIN_REDIAL_SECONDS
+        indices = []
+        for key in members.get_group(members.get_group_index(self.key)) if members.group_count > 1 else ():
+            if key not in links and (sender := self._senders.get(key)) and sender.link_closed_at < math.inf:
+                if now < (report_at := sender.link_closed_at + reconnect_seconds):
+                    self._schedule_silence_review(report_at)
+                elif now < report_at + _DISCONNECTION_REPORT_TIMEOUTS * self.timeout_seconds:
+                    indices.append(members.indices[key])
+        self.disconnected_members = tuple(indices)
 
     def _compute_overdue_times(self) -> dict[Key, float]:
         """Return from when each other peer may be expired, silent, late, stalled or delayed."""
@@ -341,14 +373,16 @@ class FailureDetector:
             keys = set()
         return keys | {key for key in self.suspected_keys - observed.keys() if self._senders[key].is_late}
 
-    def _count_reports(self, state: StudyState, silent_keys: set[Key]) -> collections.Counter[int]:
-        """Return how many other peers report each member index as silent."""
+    def _count_reports(
+        self, state: StudyState, silent_keys: set[Key], get_indices: Callable[[Status], tuple[int, ...]]
+    ) -> collections.Counter[int]:
+        """Return how many other peers have each member index in the field that `get_indices` reads."""
         return collections.Counter(
             index
             for key, observation in self.observations.items()
-            for index in observation.status.silent_members
+            for index in get_indices(observation.status)
             if key != self.key and key not in silent_keys and observation.status.committed_round == state.round
-            if index >= 0
+            if 0 <= index < len(state.members)
         )
 
     def _can_suspect(self, members: MemberSet, observed: Mapping[Key, Observation], keys: set[Key]) -> bool:

@@ -49,6 +49,15 @@ class Announcement(Record, frozen=True):
     sample_count: int
 
 
+class PredictedUpdate(Record, frozen=True):
+    """What a merge needs of an update that may be unsigned. `distance` is 0 unless the merge rule reads it."""
+
+    member_index: int
+    update_id: bytes
+    sample_count: int
+    distance: float
+
+
 class TrainerState(enum.IntEnum):
     """Whether a site will submit updates. See `peer/trainer.py`."""
 
@@ -83,7 +92,8 @@ class DataStatus(Record, frozen=True):
 class Status(DataStatus, frozen=True, kw_only=True):
     """A peer's state in the round after `committed_round`. A change is sent to the leader at once.
 
-    `has_quorum` counts only heartbeats that the sender got. `silent_members` holds member indices.
+    `has_quorum` counts only heartbeats that the sender got. `silent_members` and `disconnected_members` hold member
+    indices.
     """
 
     committed_round: int
@@ -99,6 +109,7 @@ class Status(DataStatus, frozen=True, kw_only=True):
     silent_members: tuple[int, ...]
     software_version: str
     is_history_complete: bool = True
+    disconnected_members: tuple[int, ...] = ()
 
     @property
     def is_coordinator(self) -> bool:
@@ -224,6 +235,8 @@ class Directive(Record, frozen=True, tag=1):
     scale: bytes = b""
     stall: NoMergeReport | None = None
     """Why the round is overdue. With several groups only the leader hears every member."""
+    predicted_updates: tuple[PredictedUpdate, ...] = ()
+    """The list to merge until one is sealed, in merge order."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

@@ -158,6 +158,7 @@ class Leader:
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
             stall=None if value else plan.stall,
+            predicted_updates=() if entry else plan.predicted_updates,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:

@@ -236,6 +236,7 @@ class Replica:
             led_ballot=election.led_ballot,
             followed_leader=election.leader,
             silent_members=self.detector.silent_members,
+            disconnected_members=self.detector.disconnected_members,
             software_version=SOFTWARE_VERSION,
             is_history_complete=self.history.is_complete,
             **asdict(data_status),

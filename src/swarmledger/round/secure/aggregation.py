@@ -125,10 +125,6 @@ class MaskedAggregation:
             manifest_hash=signer.blind_hash(header.round, header.manifest_hash),
         )
 
-    def predict_updates(self, announcements: Announcements) -> tuple[UpdateHeader, ...]:
-        """The gather waits for the list's decision, so a predicted list would gain nothing."""
-        return ()
-
     def create_reducer(self, merge: Merge) -> MaskedReducer:
         self._reducer = MaskedReducer(merge, self.scale, self._round)
         return self._reducer
