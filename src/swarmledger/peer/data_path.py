@@ -126,6 +126,7 @@ class DataPath:
         download = self.session.close(entry, has_next_merge=state.is_training and self._links.key in state.members)
         self.catch_up.handle_commit(entry, download)
         self.bandwidth.open_round()
+        self.probe.open_round()
         previous = self._history.get_settings(entry.round)
         has_same_encoding = state.settings.compression == previous.compression and not previous.secure_aggregation
         self.session = self._create_session(self.session.update_bytes if has_same_encoding else None)
@@ -161,7 +162,7 @@ class DataPath:
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
             case ProbeRequest():
-                return request.padding
+                return self.probe.serve_request(request)
 
     async def _serve_model_chunks(self, request: ModelChunkRequest) -> BulkReply:
         """A catch-up's chunks are not paced, because its window alone limits them."""

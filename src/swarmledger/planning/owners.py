@@ -49,7 +49,7 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> 
     members = state.members
     progresses = {key: seen.progress for key, seen in online.items() if key in members}
     seconds = {key: item.submit_seconds for key, item in progresses.items() if item.link_bytes_per_second}
-    if members.group_count > 1 or not seconds:
+    if not seconds:
         return set()
     median_seconds = statistics.median(seconds.values())
 

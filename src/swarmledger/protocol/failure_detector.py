@@ -268,9 +268,8 @@ class FailureDetector:
         disconnection_counts.update(self.disconnected_members)
         all_counts = report_counts + disconnection_counts
         self.reported_keys = neighbor_keys | {members.keys[index] for index in all_counts}
-        # A column may have too few live members to confirm a silence, so a second report stops the relaying.
-        column_keys = {key for key in neighbor_keys if members.get_group_index(key) != own_group}
-        self.delayed_keys |= {key for key in column_keys if report_counts[members.indices[key]]}
+        # A column may have too few live members to confirm a silence, so the silence alone stops the relaying.
+        self.delayed_keys |= {key for key in neighbor_keys if members.get_group_index(key) != own_group}
         # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
         group_size = max(2, len(members) // members.group_count)
         confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}

@@ -113,7 +113,7 @@ class Replication:
         self._behind_since = (self._behind_since or now) if known_keys else None
         is_waiting = is_commit_expected and now - (self._behind_since or now) < self._detector.tick_seconds
         if not is_waiting or self.highest_known_round > state.round + 1:
-            self._start_fetch(known_keys, now)
+            self._start_fetch(self._select_sources(known_keys, now), now)
         if now >= self._next_unknown_fetch_at:
             self._start_fetch([key for key in self._sources if not self._is_participant(key)], now)
 
@@ -190,6 +190,16 @@ class Replication:
 
     def estimate_fetch_seconds(self) -> float:
         return max(self._detector.heartbeat_seconds / 2 + self._detector.round_trip_seconds, self._fetch_seconds)
+
+    def _select_sources(self, keys: list[Key], now: float) -> list[Key]:
+        """Members that return together all hear the leader first. They wait a heartbeat for their group or column."""
+        members = self._history.state.members
+        own_key = self._detector.key
+        is_overdue = self._behind_since is None or now > self._behind_since + self._detector.heartbeat_seconds
+        if is_overdue or members.group_count == 1 or own_key not in members:
+            return keys
+        neighbor_keys = {*members.get_group(members.get_group_index(own_key)), *members.get_column(own_key)}
+        return [key for key in keys if key in neighbor_keys]
 
     def _start_fetch(self, keys: list[Key], now: float) -> None:
         """Hedge the running fetches from `keys` with another of them. No fetch is cancelled."""

@@ -17,6 +17,9 @@ from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.rpc import Rpc, RpcError
 
+# In model sizes. Where hundreds of peers start together, the first ones would answer every neighbor's whole probe.
+_MAX_SERVED_MODELS_PER_ROUND = 2
+
 
 class LinkProbe:
     """`is_pending` tells whether the trainer still has to wait for its `seconds_left`."""
@@ -27,7 +30,17 @@ class LinkProbe:
         self._traffic = traffic
         self._bandwidth = bandwidth
         self._model_bytes = model_bytes
+        self._served_byte_count = 0
         self._get_time = asyncio.get_running_loop().time
+
+    def open_round(self) -> None:
+        self._served_byte_count = 0
+
+    def serve_request(self, request: ProbeRequest) -> bytes:
+        if self._served_byte_count > _MAX_SERVED_MODELS_PER_ROUND * self._model_bytes:
+            raise RpcError(f"this peer has answered probes of {self._served_byte_count} bytes in this round")
+        self._served_byte_count += len(request.padding)
+        return request.padding
 
     async def measure_link(self, keys: list[Key], grace_seconds: float, is_link_needed: Callable[[], bool]) -> None:
         """Probe against `keys`, for at most the grace period of an upload."""
