@@ -49,7 +49,8 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> 
     members = state.members
     progresses = {key: seen.progress for key, seen in online.items() if key in members}
     seconds = {key: item.submit_seconds for key, item in progresses.items() if item.link_bytes_per_second}
-    if not seconds:
+    # With several groups, a moved chunk's partial sums need a relay. That pays only if the seal awaits the submission.
+    if not seconds or (members.group_count > 1 and not state.settings.close_early):
         return set()
     median_seconds = statistics.median(seconds.values())
 
