@@ -65,6 +65,7 @@ class DataPath:
         self._links = router.links
         self._layout = layout = store.files.layout
         self._get_time = context.get_time
+        self._relay_plan: object = None
         self._probe_job = context.create_job()
         self.bandwidth = bandwidth = BandwidthEstimator(layout.data_size)
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
@@ -112,7 +113,7 @@ class DataPath:
     def advance(self, directive: Directive | None, *, is_far_behind: bool, has_quorum: bool) -> None:
         """Start the transfers that the leader's `directive` and the other peers' statuses call for."""
         self.client.leader = directive.prepare.ballot.proposer if directive else None
-        self._router.set_leader(self.client.leader)
+        self._avoid_busy_relays(directive)
         self.catch_up.update_download(is_far_behind)
         is_catching_up = is_far_behind or self.catch_up.is_progressing
         self._services.scheduler.is_backfill_suspended = is_catching_up
@@ -187,6 +188,22 @@ class DataPath:
         else:
             aggregation = PlainAggregation(state, update_bytes, inputs, services)
         return RoundSession(state, aggregation, inputs, services)
+
+    def _avoid_busy_relays(self, directive: Directive | None) -> None:
+        """The leader handles the messages of all members, and a member without chunks is slow or has failed.
+
+        With several groups, such a member would otherwise relay the partial sums of the chunks that it gave up.
+        """
+        plan = directive and (directive.prepare.ballot.proposer, directive.owner_weights, directive.excluded_owners)
+        if plan != self._relay_plan:
+            self._relay_plan = plan
+            busy_keys = set()
+            if directive is not None:
+                members = zip(self._history.state.members.keys, directive.owner_weights, strict=False)
+                excluded = set(directive.excluded_owners)
+                busy_keys = {key for index, (key, weight) in enumerate(members) if not weight or index in excluded}
+                busy_keys.add(directive.prepare.ballot.proposer)
+            self._router.set_busy_keys(busy_keys)
 
     def _list_announcements(self) -> Announcements:
         state, online = self._history.state, self._detector.online

@@ -4,7 +4,7 @@ Delivery is best effort. A multicast sends one copy to each relay, which keeps t
 2 * sqrt(n) copies. Only members relay, because the destination believes the source that the relay names.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 
 from msgspec.structs import replace
 
@@ -24,13 +24,14 @@ class Router:
         self._relays: list[Link] = []
         self._routes: dict[Key, Link | None] = {}
         self._routes_version = -1
-        self._leader: Key | None = None
+        self._busy_keys: Set[Key] = frozenset()
         links.on_packet = self._handle_packet
 
-    def set_leader(self, key: Key | None) -> None:
-        """The leader relays only if no other timely neighbor can, because it handles the messages of all members."""
-        if key != self._leader:
-            self._leader, self._routes_version = key, -1
+    def set_busy_keys(self, keys: Set[Key]) -> None:
+        """The members of `keys` relay only if no other timely neighbor can."""
+        if keys != self._busy_keys:
+            self._busy_keys = keys
+            self._routes_version = -1
 
     def find_route(self, key: Key) -> Link | None:
         """Return the first link on the way to `key`."""
@@ -79,7 +80,7 @@ class Router:
 
     def _rank_relay(self, link: Link) -> tuple[bool, ...]:
         """A peer with far more links than this one has a route to most members, and would relay for all of them."""
-        is_busy = link.connection.remote_key == self._leader or len(link.neighbors) > 2 * len(self.links.by_key)
+        is_busy = link.connection.remote_key in self._busy_keys or len(link.neighbors) > 2 * len(self.links.by_key)
         return link.is_late, link.was_late, is_busy
 
     def _is_delivering(self, link: Link) -> bool:

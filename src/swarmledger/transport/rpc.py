@@ -77,6 +77,7 @@ class Rpc:
         router.on_packet = self._handle_packet
         router.links.on_link_lost = self._fail_calls_on_link
         router.links.on_neighbors_lost = self._fail_relayed_calls
+        router.links.on_relay_late = self._fail_calls_through_relay
 
     def send_message(self, destinations: Iterable[Key], message: object) -> None:
         self._router.send_packet(destinations, PacketKind.MESSAGE, 0, message)
@@ -136,6 +137,12 @@ class Rpc:
             is_relayed = call.link is relay and call.destination != relay.connection.remote_key
             if is_relayed and call.destination not in relay.neighbors:
                 _fail_call(call, "the relay lost its link")
+
+    def _fail_calls_through_relay(self, relay: Link) -> None:
+        """The callers repeat these calls through a timely relay."""
+        for call in self._calls.values():
+            if call.link is relay and call.destination != relay.connection.remote_key:
+                _fail_call(call, "the relay is late")
 
     def _handle_packet(self, link: Link, source: Key, packet: Packet, payload: Buffer) -> None:
         if packet.kind is PacketKind.MESSAGE:
