@@ -20,6 +20,8 @@ STATUS = {
     "merge_result": None,
     "stored_plan_id": b"",
     "silent_members": (),
+    "disconnected_members": (),
+    "announcement": None,
     "model_round": 0,
     "can_store_model": True,
     "is_catching_up": False,

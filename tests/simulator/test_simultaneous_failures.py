@@ -42,7 +42,6 @@ def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbe
         while study.checker.state.round == round_number:
             list_sizes.add(len(planner.plan.updates))
             await asyncio.sleep(0.01)
-        print(victim_count, loses_power, list_sizes, study.loop.now - failed_at)
         assert list_sizes == {MEMBER_COUNT, MEMBER_COUNT - victim_count}
         assert study.loop.now - failed_at < max_heartbeat_count * detector.heartbeat_seconds
 

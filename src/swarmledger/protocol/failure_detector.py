@@ -297,7 +297,8 @@ class FailureDetector:
             if key not in links and (sender := self._senders.get(key)) and sender.link_closed_at < math.inf:
                 if now < (report_at := sender.link_closed_at + reconnect_seconds):
                     self._schedule_silence_review(report_at)
-                elif now < report_at + _DISCONNECTION_REPORT_TIMEOUTS * self.timeout_seconds:
+                elif now < (ends_at := report_at + _DISCONNECTION_REPORT_TIMEOUTS * self.timeout_seconds):
+                    self._schedule_silence_review(ends_at)
                     indices.append(members.indices[key])
         self.disconnected_members = tuple(indices)
 

@@ -104,7 +104,6 @@ class Links:
         self.on_packet: Callable[[Link, Packet, Buffer], None] = lambda link, packet, payload: None
         self.on_link_lost: Callable[[Link], None] = lambda link: None
         self.on_neighbors_lost: Callable[[Link], None] = lambda link: None
-        self.on_relay_late: Callable[[Link], None] = lambda link: None
         self.request_link: Callable[[Key, bool], None] = lambda key, is_urgent: None
         self._study_id = study_id
         self._process_id = process_id
@@ -161,8 +160,6 @@ class Links:
             is_suspected, is_late = key in suspected_keys, key in suspected_keys or key in delayed_keys
             if is_suspected and not link.is_suspected:
                 self.on_link_lost(link)
-            elif is_late and not link.is_late:
-                self.on_relay_late(link)
             if (link.is_suspected, link.is_late) != (is_suspected, is_late):
                 link.is_suspected, link.is_late, link.was_late = is_suspected, is_late, True
                 self._record_change()

@@ -49,6 +49,10 @@ class _Call:
     started_at: float
     future: asyncio.Future[tuple[Packet, Buffer]]
 
+    @property
+    def has_late_relay(self) -> bool:
+        return self.link.is_late and self.link.connection.remote_key != self.destination
+
 
 class _Reply(NamedTuple):
     call_started_at: float
@@ -77,7 +81,6 @@ class Rpc:
         router.on_packet = self._handle_packet
         router.links.on_link_lost = self._fail_calls_on_link
         router.links.on_neighbors_lost = self._fail_relayed_calls
-        router.links.on_relay_late = self._fail_calls_through_relay
 
     def send_message(self, destinations: Iterable[Key], message: object) -> None:
         self._router.send_packet(destinations, PacketKind.MESSAGE, 0, message)
@@ -105,7 +108,9 @@ class Rpc:
                 link.connection.max_frame_bytes = MAX_UNAUTHORIZED_FRAME_BYTES
 
     def get_deadline(self, failure_timeout_seconds: float) -> float:
-        """Return when `check_calls` can first fail the oldest call."""
+        """Return when `check_calls` can first fail a call."""
+        if any(call.has_late_relay for call in self._calls.values()):
+            return -math.inf
         oldest_call = next(iter(self._calls.values()), None)
         return oldest_call.started_at + tuning.STALL_TIMEOUTS * failure_timeout_seconds if oldest_call else math.inf
 
@@ -119,6 +124,16 @@ class Rpc:
             is_relayed = call.link.connection.remote_key != call.destination
             if call.started_at < expired_before and self._is_call_stalled(call, is_relayed, stall_seconds):
                 _fail_call(call, f"no reply within {stall_seconds:.0f} s")
+            elif call.has_late_relay:
+                self._replace_late_relay(call)
+
+    def _replace_late_relay(self, call: _Call) -> None:
+        """Make the caller repeat `call` on a timely route. If every relay is late, dial the destination."""
+        link = self._router.find_route(call.destination)
+        if link is None or link.is_late:
+            self._router.request_link(call.destination, True)
+        else:
+            _fail_call(call, "the relay is late")
 
     def _is_call_stalled(self, call: _Call, is_relayed: bool, stall_seconds: float) -> bool:
         is_progressing = not is_relayed and call.link.is_authorized and call.link.connection.is_receiving_frame
@@ -137,12 +152,6 @@ class Rpc:
             is_relayed = call.link is relay and call.destination != relay.connection.remote_key
             if is_relayed and call.destination not in relay.neighbors:
                 _fail_call(call, "the relay lost its link")
-
-    def _fail_calls_through_relay(self, relay: Link) -> None:
-        """The callers repeat these calls through a timely relay."""
-        for call in self._calls.values():
-            if call.link is relay and call.destination != relay.connection.remote_key:
-                _fail_call(call, "the relay is late")
 
     def _handle_packet(self, link: Link, source: Key, packet: Packet, payload: Buffer) -> None:
         if packet.kind is PacketKind.MESSAGE:
