@@ -1,5 +1,6 @@
 import pytest
 
+from swarmledger.round.upload import Upload
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 
 
@@ -11,3 +12,24 @@ def test_download_sets_the_pace_only_for_a_measurable_model(model_bytes, is_pace
     bandwidth.open_round()
     assert bandwidth.download_rate == model_bytes / 32
     assert bandwidth.capacity == (model_bytes / 32 if is_paced else 0)
+
+
+def test_small_update_is_sampled_apart_from_the_waits_of_its_round():
+    bandwidth = BandwidthEstimator(800_000_000)
+    bandwidth.update_bytes = 52_000_000
+    for total_byte_count, now in [(0, 0.0), (20_000_000, 0.2), (52_000_000, 2.0), (104_000_000, 4.0)]:
+        bandwidth.record_download(total_byte_count, now)
+    assert bandwidth.download_rate == pytest.approx(100_000_000)
+
+
+@pytest.mark.parametrize(("early_chunk_count", "expected_rate"), [(0, 1000), (70, None)])
+def test_upload_is_measured_only_if_most_of_it_follows_the_signature(early_chunk_count, expected_rate):
+    bandwidth = BandwidthEstimator(2**26)
+    bandwidth.record_probe(5000)
+    upload = Upload(b"site", 100, bandwidth)
+    upload.set_owners(dict.fromkeys(range(100), b"owner"))
+    upload.record_sent_chunks([*range(early_chunk_count)], b"owner", 1000 * early_chunk_count, 0.0)
+    upload.start_measurement()
+    for index in range(early_chunk_count, 100):
+        upload.record_sent_chunks([index], b"owner", 1000, float(index))
+    assert bandwidth.upload_rate == expected_rate

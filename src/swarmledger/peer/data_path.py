@@ -187,6 +187,7 @@ class DataPath:
             aggregation = MaskedAggregation(self._history, self._detector, inputs, services)
         else:
             aggregation = PlainAggregation(state, update_bytes, inputs, services)
+        self.bandwidth.update_bytes = aggregation.update_bytes
         return RoundSession(state, aggregation, inputs, services)
 
     def _avoid_busy_relays(self, directive: Directive | None) -> None:

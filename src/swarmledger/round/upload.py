@@ -6,6 +6,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.transfer.bandwidth import BandwidthEstimator, RateMeter
 
 _UNMEASURED_FRACTION = 0.1
+_MIN_MEASURED_FRACTION = 0.5
 
 
 class Upload:
@@ -25,7 +26,11 @@ class Upload:
         return len(self._unsent) / self._chunk_count
 
     def start_measurement(self) -> None:
-        self._meter = RateMeter()
+        """Call at the signature. An upload that has kept up with the trainer was not limited by the link."""
+        if self.remaining_fraction > _MIN_MEASURED_FRACTION:
+            self._meter = RateMeter()
+        else:
+            self._bandwidth.upload_rate = None
 
     def finish_measurement(self) -> None:
         if self._meter is not None and self._meter.started_at is not None:
@@ -36,7 +41,7 @@ class Upload:
         self._unsent = {item for item in owners.items() if item[1] != self._key} - self._sent
         if self._meter is not None:
             # Restart the measurement, because it includes the wait for the replaced owner.
-            self.start_measurement()
+            self._meter = RateMeter()
 
     def record_sent_chunks(self, indices: list[int], recipient: Key, byte_count: int, now: float) -> None:
         self._sent.update(items := [(index, recipient) for index in indices])

@@ -32,8 +32,9 @@ class BandwidthEstimator:
     def __init__(self, model_bytes: int) -> None:
         self.upload_rate: float | None = None
         """The mean rate of the last update's upload, or that of the probe before it."""
-        # TCP releases megabytes at once after a loss, so a sample must be much larger than that.
-        self._sample_bytes = min(max(model_bytes // 10, tuning.MIN_WINDOW_BYTES // 2), tuning.MAX_WINDOW_BYTES)
+        self._model_bytes = model_bytes
+        self.update_bytes = model_bytes
+        """The expected size of an encoded update."""
         self._is_upload_measurable = model_bytes >= tuning.MIN_MEASURABLE_MODEL_BYTES
         self._previous_peak = self._peak = self._capacity = 0.0
         self._provisional_rate: float | None = None
@@ -70,7 +71,7 @@ class BandwidthEstimator:
         byte_count, seconds = total_byte_count - first_byte_count, now - started_at
         if seconds >= tuning.RATE_SAMPLE_SECONDS and byte_count >= tuning.MIN_WINDOW_BYTES // 2:
             self._provisional_rate = byte_count / seconds
-            if byte_count >= self._sample_bytes:
+            if byte_count >= self._get_sample_bytes():
                 self._peak, self._sample_start = max(self._peak, byte_count / seconds), (now, total_byte_count)
 
     def record_idle_link(self) -> None:
@@ -82,3 +83,11 @@ class BandwidthEstimator:
             if self._is_upload_measurable:
                 self._capacity = max(self._peak, tuning.CAPACITY_DECAY * self._capacity)
             self._previous_peak, self._peak = self._peak, 0.0
+
+    def _get_sample_bytes(self) -> int:
+        """TCP releases megabytes at once after a loss, so a sample must be much larger than that.
+
+        A round needs several samples, because its mean rate includes the waits for other sites.
+        """
+        byte_count = min(self._model_bytes // 10, self.update_bytes // 4, tuning.MAX_WINDOW_BYTES)
+        return max(byte_count, tuning.MIN_WINDOW_BYTES // 2)
