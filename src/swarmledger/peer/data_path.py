@@ -159,14 +159,18 @@ class DataPath:
             case SharesRequest() | ReleaseRequest():
                 return await self.session.serve_seeds(source, request, self._detector.timeout_seconds)
             case ModelChunkRequest():
-                return await self._serve_model_chunks(request)
+                return await self._serve_model_chunks(source, request)
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
             case ProbeRequest():
                 return self.probe.serve_request(request)
 
-    async def _serve_model_chunks(self, request: ModelChunkRequest) -> BulkReply:
-        """A catch-up's chunks are not paced, because its window alone limits them."""
+    async def _serve_model_chunks(self, source: Key, request: ModelChunkRequest) -> BulkReply:
+        """A catch-up's chunks are not paced, because its window alone limits them.
+
+        A chunk for another group ranks with the update, because its owner there has yet to send it to that group.
+        """
+        members = self._history.state.members
         pacer = self._services.pacer
         chunk_count = self._layout.chunk_count
         if request.is_backfill:
@@ -174,9 +178,10 @@ class DataPath:
         reply = await self._services.differences.serve_chunks(request)
         if request.is_backfill or not request.merge_id:
             return reply
-        position = request.indices[0] + int(tuning.GATHER_LAG_FRACTION * chunk_count)
+        is_own_group = members.get_group_index(source) == members.get_group_index(self._links.key)
+        position = request.indices[0] + (int(tuning.GATHER_LAG_FRACTION * chunk_count) if is_own_group else 0)
         expected_bytes = len(request.indices) * self.session.update_bytes // chunk_count
-        return await pacer.pace_reply(reply, compute_rank(position, self._history.state.members), expected_bytes)
+        return await pacer.pace_reply(reply, compute_rank(position, members), expected_bytes)
 
     def _create_session(self, update_bytes: int | None) -> RoundSession:
         state = self._history.state

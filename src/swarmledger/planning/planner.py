@@ -180,6 +180,7 @@ class Planner:
         if self.plan.updates != sealed:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
             self._frozen_until = self._draft.now + min(self._detector.heartbeat_seconds, tuning.MAX_HEARTBEAT_SECONDS)
+            self._failure_reported_at = math.inf
         self._stalls.check_merge(sum(progress.processed_chunk_count for progress in progresses.values()))
 
     def _report_stall(self) -> None:

@@ -82,6 +82,12 @@ class _Sender:
     is_late: bool = False
 
 
+def _find_majority_keys(members: MemberSet, report_counts: Mapping[int, int]) -> set[Key]:
+    """Return the members that have as many reports as a majority of a group has members."""
+    group_size = max(2, len(members) // members.group_count)
+    return {members.keys[index] for index, count in report_counts.items() if 2 * count > group_size}
+
+
 class FailureDetector:
     """`online` is `observations` without `suspected_keys`. Both include this peer, learners and leavers."""
 
@@ -182,7 +188,8 @@ class FailureDetector:
                 self._record_report_change()
             return False
         if previous is not None:
-            is_silence_reported = self.silent_members and previous.status.silent_members != status.silent_members
+            awaits_reports = self.silent_members or self.is_failure_unconfirmed
+            is_silence_reported = awaits_reports and previous.status.silent_members != status.silent_members
             if is_silence_reported or previous.status.disconnected_members != status.disconnected_members:
                 self._schedule_silence_review(now)
         self._record_change(key)
@@ -273,10 +280,10 @@ class FailureDetector:
         # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
         group_size = max(2, len(members) // members.group_count)
         confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}
-        disconnected_keys = {
-            members.keys[index] for index, count in disconnection_counts.items() if 2 * count > group_size
-        }
-        confirmed_keys |= disconnected_keys & self.observations.keys() - {self.key}
+        confirmed_keys |= _find_majority_keys(members, disconnection_counts) & self.observations.keys() - {self.key}
+        if members.group_count > 1:
+            # Relayed heartbeats have long gaps, and the leader has the most lag, so its own silence would come last.
+            confirmed_keys |= _find_majority_keys(members, report_counts) & set(overdue_keys) - links.keys()
         unconfirmed_keys = {members.keys[index] for index, count in all_counts.items() if count > 1} - confirmed_keys
         self.is_failure_unconfirmed = members.group_count > 1 and not unconfirmed_keys.isdisjoint(self.online)
         # A lag that exceeds a tick is sampled in every tick, so that the timeouts follow it.

@@ -9,6 +9,7 @@ from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.state import StudyState
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.phases import log_phase
@@ -23,6 +24,11 @@ from swarmledger.transfer.scheduler import Priority
 
 ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
 """Takes a chunk index, that chunk of each input, and that chunk of the base model."""
+
+
+def estimate_sum_bytes(layout: ModelLayout) -> int:
+    """Return the size of one chunk's partial sum, which has a float64 for each float32."""
+    return 2 * layout.chunk_size
 
 
 class Arithmetic(Protocol):
@@ -77,7 +83,7 @@ class Merge:
         self.summed_chunks[:] = assignment.owned_chunks
         self._combined_chunks[:] = assignment.combined_chunks
         difference = self.difference
-        sum_bytes = 2 * self._store.files.layout.chunk_size
+        sum_bytes = estimate_sum_bytes(self._store.files.layout)
         self.fetch_specs = {
             sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._inputs.get_chunks(sum_id), sources, sum_bytes)
             for index, sum_id in self.sum_ids.items()

@@ -26,7 +26,7 @@ from swarmledger.round.assignment import Assignment
 from swarmledger.round.differences import Difference
 from swarmledger.round.gather import Gather
 from swarmledger.round.inputs import FetchSpec, Inputs
-from swarmledger.round.merge import Merge
+from swarmledger.round.merge import Merge, estimate_sum_bytes
 from swarmledger.round.own_update import OwnUpdate
 from swarmledger.round.progress import describe_merge_progress
 from swarmledger.round.reduce import Reducer
@@ -214,13 +214,17 @@ class RoundSession:
         self._is_prepared = True
         group_size = len(state.members.get_group(state.members.get_group_index(self._key)))
         owned_bytes = self.update_bytes * len(assignment.owned_chunks) // self._chunk_count
+        # An owner stores its own partial sums, and pulls the other groups' for one in `group_count` of its chunks.
+        group_count = state.members.group_count
+        sum_count = len(assignment.owned_chunks) + (group_count - 1) * len(assignment.combined_chunks)
+        sum_bytes = sum_count * estimate_sum_bytes(self._store.files.layout) if group_count > 1 else 0
         # The scratch keeps the quantized chunks of other owners, unless they are in a difference file.
         encoding = self._aggregation.merged_encoding
         keeps_all_chunks = encoding != "lossless" and not self._difference_capacity
         merged_bytes = estimate_update_size(self._store.files.layout, encoding)
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
-            input_bytes=owned_bytes * (group_size - 1),
+            input_bytes=owned_bytes * (group_size - 1) + sum_bytes,
             difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes,
         )
         sizes = self._aggregation.prepare_round(expected_sizes)
