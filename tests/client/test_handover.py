@@ -278,7 +278,7 @@ def test_trainer_that_stops_inside_its_update_blocks_no_other(peer, action):
 import os, sys, time
 from swarmledger import Client
 from swarmledger.client.handover import Channel
-send_block, blocks = Channel._send_block, iter(range(20))
+send_block, blocks = Channel._send_block, iter(range(6))
 Channel._send_block = lambda *arguments: ({action}) if next(blocks, None) is None else send_block(*arguments)
 task = Client(sys.argv[1]).poll_task()
 task.submit({{name: array + 9 for name, array in task.weights.items()}}, 1)

@@ -1,7 +1,7 @@
 """The peer's ends of the channels to trainers on its machine. swarmledger/channels.py has the protocol.
 
 Each channel has its own listening socket, which exists only until the trainer has connected, so that a copy of the
-site directory contains no special file. The peer never maps the ring: it reads a block once, into immutable bytes.
+site directory contains no special file. The peer reads a block of the ring once, into its private memory.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import collections
 import contextlib
 import fcntl
 import hmac
+import mmap
 import os
 import secrets
 import socket
@@ -17,35 +18,42 @@ from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from aiohttp import web
 
 from swarmledger import channels
 from swarmledger.api.handling import create_json_response
 from swarmledger.errors import RequestError
+from swarmledger.files import SECRET_MODE
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
 from swarmledger.round.submit import choose_batch_bytes
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
 _READ_AHEAD_BLOCK_COUNT = 3
+# Each block costs about a millisecond of thread handovers.
+_MIN_SLOT_BYTES = 1024 * 1024
 
 
 class Channel:
-    """Carries one transfer at a time. Its descriptors close with the last reference, which a thread may hold."""
+    """Carries one transfer at a time. Its socket and ring close with the last reference, which a thread may hold."""
 
     def __init__(self, stream: socket.socket, slot_bytes: int) -> None:
         self.is_busy = False
         self._stream = stream
-        self._slot_bytes = slot_bytes
         self._slot_index = 0
         self._remaining_byte_count = 0
         weakref.finalize(self, stream.close)
-        self._ring = os.memfd_create("swarmledger-ring", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-        weakref.finalize(self, os.close, self._ring)
-        os.fchmod(self._ring, 0o600)
-        os.posix_fallocate(self._ring, 0, channels.SLOT_COUNT * slot_bytes)
-        fcntl.fcntl(self._ring, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
-        self._send_descriptor(self._ring)
+        flags = os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING
+        with open(os.memfd_create("swarmledger-ring", flags), "r+b", buffering=0) as file:
+            os.fchmod(file.fileno(), SECRET_MODE)
+            os.posix_fallocate(file.fileno(), 0, channels.SLOT_COUNT * slot_bytes)
+            # Reading a mapping of a truncated file would kill the peer with SIGBUS.
+            fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+            ring = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
+            self._slots = np.frombuffer(ring, np.uint8).reshape(channels.SLOT_COUNT, slot_bytes)
+            self._send_descriptor(file.fileno())
 
     @property
     def is_disconnected(self) -> bool:
@@ -60,13 +68,13 @@ class Channel:
         with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
             self._send_descriptor(file.fileno())
 
-    async def read_blocks(self, byte_count: int) -> AsyncGenerator[bytes, None]:
+    async def read_blocks(self, byte_count: int) -> AsyncGenerator[memoryview, None]:
         """Yield an update of `byte_count` bytes. A thread of its own reads ahead, because it waits for the trainer."""
         self._remaining_byte_count = byte_count
         self._stream.settimeout(BODY_IDLE_TIMEOUT_SECONDS)
         loop = asyncio.get_running_loop()
         reader = ThreadPoolExecutor(1, "handover")
-        reads = collections.deque[asyncio.Future[bytes | None]]()
+        reads = collections.deque[asyncio.Future[memoryview | None]]()
         try:
             while True:
                 while len(reads) < _READ_AHEAD_BLOCK_COUNT:
@@ -81,18 +89,19 @@ class Channel:
         finally:
             reader.shutdown(wait=False, cancel_futures=True)
 
-    def _read_block(self) -> bytes | None:
-        """Return b"" after the last block, and None if the trainer has left, stalled or broken the protocol."""
+    def _read_block(self) -> memoryview | None:
+        """Return an empty block after the last, and None if the trainer has left, stalled or broken the protocol."""
         if self._remaining_byte_count == 0:
-            return b""
+            return memoryview(b"")
         try:
             message = self._stream.recv(channels.BLOCK_LENGTH.size + 1)
             (byte_count,) = (
                 channels.BLOCK_LENGTH.unpack(message) if len(message) == channels.BLOCK_LENGTH.size else (0,)
             )
-            if not 0 < byte_count <= min(self._slot_bytes, self._remaining_byte_count):
+            if not 0 < byte_count <= min(self._slots.shape[1], self._remaining_byte_count):
                 return None
-            block = os.pread(self._ring, byte_count, self._slot_index * self._slot_bytes)
+            # NumPy copies without the GIL.
+            block = self._slots[self._slot_index, :byte_count].copy().data
             self._stream.send(channels.ACKNOWLEDGEMENT)
         except OSError:
             return None
@@ -158,7 +167,7 @@ class ChannelTable:
                 finally:
                     await asyncio.to_thread(path.unlink, missing_ok=True)
             self._remove_unused_channels()
-            self._channels[channel_id] = Channel(stream, choose_batch_bytes(self._peer.layout))
+            self._channels[channel_id] = Channel(stream, _choose_slot_bytes(self._peer.layout))
         except OSError as error:
             if not is_listening.done():
                 is_listening.set_result(error)
@@ -173,6 +182,12 @@ class ChannelTable:
 
 
 CHANNELS = web.AppKey("channels", ChannelTable)
+
+
+def _choose_slot_bytes(layout: ModelLayout) -> int:
+    """Return a multiple of the chunk size."""
+    file_bytes = layout.file_size + -layout.file_size % layout.chunk_size
+    return max(choose_batch_bytes(layout), min(_MIN_SLOT_BYTES, file_bytes))
 
 
 def _create_listener(path: Path) -> socket.socket:

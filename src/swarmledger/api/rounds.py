@@ -15,6 +15,7 @@ from swarmledger.channels import CHANNEL_HEADER, HEADER_DIGEST_HEADER, UPDATE_LE
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT
 from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.schema import Buffer
 from swarmledger.peer import queries
 from swarmledger.peer.submission import get_update_outcome, submit_update
 from swarmledger.round.submit import UpdateRequest
@@ -113,7 +114,7 @@ async def put_update(request: web.Request) -> web.Response:
             return await _submit_update(request, int(length_text), body)
 
 
-async def _submit_update(request: web.Request, content_length: int | None, body: AsyncIterator[bytes]) -> web.Response:
+async def _submit_update(request: web.Request, content_length: int | None, body: AsyncIterator[Buffer]) -> web.Response:
     query = parse_query(request, _UpdateQuery, "invalid_update")
     update = UpdateRequest(
         round=query.round,

@@ -22,7 +22,7 @@ from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.client.retry import logger
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import get_digest, hash_chunk
+from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
 from swarmledger.merge.schema import (
     HEADER_PREFIX_BYTES,
     NUMPY_DTYPES,
@@ -35,7 +35,7 @@ from swarmledger.merge.schema import (
 TRANSFER_TIMEOUT_SECONDS = 120.0
 _BLOCK_BYTES = 2 * 1024 * 1024
 # Small enough to stay in the core's cache between the copy and the digest.
-_COPY_BYTES = 512 * 1024
+_COPY_BYTES = 1024 * 1024
 _MIN_BYTES_PER_THREAD = 4 * 1024 * 1024
 _MAX_THREAD_COUNT = 8
 
@@ -137,8 +137,9 @@ def _copy_chunks(descriptor: int, layout: ModelLayout, manifest: bytes, data: me
         end_index = min(first_index + step, indices.stop)
         block = data[first_index * chunk_size : end_index * chunk_size]
         os.preadv(descriptor, [block], len(layout.header) + first_index * chunk_size)
-        for index in range(first_index, end_index):
-            if hash_chunk(data[index * chunk_size : (index + 1) * chunk_size]) != get_digest(manifest, index):
+        chunks = [block[offset : offset + chunk_size] for offset in range(0, len(block), chunk_size)]
+        for index, digest in enumerate(hash_chunks(chunks), first_index):
+            if digest != get_digest(manifest, index):
                 raise _UnusableFileError(f"chunk {index} has another digest")
 
 

@@ -16,7 +16,7 @@ from swarmledger.masking.earlier_sums import (
     list_rounds_with_base,
     may_have_earlier_sums,
 )
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, SchemaError
+from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_quorum
 from swarmledger.round.submit import Submission, hash_body
@@ -27,7 +27,7 @@ from swarmledger.storage.models import CorruptModelError
 _MAX_CONCURRENT_SUBMISSIONS = 3
 
 
-async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[bytes]) -> bytes:
+async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[Buffer]) -> bytes:
     """Return the SHA-256 of `body` once the update is taken for merging, or raise RequestError."""
     await peer.trainer.record_training()
     started_at = peer.now
@@ -118,7 +118,7 @@ def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:
 
 
 async def _read_update(
-    peer: Peer, submission: Submission, request: UpdateRequest, body: AsyncIterator[bytes]
+    peer: Peer, submission: Submission, request: UpdateRequest, body: AsyncIterator[Buffer]
 ) -> UpdateHeader:
     if (base := peer.store.get_model(request.base_model_hash)) is None:
         raise RequestError("recovering", f"this peer does not hold the model of round {request.round - 1} yet")
@@ -148,7 +148,7 @@ async def _find_merged_update(peer: Peer, round_number: int) -> UpdateHeader | N
     return next((update for update in updates if update.signer == peer.key), None)
 
 
-async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIterator[bytes]) -> bytes | None:
+async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIterator[Buffer]) -> bytes | None:
     """A repeat of a merged update must not be refused, because a refusal promises that it is never merged."""
     merged = await _find_merged_update(peer, request.round)
     expected_fields = request.sample_count, request.base_model_hash
@@ -183,7 +183,7 @@ def _has_same_values(peer: Peer, signed: UpdateHeader, unsigned: UpdateHeader) -
     return signed.manifest_hash == peer.data.compute_listed_hash(signed.round, unsigned.manifest_hash)
 
 
-async def _limit_body(body: AsyncIterator[bytes], max_byte_count: int) -> AsyncIterator[bytes]:
+async def _limit_body(body: AsyncIterator[Buffer], max_byte_count: int) -> AsyncIterator[Buffer]:
     byte_count = 0
     async for data in body:
         byte_count += len(data)

@@ -4,7 +4,6 @@ The owners can pull a chunk as soon as it is encoded. That is safe, because only
 an update is signed only after its last chunk has passed validation.
 """
 
-import asyncio
 import dataclasses
 import functools
 import hashlib
@@ -28,9 +27,6 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 # The batches in flight are then a small part of a small model.
 _MIN_BATCH_COUNT = 32
-_MIN_BATCH_BYTES = 128 * tuning.KIB
-# One job hashes and one waits for it, so that the SHA-256 does not wait for the event loop.
-_MAX_HASH_JOB_COUNT = 2
 
 EncodeChunk = Callable[[int, Buffer, Buffer, int, str], tuple[Buffer, float]]
 """Has the arguments and the result of `Codec.encode_update`."""
@@ -76,34 +72,29 @@ class Submission:
         self._squared_distances: list[float] = []
         self._squared_matrix_distances: list[float] = []
 
-    async def read_update(self, request: UpdateRequest, body: AsyncIterator[bytes], base: StoredModel) -> UpdateHeader:
+    async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         """Return the unsigned header. Raises SchemaError as soon as the stream is found invalid."""
         layout, runtime = self._layout, self._runtime
         header, remainder = await _read_header(body)
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
-        splitter = OrderedConsumer(functools.partial(_split_batch, ChunkSplitter(layout, runs)))
-        hasher = OrderedConsumer(functools.partial(_hash_batch, self._body_hash.update))
-        hash_permits = asyncio.Semaphore(_MAX_HASH_JOB_COUNT)
+        splitter = OrderedConsumer(functools.partial(self._split_batch, ChunkSplitter(layout, runs)))
         batch_bytes = choose_batch_bytes(layout)
 
-        async def hash_batch(job: Callable[[], None]) -> None:
-            if batch_bytes <= tuning.INLINE_WORK_BYTES:
-                return job()
-            async with hash_permits:
-                await runtime.run_blocking(job)
-
-        async def process_batch(batch: list[bytes]) -> None:
-            hashing = asyncio.ensure_future(hash_batch(hasher.create_job(batch)))
+        async def process_batch(batch: list[Buffer]) -> None:
             split_batch = splitter.create_job(batch)
-            await self._store.run_with_models(batch_bytes, lambda: self._encode_chunks(split_batch(), base))
+            await self._store.run_with_models(sum(map(len, batch)), lambda: self._encode_chunks(split_batch(), base))
             self.chunks.changed.notify()
-            await hashing
 
         batches = _read_batches(remainder, body, batch_bytes)
         async for _ in run_pipeline(process_batch(batch) async for batch in batches):
             pass
         return self._create_header(request)
+
+    def _split_batch(self, splitter: ChunkSplitter, batch: list[Buffer]) -> dict[int, Buffer]:
+        """The ordered part of a job. A separate job for the SHA-256 would cost more in thread handovers."""
+        _hash_batch(self._body_hash.update, batch)
+        return dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
 
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The sums of the distances are exact, so their order has no effect."""
@@ -143,7 +134,7 @@ class Submission:
         )
 
 
-async def hash_body(body: AsyncIterator[bytes], runtime: Runtime) -> bytes:
+async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
     """Return the SHA-256 of a request body, which is computed in worker threads."""
     body_hash = hashlib.sha256()
     async for batch in _read_batches(b"", body, tuning.WORK_BATCH_BYTES):
@@ -153,20 +144,16 @@ async def hash_body(body: AsyncIterator[bytes], runtime: Runtime) -> bytes:
 
 def choose_batch_bytes(layout: ModelLayout) -> int:
     """Return the size of one job's input, in whole chunks."""
-    byte_count = min(max(layout.data_size // _MIN_BATCH_COUNT, _MIN_BATCH_BYTES), tuning.WORK_BATCH_BYTES)
+    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, tuning.WORK_BATCH_BYTES)
     return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
-def _split_batch(splitter: ChunkSplitter, batch: list[bytes]) -> dict[int, Buffer]:
-    return dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
-
-
-def _hash_batch(update_hash: Callable[[bytes], None], batch: list[bytes]) -> None:
+def _hash_batch(update_hash: Callable[[Buffer], None], batch: list[Buffer]) -> None:
     for data in batch:
         update_hash(data)
 
 
-async def _read_header(body: AsyncIterator[bytes]) -> tuple[bytes, bytes]:
+async def _read_header(body: AsyncIterator[Buffer]) -> tuple[bytes, bytes]:
     """Return the header with its length prefix, and the bytes that were read past it."""
     received = bytearray()
     async for data in body:
@@ -178,8 +165,11 @@ async def _read_header(body: AsyncIterator[bytes]) -> tuple[bytes, bytes]:
     raise SchemaError(f"the file is truncated: it ends after {len(received)} bytes, inside the safetensors header")
 
 
-async def _read_batches(first_data: bytes, body: AsyncIterator[bytes], batch_bytes: int) -> AsyncIterator[list[bytes]]:
-    batch, byte_count = [first_data], len(first_data)
+async def _read_batches(
+    first_data: bytes, body: AsyncIterator[Buffer], batch_bytes: int
+) -> AsyncIterator[list[Buffer]]:
+    batch: list[Buffer] = [first_data]
+    byte_count = len(first_data)
     async for data in body:
         batch.append(data)
         byte_count += len(data)

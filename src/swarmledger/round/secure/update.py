@@ -53,7 +53,7 @@ class StagedSubmission(Submission):
         self._request: UpdateRequest | None = None
         self._measurements: dict[int, Measurement] = {}
 
-    async def read_update(self, request: UpdateRequest, body: AsyncIterator[bytes], base: StoredModel) -> UpdateHeader:
+    async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         self._request = request
         header = await super().read_update(request, body, base)
         distance = round_up_distance(header.distance)
