@@ -9,9 +9,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.workload import Workload
-from swarmledger.tuning import MIN_WEIGHT_RATE_RATIO
 
 DEFAULT_INTERVAL_SECONDS = 600
+# A peer's limit for owning chunks. It is not imported, because the drivers also run on earlier releases.
+MIN_WEIGHT_RATE_RATIO = 0.2
 _LARGEST_SITE_SHARE = 0.52
 _SAMPLE_COUNT_SPAN = 94
 _MAX_SITES_WITH_OWN_BUFFERS = 64

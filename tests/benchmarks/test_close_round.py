@@ -7,9 +7,15 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks import scenario
+from swarmledger import tuning
 from tests.support.ports import PortReservations
 
 REPOSITORY = Path(__file__).parents[2]
+
+
+def test_scenario_has_the_limit_of_the_peers():
+    assert scenario.MIN_WEIGHT_RATE_RATIO == tuning.MIN_WEIGHT_RATE_RATIO
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="the benchmark reads /proc")

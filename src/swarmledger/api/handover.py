@@ -5,7 +5,6 @@ site directory contains no special file. The peer reads a block of the ring once
 """
 
 import asyncio
-import collections
 import contextlib
 import fcntl
 import hmac
@@ -13,9 +12,9 @@ import mmap
 import os
 import secrets
 import socket
+import struct
 import weakref
-from collections.abc import AsyncGenerator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -31,8 +30,7 @@ from swarmledger.round.submit import choose_batch_bytes
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
-_READ_AHEAD_BLOCK_COUNT = 3
-# Each block costs about a millisecond of thread handovers.
+# Each block costs several thread handovers.
 _MIN_SLOT_BYTES = 1024 * 1024
 
 
@@ -41,9 +39,9 @@ class Channel:
 
     def __init__(self, stream: socket.socket, slot_bytes: int) -> None:
         self.is_busy = False
+        self.slot_bytes = slot_bytes
         self._stream = stream
         self._slot_index = 0
-        self._remaining_byte_count = 0
         weakref.finalize(self, stream.close)
         flags = os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING
         with open(os.memfd_create("swarmledger-ring", flags), "r+b", buffering=0) as file:
@@ -68,46 +66,18 @@ class Channel:
         with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
             self._send_descriptor(file.fileno())
 
-    async def read_blocks(self, byte_count: int) -> AsyncGenerator[memoryview, None]:
-        """Yield an update of `byte_count` bytes. A thread of its own reads ahead, because it waits for the trainer."""
-        self._remaining_byte_count = byte_count
-        self._stream.settimeout(BODY_IDLE_TIMEOUT_SECONDS)
-        loop = asyncio.get_running_loop()
-        reader = ThreadPoolExecutor(1, "handover")
-        reads = collections.deque[asyncio.Future[memoryview | None]]()
-        try:
-            while True:
-                while len(reads) < _READ_AHEAD_BLOCK_COUNT:
-                    reads.append(loop.run_in_executor(reader, self._read_block))
-                if (block := await reads.popleft()) is None:
-                    raise RequestError("upload_interrupted", "the update in shared memory ended early or stalled")
-                yield block
-                byte_count -= len(block)
-                if byte_count == 0:
-                    await asyncio.gather(*reads)
-                    return
-        finally:
-            reader.shutdown(wait=False, cancel_futures=True)
-
-    def _read_block(self) -> memoryview | None:
-        """Return an empty block after the last, and None if the trainer has left, stalled or broken the protocol."""
-        if self._remaining_byte_count == 0:
-            return memoryview(b"")
-        try:
-            message = self._stream.recv(channels.BLOCK_LENGTH.size + 1)
-            (byte_count,) = (
-                channels.BLOCK_LENGTH.unpack(message) if len(message) == channels.BLOCK_LENGTH.size else (0,)
-            )
-            if not 0 < byte_count <= min(self._slots.shape[1], self._remaining_byte_count):
-                return None
-            # NumPy copies without the GIL.
-            block = self._slots[self._slot_index, :byte_count].copy().data
-            self._stream.send(channels.ACKNOWLEDGEMENT)
-        except OSError:
-            return None
-        self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
-        self._remaining_byte_count -= byte_count
-        return block
+    def read_block(self, max_byte_count: int) -> memoryview:
+        """Wait for the trainer's next block, and return a private copy of it. Call this in a thread."""
+        with contextlib.suppress(OSError, struct.error):
+            self._stream.settimeout(BODY_IDLE_TIMEOUT_SECONDS)
+            (byte_count,) = channels.BLOCK_LENGTH.unpack(self._stream.recv(channels.BLOCK_LENGTH.size + 1))
+            if 0 < byte_count <= min(self.slot_bytes, max_byte_count):
+                # NumPy copies without the GIL.
+                block = self._slots[self._slot_index, :byte_count].copy()
+                self._stream.send(channels.ACKNOWLEDGEMENT)
+                self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
+                return block.data
+        raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:
         self._stream.setblocking(False)

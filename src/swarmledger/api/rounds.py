@@ -11,6 +11,7 @@ from aiohttp import web
 
 from swarmledger.api.handling import PEER, create_json_response, parse_query
 from swarmledger.api.handover import BODY_IDLE_TIMEOUT_SECONDS, CHANNELS
+from swarmledger.api.shared_body import SharedBody
 from swarmledger.channels import CHANNEL_HEADER, HEADER_DIGEST_HEADER, UPDATE_LENGTH_HEADER
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT
@@ -110,8 +111,7 @@ async def put_update(request: web.Request) -> web.Response:
         length_text = request.headers.get(UPDATE_LENGTH_HEADER, "")
         if not re.fullmatch(r"[1-9][0-9]{0,17}", length_text):
             raise RequestError("bad_request", f"the {UPDATE_LENGTH_HEADER} header must be a positive integer")
-        async with contextlib.aclosing(channel.read_blocks(int(length_text))) as body:
-            return await _submit_update(request, int(length_text), body)
+        return await _submit_update(request, int(length_text), SharedBody(channel, int(length_text)))
 
 
 async def _submit_update(request: web.Request, content_length: int | None, body: AsyncIterator[Buffer]) -> web.Response:

@@ -120,11 +120,11 @@ class ModelStore:
 
     async def run_with_models(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
         """Run chunk work that reads stored models, and invalidate a model that it finds corrupt."""
-        with self._invalidate_on_corruption():
+        with self.invalidate_on_corruption():
             return await self._context.runtime.run_compute(byte_count, function)
 
     async def read_chunks(self, model: StoredModel, first_index: int, count: int) -> bytes:
-        with self._invalidate_on_corruption():
+        with self.invalidate_on_corruption():
             return await self._context.runtime.run_blocking(lambda: model.read_chunks(first_index, count))
 
     async def install_model(
@@ -362,7 +362,7 @@ class ModelStore:
     async def _copy_model(self, model: StoredModel, name: str) -> StoredModel:
         """Return `model` in the partial file `name`."""
         content = await self._context.runtime.run_blocking(lambda: self.files.open_partial(name))
-        with self._invalidate_on_corruption():
+        with self.invalidate_on_corruption():
             await write_back_file(content, self._context.runtime, model)
         return model._replace(content=content)
 
@@ -380,7 +380,7 @@ class ModelStore:
 
     async def _verify_file(self, model_hash: bytes) -> StoredModel:
         try:
-            with self._invalidate_on_corruption():
+            with self.invalidate_on_corruption():
                 model = await self._context.runtime.run_blocking(lambda: self.files.open_model(model_hash))
             if model_hash in self.held and not (model.content.is_view and model_hash in self._open_models):
                 self._add_open_model(model)
@@ -405,7 +405,7 @@ class ModelStore:
         self._context.on_change()
 
     @contextlib.contextmanager
-    def _invalidate_on_corruption(self) -> Iterator[None]:
+    def invalidate_on_corruption(self) -> Iterator[None]:
         try:
             yield
         except CorruptModelError as error:

@@ -4,6 +4,7 @@ The owners can pull a chunk as soon as it is encoded. That is safe, because only
 an update is signed only after its last chunk has passed validation.
 """
 
+import abc
 import dataclasses
 import functools
 import hashlib
@@ -30,6 +31,21 @@ _MIN_BATCH_COUNT = 32
 
 EncodeChunk = Callable[[int, Buffer, Buffer, int, str], tuple[Buffer, float]]
 """Has the arguments and the result of `Codec.encode_update`."""
+SplitBatch = Callable[[list[Buffer]], dict[int, Buffer]]
+EncodeChunks = Callable[[dict[int, Buffer]], None]
+
+
+class ThreadedBody(AsyncIterator[Buffer]):
+    """An update of a known length whose blocks threads can obtain by themselves, without the event loop."""
+
+    @abc.abstractmethod
+    async def process_blocks(
+        self, first_data: bytes, split_batch: SplitBatch, encode_chunks: EncodeChunks, on_progress: Callable[[], None]
+    ) -> None:
+        """Pass `first_data` and the remaining blocks to `split_batch` in order, and each result to `encode_chunks`.
+
+        `on_progress` runs on the event loop after each of them. However this ends, no call is running afterwards.
+        """
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,7 +63,7 @@ class UpdateRequest:
 
 
 class Submission:
-    """One update, from any source of immutable blocks. Only its SHA-256 and its splitting into chunks are ordered."""
+    """One update, from HTTP or shared memory. Only its SHA-256 and its splitting into chunks are ordered."""
 
     def __init__(
         self,
@@ -78,18 +94,29 @@ class Submission:
         header, remainder = await _read_header(body)
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
-        splitter = OrderedConsumer(functools.partial(self._split_batch, ChunkSplitter(layout, runs)))
-        batch_bytes = choose_batch_bytes(layout)
+        split_batch = functools.partial(self._split_batch, ChunkSplitter(layout, runs))
+        encode_chunks = functools.partial(self._encode_chunks, base=base)
+        if isinstance(body, ThreadedBody):
+            with self._store.invalidate_on_corruption():
+                await body.process_blocks(remainder, split_batch, encode_chunks, self.chunks.changed.notify)
+        else:
+            await self._process_stream(
+                _read_batches(remainder, body, choose_batch_bytes(layout)), split_batch, encode_chunks
+            )
+        return self._create_header(request)
+
+    async def _process_stream(
+        self, batches: AsyncIterator[list[Buffer]], split_batch: SplitBatch, encode_chunks: EncodeChunks
+    ) -> None:
+        splitter = OrderedConsumer(split_batch)
 
         async def process_batch(batch: list[Buffer]) -> None:
-            split_batch = splitter.create_job(batch)
-            await self._store.run_with_models(sum(map(len, batch)), lambda: self._encode_chunks(split_batch(), base))
+            split_next_batch = splitter.create_job(batch)
+            await self._store.run_with_models(sum(map(len, batch)), lambda: encode_chunks(split_next_batch()))
             self.chunks.changed.notify()
 
-        batches = _read_batches(remainder, body, batch_bytes)
         async for _ in run_pipeline(process_batch(batch) async for batch in batches):
             pass
-        return self._create_header(request)
 
     def _split_batch(self, splitter: ChunkSplitter, batch: list[Buffer]) -> dict[int, Buffer]:
         """The ordered part of a job. A separate job for the SHA-256 would cost more in thread handovers."""
