@@ -35,6 +35,8 @@ GOSSIP_RECORDS_PER_SECOND = 200
 GRACE_INTERVALS = 1 / 20
 MAX_GRACE_INTERVALS = 1 / 2
 MIN_GRACE_SECONDS = 1.0
+# A slow machine's rate. It stands in for a measurement until a site has submitted once.
+ASSUMED_SUBMIT_BYTES_PER_SECOND = 256 * MIB
 # A sealed upload gets a grace period of at least this many failure timeouts, because its reports are that old.
 MIN_GRACE_TIMEOUTS = 1 / 2
 # This part of a group owns chunks however slow its links are, so that no link carries more than four shares.

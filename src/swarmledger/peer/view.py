@@ -11,14 +11,13 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.deadlines import get_margin_seconds
+from swarmledger.protocol.deadlines import compute_lead_seconds
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.replica.round_clock import RoundTimes
 from swarmledger.transport.dialer import DialState
 from swarmledger.transport.links import Link
-from swarmledger.tuning import ESTIMATE_MARGIN
 
 
 class CatchUpProgress(NamedTuple):
@@ -179,11 +178,9 @@ def get_training_seconds(peer: Peer) -> float | None:
     data, state = peer.data, peer.history.state
     if not state.is_training or peer.key not in state.members:
         return None
-    margin_seconds = get_margin_seconds(state.settings) + peer.links.round_trip_seconds
-    delivery_seconds = data.submit_seconds + ESTIMATE_MARGIN * data.bandwidth.estimate_upload_seconds(
-        data.session.update_bytes
-    )
-    return max(0.0, peer.replica.clock.deadline - peer.now - delivery_seconds - margin_seconds)
+    upload_seconds = data.bandwidth.estimate_upload_seconds(data.session.update_bytes)
+    lead_seconds = compute_lead_seconds(state.settings, peer.layout.data_size, data.submit_seconds, upload_seconds)
+    return max(0.0, peer.replica.clock.deadline - peer.now - lead_seconds - peer.links.round_trip_seconds)
 
 
 def _describe_catch_up(peer: Peer) -> CatchUpProgress | None:

@@ -12,6 +12,17 @@ def get_margin_seconds(settings: StudySettings) -> float:
     return min(_MARGIN_INTERVALS * settings.round_interval_seconds, _MAX_MARGIN_SECONDS)
 
 
+def compute_lead_seconds(
+    settings: StudySettings, model_bytes: int, submit_seconds: float, upload_seconds: float
+) -> float:
+    """Return how long before the deadline a trainer has to submit. `submit_seconds` is 0 before its first update.
+
+    The owners pull each chunk as soon as it is encoded, so the upload overlaps the submission.
+    """
+    submit_seconds = submit_seconds or model_bytes / tuning.ASSUMED_SUBMIT_BYTES_PER_SECOND
+    return get_margin_seconds(settings) + max(submit_seconds, tuning.ESTIMATE_MARGIN * upload_seconds)
+
+
 def get_grace_seconds(settings: StudySettings) -> float:
     """Return how long past the deadline the leader waits for an upload that is under way."""
     interval_seconds = settings.round_interval_seconds

@@ -1,0 +1,17 @@
+import pytest
+
+from swarmledger.ledger.settings import StudySettings
+from swarmledger.protocol.deadlines import compute_lead_seconds
+
+
+@pytest.mark.parametrize(
+    ("submit_seconds", "upload_seconds", "expected_seconds"),
+    [
+        pytest.param(1.5, 20.0, 24.0, id="slow link hides the submission"),
+        pytest.param(1.5, 0.5, 3.5, id="submission hides a fast link"),
+        pytest.param(0.0, 0.5, 6.0, id="first submission is assumed to be slow"),
+    ],
+)
+def test_lead_is_the_margin_and_the_longer_of_submission_and_upload(submit_seconds, upload_seconds, expected_seconds):
+    settings = StudySettings(round_interval_seconds=600.0)
+    assert compute_lead_seconds(settings, 2**30, submit_seconds, upload_seconds) == pytest.approx(expected_seconds)
