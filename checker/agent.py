@@ -140,6 +140,9 @@ class Agent:
             elif event["type"] == "status" and event["voting"]:
                 sites[event["site"]].has_lost_disk = False
         await self.machine.inspect_disks(started_sites)
+        # `export` shows that a model which `inspect` lists, perhaps as a difference, has the entry's bytes.
+        intact_sites = [site for site in self.machine.sites if site in started_sites and not site.has_lost_disk]
+        await asyncio.gather(*map(self.machine.export_model, intact_sites[:VERIFIED_SITE_COUNT]))
         if not find_markers(self.machine.state_directory):
             for site in started_sites:
                 site.has_lost_disk = True

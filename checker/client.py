@@ -15,14 +15,19 @@ import aiohttp
 from checker.history import get_time
 from checker.machine import HASH_PREFIX_LENGTH, Machine, digest_json
 from checker.site import Site
-from checker.workload import FIRST_OUTLIER_SEED, RANKED_METRIC, compute_model_score, hash_bytes
+from checker.trainer import NO_ANSWER, LibraryTrainer
+from checker.workload import CHANGED_TENSORS, FIRST_OUTLIER_SEED, RANKED_METRIC, compute_model_score, encode_body, hash_bytes
 from harness.blinded_hash import blind_update_hash
 
 BAD_SUBMISSION_KINDS = (
     *("stale", "wrong_base", "future", "zero_samples", "wrong_token"),
     *("non_finite", "wrong_shape", "missing_tensor", "truncated"),
 )
-NO_ANSWER = 0
+# `Client` refuses the other kinds itself, or cannot express them.
+LIBRARY_SUBMISSION_KINDS = ("valid", "stale", "non_finite")
+LIBRARY_FRACTION = 0.5
+# In an idle round, at most this many sites change a matrix, which is just above the default of `min_updates`.
+MAX_IDLE_ROUND_TRAINER_COUNT = 4
 # One in this many accepted updates is sent twice.
 REPEAT_PERIOD = 20
 EVALUATIONS_PER_ROUND = 3
@@ -39,6 +44,7 @@ class SiteClient:
         self.token = (site.path / "api.token").read_text().strip()
         self.random = random.Random(f"{self.settings.seed}/{site.index}/{len(machine.recorder.previous_events)}")
         self.poll_seconds = min(self.settings.interval_seconds / 8, 1)
+        self.trainer = LibraryTrainer(site, self.record)
         # Site sizes span two orders of magnitude.
         self.sample_count = int(20 * 100 ** random.Random(f"{self.settings.seed}/{site.index}").random())
 
@@ -150,14 +156,28 @@ class SiteClient:
             return None
         return float(round(status["time"] + status["seconds_left"] - get_time(), 3))
 
+    def choose_content(self, round_number: int) -> str:
+        """Some trainers change no matrix. All machines select the same idle rounds, in which hardly any does."""
+        generator = random.Random(f"{self.settings.seed}/idle/{round_number}")
+        if generator.random() < self.settings.bad_submission_fraction / 3:
+            indices = range(self.settings.peer_count)
+            trainer_count = generator.randint(0, min(len(indices), MAX_IDLE_ROUND_TRAINER_COUNT))
+            is_idle = self.site.index not in generator.sample(indices, trainer_count)
+        else:
+            is_idle = self.random.random() < self.settings.bad_submission_fraction / 6
+        return self.random.choice(list(CHANGED_TENSORS)) if is_idle else "trained"
+
     async def train_round(self, round_number: int) -> None:
+        content = self.choose_content(round_number)
+        if content != "trained" or self.random.random() < LIBRARY_FRACTION:
+            await self.trainer.fetch_task()
         is_straggler = self.random.random() < self.settings.straggler_fraction
         delay_fraction = self.random.uniform(0.7, 1.5) if is_straggler else self.random.uniform(0, 0.4)
         await asyncio.sleep(delay_fraction * self.settings.interval_seconds)
         if self.random.random() < self.settings.bad_submission_fraction:
             await self.submit_update(round_number, self.random.choice(BAD_SUBMISSION_KINDS))
         outcome_path = f"/rounds/{round_number}/update"
-        status_code = await self.submit_update(round_number)
+        status_code = await self.submit_update(round_number, content=content)
         if status_code == 202 and self.random.random() < self.settings.bad_submission_fraction / 3:
             await self.submit_update(round_number)
         retry_time = get_time() + self.settings.interval_seconds / 2
@@ -165,7 +185,7 @@ class SiteClient:
             await asyncio.sleep(self.poll_seconds / 4)
             if get_time() > retry_time and self.site.reported_round < round_number:
                 if (await self.send_request(outcome_path))[0] in (404, 503):
-                    await self.submit_update(round_number)
+                    await self.submit_update(round_number, content=content)
                 retry_time = get_time() + self.settings.interval_seconds / 2
         status_code, body = await self.send_request(outcome_path)
         if status_code == 200:
@@ -203,7 +223,7 @@ class SiteClient:
         if (await self.send_request(f"/rounds/{round_number}/evaluation", body))[0] == 200:
             self.record("evaluation", round=round_number, score=[self.site.name, metric, value, sample_count])
 
-    async def submit_update(self, round_number: int, kind: str = "valid") -> int:
+    async def submit_update(self, round_number: int, kind: str = "valid", content: str = "trained") -> int:
         model_hashes = self.machine.model_hashes
         base_hash = model_hashes.get(round_number - 1)
         if kind == "stale":
@@ -217,10 +237,16 @@ class SiteClient:
             return NO_ANSWER
         sample_count = 0 if kind == "zero_samples" else self.sample_count + self.random.randrange(10)
         update_seed = self.random.getrandbits(48)
-        if kind == "valid" and self.random.random() < self.settings.bad_submission_fraction / 3:
+        current_task = self.trainer.find_current_task(round_number)
+        base_model = current_task.weights if current_task else {}
+        content = content if base_model else "trained"
+        may_diverge = (kind, content) == ("valid", "trained")
+        if may_diverge and self.random.random() < self.settings.bad_submission_fraction / 3:
             update_seed += FIRST_OUTLIER_SEED
         async with self.machine.transfer_semaphore:
-            body = await asyncio.to_thread(self.machine.workload.encode_update, update_seed, kind)
+            generate_update = self.machine.workload.generate_update
+            tensors = await asyncio.to_thread(generate_update, update_seed, kind, content, base_model)
+            body = await asyncio.to_thread(encode_body, tensors, kind)
             full_hash = await asyncio.to_thread(hash_bytes, body)
         update_hash = full_hash[:HASH_PREFIX_LENGTH]
         blinded_hash = blind_update_hash(self.site.private_key, round_number, bytes.fromhex(full_hash))
@@ -228,6 +254,7 @@ class SiteClient:
             "submit",
             round=round_number,
             kind=kind,
+            content=content,
             base_model_hash=base_hash[:HASH_PREFIX_LENGTH],
             sample_count=sample_count,
             seed=update_seed,
@@ -235,15 +262,21 @@ class SiteClient:
             blinded_hash=blinded_hash.hex()[:HASH_PREFIX_LENGTH],
         )
         path = f"/rounds/{round_number}/update?base_model_hash={base_hash}&sample_count={sample_count}"
-        status_code, content = await self.send_request(path, body, "0" * 64 if kind == "wrong_token" else None)
+        if kind in LIBRARY_SUBMISSION_KINDS and (task := self.trainer.tasks.get(round_number)):
+            status_code, answer = await self.trainer.submit_update(task, tensors, sample_count)
+        else:
+            status_code, answer = await self.put_update(path, body, "0" * 64 if kind == "wrong_token" else None)
         if status_code not in (NO_ANSWER, 500):
-            answer = json.loads(content)
             fields = {"status": status_code, "error": answer.get("error")}
             self.record("answer", update_hash=update_hash, seconds_left=self.get_seconds_left(round_number), **fields)
             if status_code == 202 and not answer["update_hash"].startswith(update_hash):
                 self.record("error", message=f"update {update_hash} was acknowledged as {answer['update_hash']}")
         if status_code == 202 and update_seed % REPEAT_PERIOD == 0:
-            repeat_status_code, content = await self.send_request(path, body)
+            repeat_status_code, answer = await self.put_update(path, body)
             if repeat_status_code not in (NO_ANSWER, 500):
-                self.record("repeat", update_hash=update_hash, error=json.loads(content).get("error"))
+                self.record("repeat", update_hash=update_hash, error=answer.get("error"))
         return status_code
+
+    async def put_update(self, path: str, body: bytes, token: str | None = None) -> tuple[int, dict[str, Any]]:
+        status_code, response_body = await self.send_request(path, body, token)
+        return status_code, {} if status_code in (NO_ANSWER, 500) else json.loads(response_body)

@@ -93,6 +93,18 @@ def corrupt_model(data_directory: Path, model_hash: str, offset_fraction: float)
         os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1]), offset)
 
 
+def delete_models(data_directory: Path, _backup_directory: Path) -> None:
+    """An operator frees disk space, and keeps the database."""
+    for path in data_directory.glob("models/*"):
+        path.unlink()
+
+
+def delete_write_ahead_log(data_directory: Path, _backup_directory: Path) -> None:
+    """An operator takes the database's log for a temporary file. It may hold any number of votes."""
+    for path in data_directory.glob("*-wal"):
+        path.unlink()
+
+
 OPERATIONS: dict[str, Callable[[Path, Path], None]] = {
     "wipe": wipe_directory,
     "restore": restore_backup,
@@ -102,4 +114,8 @@ OPERATIONS: dict[str, Callable[[Path, Path], None]] = {
     "clone": install_clone,
     "original": install_original,
     "corrupt": corrupt_files,
+    "delete_models": delete_models,
+    "delete_log": delete_write_ahead_log,
 }
+# After these operations a peer may still have every vote.
+VOTE_PRESERVING_KINDS = ("delete_models", "delete_log")

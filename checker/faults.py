@@ -29,6 +29,7 @@ from swarmledger.errors import SwarmLedgerError
 PROCESS_SCENARIOS = (
     *("kill", "terminate", "pause", "kill_leader", "pause_leader"),
     *("wipe", "restore", "snapshot", "clone", "corrupt", "corrupt_model", "reboot"),
+    *("delete_models", "delete_log"),
 )
 # These need all members on this machine.
 STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint")
@@ -45,6 +46,8 @@ DISK_LOSS_KINDS = {
     "clone": "original",
     "corrupt": "corrupt",
     "reboot": "reboot",
+    "delete_models": "delete_models",
+    "delete_log": "delete_log",
     "rollback": "rollback",
     "rollback_reboot": "rollback_reboot",
 }
@@ -290,6 +293,12 @@ class FaultInjector:
 
     async def inject_corrupt(self) -> None:
         await self.replace_disks(await self.choose_disk_losses(self.choose_minority()), "corrupt")
+
+    async def inject_delete_models(self) -> None:
+        await self.replace_disks(await self.choose_disk_losses(self.choose_minority()), "delete_models")
+
+    async def inject_delete_log(self) -> None:
+        await self.replace_disks(await self.choose_disk_losses(self.choose_minority()), "delete_log")
 
     async def inject_corrupt_model(self) -> None:
         await asyncio.gather(*map(self.corrupt_newest_model, self.choose_minority()))

@@ -4,6 +4,7 @@ The float64 tensor exposes the order of summation, and the 16-bit tensors expose
 dtype has a matrix, which `int8`, `int4` and `int2` quantize; `encoder.bias` stays exact.
 """
 
+import functools
 import hashlib
 from typing import Any
 
@@ -22,6 +23,8 @@ FIRST_OUTLIER_SEED = 2**48
 """Updates from this seed on are those of a diverged trainer."""
 _OUTLIER_SCALE = 1e6
 RANKED_METRIC = "score"
+CHANGED_TENSORS = {"vectors": ("encoder.bias", "batch_count"), "counter": ("batch_count",)}
+"""What an update changes if its content is not `trained`. The counter gives each such body its own hash."""
 
 
 class Workload:
@@ -49,9 +52,11 @@ class Workload:
             "mask": generator.random(33) < 0.05,
         }
 
-    def encode_update(self, update_seed: int, kind: str = "valid") -> bytes:
-        """Return the request body. A `kind` that names a defect of the body has that defect."""
+    def generate_update(self, update_seed: int, kind: str, content: str, base_model: Tensors) -> Tensors:
+        """A `kind` that names a defect of the tensors has that defect."""
         tensors = self.generate_tensors(update_seed)
+        if content != "trained":
+            tensors = base_model | {name: tensors[name] for name in CHANGED_TENSORS[content]}
         if kind == "non_finite":
             matrix = tensors["decoder.weight"]
             matrix.flat[update_seed % matrix.size] = (np.nan, np.inf)[update_seed % 2]
@@ -59,18 +64,25 @@ class Workload:
             tensors["float64"] = tensors["float64"].reshape(11, 7)
         elif kind == "missing_tensor":
             del tensors["mask"]
-        body = safetensors.numpy.save(tensors)
-        return body[:-5] if kind == "truncated" else body
+        return tensors
+
+    def encode_update(self, update_seed: int) -> bytes:
+        return encode_body(self.generate_tensors(update_seed))
 
 
 class LazyUpdate(Tensors):
     """Regenerates a tensor at each access, so that a merge of 1,000 updates holds one at a time."""
 
-    def __init__(self, workload: Workload, update_seed: int) -> None:
-        self._workload, self._update_seed = workload, update_seed
+    def __init__(self, workload: Workload, update_seed: int, content: str, base_model: Tensors) -> None:
+        self._generate = functools.partial(workload.generate_update, update_seed, "valid", content, base_model)
 
     def __missing__(self, name: str) -> NDArray[Any]:
-        return self._workload.generate_tensors(self._update_seed)[name]
+        return self._generate()[name]
+
+
+def encode_body(tensors: Tensors, kind: str = "valid") -> bytes:
+    body = safetensors.numpy.save(tensors)
+    return body[:-5] if kind == "truncated" else body
 
 
 def compute_model_score(model_hash: str) -> int:
@@ -83,4 +95,4 @@ def hash_bytes(content: bytes) -> str:
 
 
 def hash_model(tensors: Tensors) -> str:
-    return hash_bytes(safetensors.numpy.save(tensors))
+    return hash_bytes(encode_body(tensors))

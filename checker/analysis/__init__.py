@@ -12,6 +12,7 @@ REQUIRED_COVERAGE = {
     "rounds": 3,
     "rounds reported by several peers": 3,
     "models read": 3,
+    "updates accepted through shared memory": 1,
     "merges recomputed": 2,
     "timely updates": 1,
     "rounds checked on a majority of disks": 1,
@@ -49,6 +50,7 @@ def analyze_events(
     durability.check_votes_after_disk_loss(timeline, report)
     updates.check_answers(timeline, report)
     updates.check_listed_updates(timeline, report)
+    updates.check_contributions(timeline, report)
     updates.check_outliers(timeline, report)
     updates.check_outcomes(timeline, report)
     updates.check_merges(timeline, report, merge_limit, job_count)
@@ -72,6 +74,8 @@ def check_coverage(timeline: Timeline, report: Report) -> None:
         report.coverage[f"disk losses: {event['kind']}"] += 1
     report.coverage["audit bundles verified"] = len(timeline.get_events("audit"))
     report.coverage["starts from a checkpoint"] = len(timeline.get_events("checkpoint"))
+    report.coverage["updates accepted through shared memory"] = len(timeline.get_events("shared_memory"))
+    report.coverage["models read by Client"] = sum("is_from_library" in event for event in timeline.get_events("model"))
     report.coverage["clock steps"] = len(timeline.get_events("clock"))
     report.coverage["rounds led with a wrong clock"] = sum(
         timeline.get_leader_clock_offset(round_number) != 0 for round_number in timeline.entries.keys() - {0}

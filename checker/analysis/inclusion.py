@@ -2,14 +2,14 @@
 
 An update is timely if its peer accepted it while the last status still left training time, and the site was
 undisturbed from the start of the previous round to the commit. Outliers are not expected to be merged, and neither is
-any update of a round that reverts, or in which fewer than `min_updates` timely updates were no outliers.
+any update of a round that reverts, or in which outliers or idle trainers leave fewer than `min_updates` timely updates.
 """
 
 from collections import Counter, defaultdict
 
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
-from checker.analysis.updates import find_revert, index_by_update_hash, list_outliers
+from checker.analysis.updates import find_revert, get_content, get_min_updates, index_by_update_hash, list_outliers
 from checker.history import Event
 from checker.workload import FIRST_OUTLIER_SEED
 
@@ -37,8 +37,10 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
         if not 2 <= round_number < len(timeline.members) - 1:
             continue
         entry = timeline.entries[round_number]
-        min_updates = timeline.studies[round_number].get("min_updates", min(3, len(entry["members"]) // 2 + 1))
-        if not entry["updates"] and (find_revert(entry) or (list_outliers(entry) and len(submissions) < min_updates)):
+        trained_count = sum(get_content(submission) == "trained" for submission in submissions)
+        has_noncontributors = list_outliers(entry) or trained_count < len(submissions)
+        lacks_contributors = has_noncontributors and trained_count < get_min_updates(timeline, entry)
+        if not entry["updates"] and (find_revert(entry) or lacks_contributors):
             continue
         disturbed = timeline.get_disturbed_sites(*timeline.commit_times[round_number - 2 : round_number + 1 : 2])
         merged = {

@@ -29,11 +29,6 @@ def describe_encoding(entry: dict[str, Any]) -> str:
     return "secure aggregation" if entry.get("secure_aggregation") else str(entry["compression"])
 
 
-def reads_base_model(entry: dict[str, Any]) -> bool:
-    """Return whether the floats depend on the previous model. The vote on `mask` always does."""
-    return entry["merge"] == "clipped_mean" or describe_encoding(entry) != "lossless"
-
-
 def list_outliers(entry: dict[str, Any]) -> list[str]:
     return sorted(exclusion["member"] for exclusion in entry["excluded"] if exclusion["reason"] == "outlier")
 
@@ -101,15 +96,44 @@ def check_listed_updates(timeline: Timeline, report: Report) -> None:
         if unexplained_names := set(entry["members"]) - set(names) - excluded_names:
             message = f"round {round_number} has neither an update nor an exclusion of {sorted(unexplained_names)}"
             report.add_violation("silent_exclusion", time, message)
-        default_min_updates = min(3, len(entry["members"]) // 2 + 1)
-        min_updates = timeline.studies[round_number].get("min_updates", default_min_updates)
-        if 0 < len(names) < max(min_updates, MIN_MASKED_UPDATE_COUNT if entry.get("secure_aggregation") else 0):
+        if 0 < len(names) < get_min_updates(timeline, entry):
             report.add_violation("min_updates", time, f"round {round_number} merges only {len(names)} updates")
         for update in entry["updates"]:
             report.coverage["updates merged"] += 1
             update_hash = update["update_hash"][:HASH_PREFIX_LENGTH]
             if defect := find_defect(timeline, entry, update, submissions.get(update_hash), answers.get(update_hash)):
                 report.add_violation("listed_update", time, f"round {round_number} merges {update}, {defect}")
+
+
+def get_content(submission: Event) -> str:
+    return str(submission.get("content", "trained"))
+
+
+def get_min_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
+    min_updates = timeline.studies[entry["round"]].get("min_updates", min(3, len(entry["members"]) // 2 + 1))
+    return int(max(min_updates, MIN_MASKED_UPDATE_COUNT if entry.get("secure_aggregation") else 0))
+
+
+def check_contributions(timeline: Timeline, report: Report) -> None:
+    """The model and each group's masked sum have no contributor or enough, as in docs/secure-aggregation.md."""
+    submissions = index_by_update_hash(timeline, "submit")
+    for round_number in range(1, len(timeline.members) - 1):
+        entry, contents_by_group = timeline.entries[round_number], defaultdict(list)
+        for update in entry["updates"]:
+            submission = submissions.get(update["update_hash"][:HASH_PREFIX_LENGTH], {})
+            contents_by_group[update["group"]].append(get_content(submission))
+        merged_contents = [content for contents in contents_by_group.values() for content in contents]
+        report.coverage["updates merged that change no matrix"] += len(merged_contents) - merged_contents.count("trained")
+        report.coverage["rounds that kept the model for too few updates"] += not merged_contents and any(
+            exclusion["reason"] == "too_few_updates" for exclusion in entry["excluded"]
+        )
+        sums = [(merged_contents, get_min_updates(timeline, entry))]
+        if entry.get("secure_aggregation"):
+            sums += [(contents, MIN_MASKED_UPDATE_COUNT) for contents in contents_by_group.values()]
+        for contents, minimum in sums:
+            if 0 < (contributor_count := contents.count("trained") or contents.count("vectors")) < minimum:
+                message = f"round {round_number} reveals a sum of {contributor_count} contributors; expected {minimum}"
+                report.add_violation("contribution", timeline.commit_times[round_number], message)
 
 
 def find_defect(
@@ -153,7 +177,7 @@ def check_outcomes(timeline: Timeline, report: Report) -> None:
 
 def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, job_count: int) -> None:
     workload = Workload(timeline.settings.seed, timeline.settings.parameter_count)
-    seeds = {event["update_hash"]: event["seed"] for event in timeline.get_events("submit")}
+    submissions = index_by_update_hash(timeline, "submit")
     initial_model = workload.generate_tensors(INITIAL_MODEL_SEED)
 
     def compare_hash(entry: dict[str, Any], expected_hash: str) -> None:
@@ -170,9 +194,17 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
                 "merge", time, f"{message}; the {compression} {rule} of its updates is {expected_hash}"
             )
 
+    def list_submissions(entry: dict[str, Any]) -> list[Event]:
+        return [submissions[update["update_hash"][:HASH_PREFIX_LENGTH]] for update in entry["updates"]]
+
+    def reads_base_model(entry: dict[str, Any]) -> bool:
+        """Return whether the floats depend on the previous model. The vote on `mask` always does."""
+        repeats_base_model = any(get_content(submission) != "trained" for submission in list_submissions(entry))
+        return repeats_base_model or entry["merge"] == "clipped_mean" or describe_encoding(entry) != "lossless"
+
     def recompute_model(entry: dict[str, Any], base_model: Tensors) -> Tensors:
-        update_seeds = [seeds[update["update_hash"][:HASH_PREFIX_LENGTH]] for update in entry["updates"]]
-        return reproduce_model(entry, base_model, [LazyUpdate(workload, seed) for seed in update_seeds])
+        updates = [LazyUpdate(workload, item["seed"], get_content(item), base_model) for item in list_submissions(entry)]
+        return reproduce_model(entry, base_model, updates)
 
     entries, previous_hash, target_hashes = [], hash_model(initial_model), set()
     for round_number in range(len(timeline.members) - 1):
@@ -182,7 +214,7 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
             target_hashes.add(entry["model_hash"])
         elif not entry["updates"]:
             compare_hash(entry, previous_hash)
-        elif all(update["update_hash"][:HASH_PREFIX_LENGTH] in seeds for update in entry["updates"]):
+        elif all(update["update_hash"][:HASH_PREFIX_LENGTH] in submissions for update in entry["updates"]):
             entries.append(entry)
         previous_hash = entry["model_hash"]
     if any(map(reads_base_model, entries)):
