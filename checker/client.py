@@ -16,7 +16,14 @@ from checker.history import get_time
 from checker.machine import HASH_PREFIX_LENGTH, Machine, digest_json
 from checker.site import Site
 from checker.trainer import NO_ANSWER, LibraryTrainer
-from checker.workload import CHANGED_TENSORS, FIRST_OUTLIER_SEED, RANKED_METRIC, compute_model_score, encode_body, hash_bytes
+from checker.workload import (
+    CHANGED_TENSORS,
+    FIRST_OUTLIER_SEED,
+    RANKED_METRIC,
+    compute_model_score,
+    encode_body,
+    hash_bytes,
+)
 from harness.blinded_hash import blind_update_hash
 
 BAD_SUBMISSION_KINDS = (

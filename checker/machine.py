@@ -64,9 +64,10 @@ class Machine:
         self.entry_digests: set[str] = set()
         self.on_new_round: Callable[[Site], None] | None = None
         self.pending_removal_count = 0
-        self.first_round = max(
-            (event["round"] for event in self.recorder.previous_events if event["type"] == "report"), default=0
-        )
+        self.previous_model_hashes: dict[int, str] = {
+            event["round"]: event["model_hash"] for event in self.recorder.previous_events if event["type"] == "report"
+        }
+        self.first_round: int = max(self.previous_model_hashes, default=0)
 
     @property
     def is_paused(self) -> bool:
@@ -191,18 +192,32 @@ class Machine:
             for round_text in re.findall(r"skipped to the checkpoint of round (\d+)", log):
                 self.record("checkpoint", site=site.site_id, round=int(round_text))
 
-    async def verify_disk(self, site: Site) -> None:
-        """Verify the stopped site's disk, then export and audit the model of its last round, if it has that."""
-        model_path, bundle_path = (self.state_directory / f"{site.site_id}.{name}" for name in ("model", "bundle"))
+    async def export_model(self, site: Site) -> tuple[int, Path] | None:
+        """Export the model of the stopped site's last round if it has that, and return the round and the file."""
+        model_path = self.state_directory / f"{site.site_id}.model"
         try:
-            await self.runner.run("verify", site.path)
             disk = await self.runner.run("inspect", site.path)
             round_number = disk["committed_round"]
-            if self.model_hashes.get(round_number) not in disk["model_hashes"]:
-                return
+            model_hash = self.model_hashes.get(round_number) or self.previous_model_hashes.get(round_number)
+            if not model_hash or not any(value.startswith(model_hash) for value in disk["model_hashes"]):
+                return None
+            model_path.unlink(missing_ok=True)
             await self.runner.run("export", site.path, "--round", round_number, "--output", model_path)
-            model_hash = hash_bytes(model_path.read_bytes())[:HASH_PREFIX_LENGTH]
-            self.record("model", site=site.site_id, round=round_number, model_hash=model_hash)
+        except HarnessError as error:
+            self.record("error", site=site.site_id, message=str(error))
+            return None
+        model_hash = hash_bytes(model_path.read_bytes())[:HASH_PREFIX_LENGTH]
+        self.record("export", site=site.site_id, round=round_number, model_hash=model_hash)
+        return round_number, model_path
+
+    async def verify_disk(self, site: Site) -> None:
+        """Verify the stopped site's disk, then export and audit the model of its last round, if it has that."""
+        bundle_path = self.state_directory / f"{site.site_id}.bundle"
+        try:
+            await self.runner.run("verify", site.path)
+            if (export := await self.export_model(site)) is None:
+                return
+            round_number, model_path = export
             await self.runner.run("audit", site.path, "--model", model_path, "--output", bundle_path)
             await self.runner.run("verify", "--bundle", bundle_path, "--model", model_path)
             self.record("audit", site=site.site_id, round=round_number)

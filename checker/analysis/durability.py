@@ -10,6 +10,7 @@ import math
 from checker.analysis.report import Report
 from checker.analysis.scores import compute_best_hashes
 from checker.analysis.timeline import Timeline
+from checker.disks import VOTE_PRESERVING_KINDS
 from checker.history import Event
 from checker.settings import compute_majority
 
@@ -137,6 +138,8 @@ def has_entry(disk: Event, first: Event) -> bool:
 def check_votes_after_disk_loss(timeline: Timeline, report: Report) -> None:
     """A member that lost state is in no certificate until an entry records its new data directory."""
     for loss in timeline.get_events("disk_loss"):
+        if loss["kind"] in VOTE_PRESERVING_KINDS:
+            continue
         site, name = loss["site"], timeline.sites[loss["site"]]["name"]
         statuses = timeline.get_events_between("status", site, loss["time"], math.inf)
         # A power loss before the peer's next start may undo the deletion.

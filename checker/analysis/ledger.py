@@ -21,7 +21,7 @@ def check_agreement(timeline: Timeline, report: Report) -> None:
     report.coverage["rounds"] = len(reporters.keys() - {0})
     report.coverage["rounds reported by several peers"] = sum(len(sites) > 1 for sites in reporters.values())
     report.coverage["reports compared"] = len(timeline.get_events("report"))
-    for event in timeline.get_events("model"):
+    for event in (*timeline.get_events("model"), *timeline.get_events("export")):
         report.coverage["models read"] += 1
         expected_hash = timeline.first_reports.get(event["round"], event)["model_hash"]
         if event["model_hash"] != expected_hash:

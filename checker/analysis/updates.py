@@ -123,7 +123,9 @@ def check_contributions(timeline: Timeline, report: Report) -> None:
             submission = submissions.get(update["update_hash"][:HASH_PREFIX_LENGTH], {})
             contents_by_group[update["group"]].append(get_content(submission))
         merged_contents = [content for contents in contents_by_group.values() for content in contents]
-        report.coverage["updates merged that change no matrix"] += len(merged_contents) - merged_contents.count("trained")
+        report.coverage["updates merged that change no matrix"] += len(merged_contents) - merged_contents.count(
+            "trained"
+        )
         report.coverage["rounds that kept the model for too few updates"] += not merged_contents and any(
             exclusion["reason"] == "too_few_updates" for exclusion in entry["excluded"]
         )
@@ -203,7 +205,9 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
         return repeats_base_model or entry["merge"] == "clipped_mean" or describe_encoding(entry) != "lossless"
 
     def recompute_model(entry: dict[str, Any], base_model: Tensors) -> Tensors:
-        updates = [LazyUpdate(workload, item["seed"], get_content(item), base_model) for item in list_submissions(entry)]
+        updates = [
+            LazyUpdate(workload, item["seed"], get_content(item), base_model) for item in list_submissions(entry)
+        ]
         return reproduce_model(entry, base_model, updates)
 
     entries, previous_hash, target_hashes = [], hash_model(initial_model), set()
