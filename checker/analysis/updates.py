@@ -15,6 +15,8 @@ from harness.reference_ring import reproduce_model
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
+# After repeated updates, as in docs/secure-aggregation.md.
+MAX_WEIGHT_FACTOR = 12
 
 
 def index_by_update_hash(timeline: Timeline, event_type: str) -> dict[str, Event]:
@@ -129,7 +131,9 @@ def check_contributions(timeline: Timeline, report: Report) -> None:
         report.coverage["rounds that kept the model for too few updates"] += not merged_contents and any(
             exclusion["reason"] == "too_few_updates" for exclusion in entry["excluded"]
         )
-        sums = [(merged_contents, get_min_updates(timeline, entry))]
+        min_updates = get_min_updates(timeline, entry)
+        # `check_listed_updates` reports a list that is too short.
+        sums = [(merged_contents, min_updates)] if len(merged_contents) >= min_updates else []
         if entry.get("secure_aggregation"):
             sums += [(contents, MIN_MASKED_UPDATE_COUNT) for contents in contents_by_group.values()]
         for contents, minimum in sums:
@@ -154,6 +158,10 @@ def find_defect(
         return f"which was not trained from {base_hash}"
     if update.get("reported_sample_count", update["sample_count"]) != submission["sample_count"]:
         return f"whose sample_count was {submission['sample_count']}"
+    previous_reasons = {exclusion["reason"] for exclusion in timeline.entries[entry["round"] - 1]["excluded"]}
+    factors = range(1, MAX_WEIGHT_FACTOR + 1) if "repeated_update" in previous_reasons else [1]
+    if update["sample_count"] not in (factor * submission["sample_count"] for factor in factors):
+        return f"whose weight is not justified by its sample_count {submission['sample_count']}"
     return None
 
 

@@ -37,6 +37,7 @@ class History:
         for round_number in range(LAST_ROUND + 1):
             self.add_round(round_number)
         self.add_submission(SITES[0], 1, 999, 125, kind="stale", status=409)
+        self.add("shared_memory", 125, site=SITES[0])
         self.add("finish", 185)
         for site in SITES:
             self.add_disk(site, 190, LAST_ROUND)
@@ -170,6 +171,7 @@ def test_correct_history_passes(history):
         ("final_state", "status", {"committed_round": LAST_ROUND}, {"voting": False}),
         ("final_state", "status", {"committed_round": LAST_ROUND}, {"model_round": 2}),
         ("status_settings", "status", {"committed_round": 3}, {"training": {"revision": 1}}),
+        ("vacuous", "shared_memory", {}, {"type": "ignored"}),
         ("vacuous", "agent", {}, {"scenarios": ["audit"]}),
         ("vacuous", "agent", {}, {"scenarios": ["clone"]}),
         ("vacuous", "agent", {}, {"scenarios": ["settings"]}),
@@ -209,6 +211,7 @@ def test_changed_entry_fails(history, expected_check, changes):
         ("outcome", "outcome", {"site": SITES[0], "round": 3, "state": "pending"}),
         ("repeat_refused", "repeat", {"site": SITES[0], "error": "conflicting_update"}),
         ("pruned", "pruned", {"site": SITES[0], "round": 0}),
+        ("model_bytes", "export", {"site": SITES[0], "round": 3, "model_hash": "0" * 16}),
         ("batch", "batch", {"joiners": [OUTSIDER], "leavers": []}),
     ],
 )
@@ -259,6 +262,33 @@ def test_wider_retention_applies_to_later_models(history, round_number, expected
     history.add_change(3, {"type": "set", "settings": {"retention.keep_last": 9}})
     history.add("pruned", 175, site=SITES[0], round=round_number)
     assert history.get_failed_checks() == expected_checks
+
+
+@pytest.mark.parametrize(
+    ("contents", "is_valid"),
+    [
+        (("trained", "trained", "counter"), True),
+        (("counter", "counter", "counter"), True),
+        (("vectors", "vectors", "counter"), True),
+        (("trained", "vectors", "vectors"), False),
+        (("vectors", "counter", "counter"), False),
+    ],
+)
+def test_model_has_no_contributor_or_min_updates(history, contents, is_valid):
+    for submission, content in zip(history.find("submit", round=3), contents, strict=True):
+        submission["content"] = content
+    assert ("contribution" not in history.get_failed_checks()) == is_valid
+
+
+@pytest.mark.parametrize(
+    ("factor", "previous_reason", "is_valid"),
+    [(2, "repeated_update", True), (13, "repeated_update", False), (2, "offline", False)],
+)
+def test_update_is_reweighted_only_after_repeated_updates(history, factor, previous_reason, is_valid):
+    history.entries[2]["excluded"] = [{"member": OUTSIDER, "reason": previous_reason}]
+    update = history.entries[3]["updates"][0]
+    update |= {"reported_sample_count": update["sample_count"], "sample_count": factor * update["sample_count"]}
+    assert ("listed_update" not in history.get_failed_checks()) == is_valid
 
 
 @pytest.mark.parametrize("is_best", [True, False])

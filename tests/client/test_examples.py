@@ -1,3 +1,4 @@
+import hashlib
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -5,10 +6,9 @@ from importlib.util import find_spec
 from pathlib import Path
 
 import pytest
-from safetensors.numpy import load_file
+from safetensors.numpy import load_file, save
 
 from swarmledger import Client
-from swarmledger.site.model_file import ModelFile
 from tests.support.cluster import wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -76,7 +76,8 @@ def test_framework_example(
     print(outputs)
     assert all(float(output.split()[-1]) > 0.85 for output in outputs), outputs
     entries = cluster.assert_agreement()
-    model_hashes = {ModelFile(tmp_path / peer.name).compute_digest().model_hash.hex() for peer in cluster}
+    # The hashes of frozen local tensors are metadata of the output, and no part of the model.
+    model_hashes = {hashlib.sha256(save(load_file(tmp_path / peer.name))).hexdigest() for peer in cluster}
     assert model_hashes == {entries[round_count]["model_hash"]}
     assert [update["step_count"] for entry in entries for update in entry["updates"]] == [step_count] * 3 * round_count
     assert len(cluster[0].get_model(round_count)) < 1_000_000

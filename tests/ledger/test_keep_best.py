@@ -48,6 +48,20 @@ def test_partial_score_neither_wins_nor_loses(first, second, best_round):
     assert commit_evaluations(study, best_round, None, 1.0) == [best_round, 2, 3]
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "expected_rounds"),
+    [((0.85, 0.85, None), (0.88, 0.88, 0.55), [1]), ((0.9, None, None), (None, 0.5, None), [0, 1])],
+    ids=["common_sites", "no_common_site"],
+)
+def test_models_are_compared_on_their_common_sites_after_the_timeout(first, second, expected_rounds):
+    study = Study(retention={"keep_best": KEEP_BEST})
+    commit_round(study, *first)
+    commit_round(study, *second)
+    for _ in range(SCORE_TIMEOUT_MERGES + 1):
+        rounds = commit_round(study)
+    assert [number for number in rounds if number < 2] == expected_rounds
+
+
 def test_member_that_never_scores_delays_pruning_by_the_timeout_in_merges():
     study = Study(2, retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.9, None)

@@ -28,9 +28,10 @@ def create_format_2_study(**settings):
     return study
 
 
-def create_policy(generator):
+def create_policy(generator, format_version):
+    """The `keep_best` of format 3 waits for scores. test_keep_best.py and the simulator check that."""
     keep_best = KeepBest(generator.choice(["auc", "loss"]), generator.choice(["max", "min"]), generator.randint(1, 3))
-    values = generator.randint(1, 5), generator.randint(1, 7), keep_best
+    values = generator.randint(1, 5), generator.randint(1, 7), keep_best if format_version < 3 else None
     return Retention(*(generator.choice([None, value]) for value in values))
 
 
@@ -52,16 +53,16 @@ def select_rounds(rounds, models, scores, policy, format_version):
 
 
 @pytest.mark.parametrize("first_seed", range(0, 200, 50))
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_retention_matches_a_naive_implementation(format_version, first_seed):
     """Format 1 treats the model of each round as a distinct one."""
     for seed in range(first_seed, first_seed + 50):
         generator, study = random.Random(seed), Study(1)
         history = study.history = History(replace(study.genesis, format_version=format_version))
-        header, policy = study.create_update(0), create_policy(generator)
+        header, policy = study.create_update(0), create_policy(generator, format_version)
         models, scores, expected_rounds = [0], {}, [0]
         for round_number in range(1, 60):
-            policy = create_policy(generator) if generator.random() < 0.1 else policy
+            policy = create_policy(generator, format_version) if generator.random() < 0.1 else policy
             updates = []
             if generator.random() < 0.8:
                 metrics = {name: float(generator.randrange(6)) for name in ("auc", "loss") if generator.random() < 0.8}

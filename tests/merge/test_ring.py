@@ -13,6 +13,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring import lanes
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
+from swarmledger.merge.ring.fitting import ScaleFitter
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
 from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.summary import Measurement, encode_summary
@@ -85,6 +86,33 @@ def test_measuring_at_any_scale_gives_its_payload_and_the_same_peaks(inputs, ste
         assert measured.payload == ring_round.encode_chunk("sité-0", index, scale)
         expected_peaks = codec.measure_chunk(index, *chunks, inputs[2][0]).measurement.peaks
         assert measured.measurement.peaks == pytest.approx(expected_peaks, rel=1e-4, abs=0)
+
+
+@pytest.mark.parametrize(
+    ("sample_counts", "group_count"), [([1] * 3, 1), (UNEVEN_COUNTS, 1), ([9] * 64, 1), (UNEVEN_COUNTS * 4, 4)]
+)
+def test_error_is_below_5_percent_in_the_first_round(sample_counts, group_count):
+    ring_round = create_round(sample_counts, group_count=group_count)
+    assert ring_round.measure_max_error(ring_round.choose_scale()) < 0.05
+
+
+@seeded
+@given(seed=st.integers(0, 2**32), site_count=st.integers(3, 130), spread=st.floats(0, 4))
+def test_a_final_scale_fits_and_is_kept_so_that_replacements_end(seed, site_count, spread):
+    generator, scale = np.random.default_rng(seed), None
+    base = {f"w{index}": np.zeros((4, 8), "f4") for index in range(4)}
+    groups = {f"site-{number}": number % (site_count // 64 + 1) for number in range(site_count)}
+    fitter = ScaleFitter(generator.choice(CODE_SIZES).item(), groups, {})
+    for _ in range(4):
+        names = generator.permutation(list(groups))[: generator.integers(1, site_count)].tolist()
+        step_sizes = generator.lognormal(0, spread, (len(names), 4)) * (generator.random((len(names), 4)) < 0.9)
+        steps = (step_sizes[..., None, None] * generator.standard_normal((len(names), 4, 4, 8))).astype("f4")
+        sample_counts = [math.ceil(generator.lognormal(3, spread)) for _ in names]
+        ring_round = RingRound(base, [dict(zip(base, rows, strict=True)) for rows in steps], sample_counts, names=names)
+        updates = ring_round.codec.weigh_updates(ring_round.profiles, groups)
+        scale = fitter.select_scale(fitter.select_scale(scale, updates, False), updates, True)
+        check_range(scale, updates)
+        assert fitter.select_scale(scale, updates, True) == fitter.select_scale(scale, updates, False) == scale
 
 
 def test_frozen_tensors_keep_their_bits_and_can_be_unfrozen():

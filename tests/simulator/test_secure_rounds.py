@@ -69,9 +69,10 @@ def test_damaged_files_lose_the_round_and_give_no_wrong_model(damage):
                 else:
                     file.write(50 if damage == "header" else file.get_size() - 8, bytes(8))
             study.start_site(site)
-        for site in study.sites:
-            await wait_until(study, lambda site=site: is_unrecoverable_sum_reported(site), "the warning no_merge")
-        await wait_until(study, lambda: study.checker.state.round > round_number, "the next round")
+        async with asyncio.timeout(60):
+            for site in study.sites:
+                await wait_until(study, lambda site=site: is_unrecoverable_sum_reported(site), "the warning no_merge")
+            await wait_until(study, lambda: study.checker.state.round > round_number, "the next round")
         entries = study.checker.entries
         assert {reason.name for _, reason in entries[round_number].excluded} == {"SUM_UNRECOVERABLE"}
         assert len(entries[round_number + 1].updates) == 3
