@@ -13,5 +13,5 @@ from swarmledger.protocol.deadlines import compute_lead_seconds
     ],
 )
 def test_lead_is_the_margin_and_the_longer_of_submission_and_upload(submit_seconds, upload_seconds, expected_seconds):
-    settings = StudySettings(round_interval_seconds=600.0)
+    settings = StudySettings(name="study", round_interval_seconds=600.0)
     assert compute_lead_seconds(settings, 2**30, submit_seconds, upload_seconds) == pytest.approx(expected_seconds)
