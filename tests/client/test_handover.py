@@ -17,10 +17,11 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from swarmledger import Client, channels
+from swarmledger import Client, channels, tuning
 from swarmledger.client import handover, http, model
 from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.update import encode_weights
+from tests.faults.test_stored_models import start_with_patch
 from tests.support.cluster import wait_until
 
 MANUAL_ROUNDS = {"round_interval_seconds": 600, "close_early": True}
@@ -320,3 +321,40 @@ def test_peer_keeps_a_bounded_number_of_channels(peer):
     descriptors = Path(f"/proc/{peer.process.pid}/fd").iterdir()
     assert sum("swarmledger-ring" in os.path.realpath(path) for path in descriptors) == 8
     assert model.download_model(connections[0], 0, 0).round == 0
+
+
+def test_large_update_is_processed_in_order_by_several_threads(create_cluster):
+    weights = {"matrix": np.random.default_rng(0).standard_normal((3001, 3333), np.float32)}
+    peer = create_cluster(1, weights=weights, min_updates=1, **MANUAL_ROUNDS)[0]
+    with open_channel(peer) as channel:
+        assert channel._slot_bytes > tuning.INLINE_WORK_BYTES
+    client = Client(peer.path)
+    task = wait_until(client.poll_task)
+    task.weights["matrix"][1000, 0] = np.inf
+    with pytest.raises(HttpStatusError, match=f"flat index {1000 * 3333} has the non-finite value"):
+        task.submit(task.weights, 1)
+    for _ in range(2):
+        complete_round(client)
+
+
+def test_base_model_that_a_submit_finds_damaged_is_repaired(create_cluster):
+    cluster = create_cluster(2, weights=create_weights(), min_updates=2, **MANUAL_ROUNDS)
+    task = wait_until(Client(cluster[0].path).poll_task)
+    with (cluster[0].data_path / "models" / f"{task.base_model_hash}.safetensors").open("r+b") as file:
+        file.seek(5_000_000)
+        file.write(b"damage")
+    update = add_step(task.weights)
+    assert task.submit(update, 1, timeout_seconds=60).update_hash == hash_weights(update)
+    wait_until(Client(cluster[1].path).poll_task).submit(update, 1)
+    assert Client(cluster[0].path).get_entry(1, 60)["model_hash"] == hash_weights(update)
+
+
+def test_stalled_update_gets_the_code_that_the_client_retries(create_cluster):
+    peer = create_cluster(1, start=False, weights=create_weights(), min_updates=1, **MANUAL_ROUNDS)[0]
+    patch = "from swarmledger.api import handover; handover.BODY_IDLE_TIMEOUT_SECONDS = 0.2"
+    start_with_patch(peer, patch)
+    peer.wait_for_state("ready")
+    header = encode_weights(create_weights())[1][:1]
+    with open_channel(peer) as channel, pytest.raises(HttpStatusError) as error:
+        put_update(peer, channel, lambda request: channel.send_update(header, 60, request))
+    assert error.value.code == "upload_interrupted"
