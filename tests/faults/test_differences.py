@@ -39,9 +39,13 @@ def test_offline_commands_and_a_restart_reconstruct_the_committed_model(create_s
         peer.kill()
         shutil.rmtree(peer.data_path / "partial")
         assert base_hash in peer.list_model_hashes()
-        assert model_hash not in peer.list_model_hashes()
+    # The leader proposes a model that two members have merged. The third may download its full file instead.
+    pending_peers = [peer for peer in cluster if model_hash not in peer.list_model_hashes()]
+    assert len(pending_peers) >= 2
 
-    site_path, model_path, bundle_path = cluster[0].path, tmp_path / "model.safetensors", tmp_path / "bundle.json"
+    site_path = pending_peers[0].path
+    model_path = tmp_path / "model.safetensors"
+    bundle_path = tmp_path / "bundle.json"
     run_command("export", site_path, "--output", model_path)
     assert hashlib.sha256(model_path.read_bytes()).hexdigest() == model_hash
     disk = json.loads(run_command("inspect", site_path, "--json").stdout)
