@@ -117,7 +117,8 @@ round could then never commit.
 
 The same kind of growth came from every new list: its partial sums, its merged chunks, and in a secure round a synced
 file. The sums and files of the last four plans are kept. A successor that decides a still older plan costs at most
-that round's training. A release can overtake a worker thread, so readers call `check_usable` after their last read.
+that round's training. A release can overtake a worker thread, so readers
+checked for it after their last read, until [reference counts](native-batches.md#buffers) replaced that check.
 
 ## Guards
 

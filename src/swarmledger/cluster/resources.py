@@ -16,7 +16,7 @@ from swarmledger.storage.reserve import RESERVE_BYTES
 PEER_MEMORY_BYTES = 80_000_000
 INCLUDED_MODEL_BYTES = 20_000_000
 MODEL_COPY_COUNT = 3
-_THREADS_PER_PEER = 8
+_THREADS_PER_PEER = 16
 _CGROUP_PATH = Path("/sys/fs/cgroup")
 
 
