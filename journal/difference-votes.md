@@ -51,3 +51,7 @@ The kernel had up to 440 MB in flight, and the difference and the vote queued be
 - **The first rule compared only the model with the limit.** A secure round keeps 1 GB of dirty temporary chunks, so the difference's fsync waited 6 s even with 16 GB. Counting the present dirty pages took the commit from 17.5 to 18.9 s to 13.7 to 13.9 s.
 
 The scaling of the limit to a container's `memory.max` was not tried in a container.
+
+## A power loss at full size
+
+Each of the 8 peers was stopped as it logged a commit, and their power was cut about three minutes later. Five sites, a majority, had only the base and the difference, and `export` gave the committed bytes on each in 10 to 13 s. The other three had not stored the model yet, and said so.
