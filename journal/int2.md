@@ -14,7 +14,7 @@ Of a 600 s round with 800 MB, a site at 30 Mbit/s transfers for about 300 s with
 | Gaussian, and one element with 99% of the energy | **29%** | 0.4% |
 | Two nonzero elements, 1 and 0.3 | **20%** | 0.3 to 0.4% |
 
-Blocks of 256 and of 1,024 give the same figures. After one rotation, an outlier makes every value nearly ±RMS, and the threshold between the levels is 0.98 RMS. The small elements then decide each level, and are amplified in every round in the same direction. The second rotation makes the values Gaussian. It doubles the transforms, and changes the error on real steps by at most 0.3 points. In the one training that I compared (`embedding`, ONEPASS), I found no loss from a single rotation. I kept two, because the manual promises an unbiased mean for any tensor.
+Blocks of 256 and of 1,024 give the same figures. After one rotation, an outlier makes every value nearly ±RMS, and the threshold between the levels is 0.98 RMS. The small elements then decide each level, and are amplified in every round in the same direction. The second rotation makes the values Gaussian. It doubles the transforms, and changes the error on real steps by at most 0.3 points. In the one training that I compared (`embedding`: loss -0.31 ± 0.12% against -0.23 ± 0.11%), I found no loss from a single rotation. I kept two, because the manual promises an unbiased mean for any tensor.
 
 ## Senders do not share the rotation
 
@@ -27,7 +27,7 @@ With shared signs an owner could add the levels and rotate back once. Cells are 
 | Fashion-MNIST, 40 uneven sites, round 3 | 31.5%, 49.7% | 31.7%, 49.7% |
 | 8 sites after 300 steps | 28%, 47% | 29%, 48% |
 
-I expected sharing to hurt on real steps. It did not: those sites differ so much that their codes are independent anyway, and training with shared signs changed the accuracy by SHARED. It hurts when sites agree, as with similar data and large batches. It could save at most the owner's 0.07 of 0.30 CPU seconds, and the masks below apply after each sender's inverse rotation. So each sender has its own signs.
+I expected sharing to hurt on real steps. It did not: those sites differ so much that their codes are independent anyway, and training with shared signs changed the accuracy by 0.00 ± 0.37 points on `fashion-mnist` and -0.08 ± 0.36 on `many-steps`. It hurts when sites agree, as with similar data and large batches. It could save at most the owner's 0.07 of 0.30 CPU seconds, and the masks below apply after each sender's inverse rotation. So each sender has its own signs.
 
 The signs come from the hash that `int4` uses for its noise: one vector of 16 words gives all 512 signs of a block. They therefore differ by block too, so the errors of similar rows are independent. Each encoded chunk has its 8-byte seed, because a catch-up and the offline commands decode a difference without its entry.
 
@@ -50,7 +50,7 @@ The pruned model silently became dense, and therefore 2 points more accurate, so
 
 A record may therefore end with a mask: one bit for "all zeros of the base are unchanged", and ranges of at least 16 unchanged elements. The decoder sets these differences to zero. That is a projection, so the estimate stays unbiased and its error falls. A pruned block costs one more byte, and a range two. I rejected a bitmap of all unchanged elements, which costs half as much again whenever rounding leaves elements unchanged, as it does in every bfloat16 update. I also rejected a mask of aligned groups, because one bias of 10 elements misaligns every later row in the file.
 
-Secure aggregation had the same fault, because a masked sum has rounding noise everywhere: 85.6% of zeros were left with the `int8` download, and 0.01% with `int2`. A threshold on the sum would have weakened the accuracy bound. Instead each matrix run has one masked lane that counts the sites which changed one of its zeros. If none did, the owner clears the noise there. Both downloads now keep 90.0%. Unused rows cannot be kept without revealing them, and their noise changed the loss on private tokens by SECUREEMB.
+Secure aggregation had the same fault, because a masked sum has rounding noise everywhere: 85.6% of zeros were left with the `int8` download, and 0.01% with `int2`. A threshold on the sum would have weakened the accuracy bound. Instead each matrix run has one masked lane that counts the sites which changed one of its zeros. If none did, the owner clears the noise there. Both downloads now keep 90.0%. Unused rows cannot be kept without revealing them, and their noise changed the loss on private tokens by -0.01 ± 0.25%.
 
 ## Speed
 
