@@ -1,5 +1,6 @@
 """Follows the live leader, or campaigns and leads when there is none."""
 
+import itertools
 import logging
 import math
 from collections.abc import Callable
@@ -149,10 +150,17 @@ class Election:
         first_candidate = next((key for key in order if not any(self._rank_candidate(key))), order[0])
         if leaderless_seconds < turn_seconds and self._is_available(first_candidate):
             return first_candidate == self._key
-        candidates = sorted(filter(self._is_available, order), key=self._rank_candidate)
         # A candidate with a direct quorum keeps campaigning, so that its turn does not end before the pre-vote does.
-        is_continuing = self.is_candidate and self._table.counter.has_quorum
-        return is_continuing or is_campaign_turn(candidates, self._key, leaderless_seconds, turn_seconds)
+        if self.is_candidate and self._table.counter.has_quorum:
+            return True
+        # Most peers stop here, because looking for a route to each of 1,000 members would take milliseconds per step.
+        own_rank = self._rank_candidate(self._key)
+        earlier_keys = (key for key in order[: order.index(self._key)] if self._rank_candidate(key) <= own_rank)
+        turn_index = int(leaderless_seconds / turn_seconds)
+        if any(itertools.islice(filter(self._is_available, earlier_keys), max(0, turn_index), None)):
+            return False
+        candidates = sorted(filter(self._is_available, order), key=self._rank_candidate)
+        return is_campaign_turn(candidates, self._key, leaderless_seconds, turn_seconds)
 
     def _rank_candidate(self, key: Key) -> tuple[bool, bool]:
         """Return whether `key` is known not to vote, and whether it is outbound-only. Such members campaign last.
