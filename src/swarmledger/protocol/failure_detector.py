@@ -260,7 +260,7 @@ class FailureDetector:
                     silent_keys.add(key)
                 else:
                     self._schedule_silence_review(silent_at)
-        self._update_congested_keys(members, links)
+        max_delay_seconds = self._update_congested_keys(members, links)
         self._update_delayed_keys(self.observations.keys() & overdue_keys, links, now)
         own_group, late_keys = members.get_group_index(self.key), silent_keys | self.delayed_keys
         leader_keys = {key for key in late_keys if key in members and self.observations[key].status.led_ballot}
@@ -287,7 +287,9 @@ class FailureDetector:
         unconfirmed_keys = {members.keys[index] for index, count in all_counts.items() if count > 1} - confirmed_keys
         self.is_failure_unconfirmed = members.group_count > 1 and not unconfirmed_keys.isdisjoint(self.online)
         # A lag that exceeds a tick is sampled in every tick, so that the timeouts follow it.
-        is_steady = not (self.suspected_keys or self.congested_keys) and self.lag_seconds < self.tick_seconds
+        # A long delay can turn into congestion when the other members' delays fall.
+        is_timely = self.lag_seconds < self.tick_seconds and max_delay_seconds <= _MIN_CONGESTION_SECONDS
+        is_steady = is_timely and not self.suspected_keys
         self.next_review_at = min(overdue_times.values(), default=math.inf) if is_steady else -math.inf
         if not (overdue_keys or confirmed_keys or self.suspected_keys):
             return
@@ -341,13 +343,15 @@ class FailureDetector:
     def _get_age_seconds(self, key: Key, now: float) -> float:
         return now - self.observations[key].heartbeat.sent_at - self._senders[key].clock_offset_seconds
 
-    def _update_congested_keys(self, members: MemberSet, links: Collection[Key]) -> None:
+    def _update_congested_keys(self, members: MemberSet, links: Collection[Key]) -> float:
+        """Return the longest delay that a member reports."""
         observed = {key: self.observations[key] for key in (*links, self.key) if key in self.observations}
         ages = [self._get_age_seconds(key, seen.received_at) for key, seen in observed.items() if key != self.key]
         self.link_delay_seconds = max(0.0, min(ages) - 3 * self.lag_seconds) if len(ages) > 1 else 0.0
         delays = {key: seen.heartbeat.link_delay_seconds for key, seen in observed.items() if key in members}
         max_seconds = _MIN_CONGESTION_SECONDS + 4 * statistics.median_low(delays.values() or [0.0])
         self.congested_keys = {key for key, seconds in delays.items() if seconds > max_seconds}
+        return max(delays.values(), default=0.0)
 
     def _update_delayed_keys(self, overdue_keys: Collection[Key], links: Collection[Key], now: float) -> None:
         """If many peers are delayed, the cause is this peer, which would then dial every member."""
