@@ -156,8 +156,9 @@ class Election:
         # Most peers stop here, because looking for a route to each of 1,000 members would take milliseconds per step.
         own_rank = self._rank_candidate(self._key)
         earlier_keys = (key for key in order[: order.index(self._key)] if self._rank_candidate(key) <= own_rank)
-        turn_index = int(leaderless_seconds / turn_seconds)
-        if any(itertools.islice(filter(self._is_available, earlier_keys), max(0, turn_index), None)):
+        earlier_candidates = filter(self._is_available, earlier_keys)
+        turn_index = max(0, int(leaderless_seconds / turn_seconds))
+        if next(itertools.islice(earlier_candidates, turn_index, None), None) is not None:
             return False
         candidates = sorted(filter(self._is_available, order), key=self._rank_candidate)
         return is_campaign_turn(candidates, self._key, leaderless_seconds, turn_seconds)
