@@ -13,8 +13,8 @@ In c56d586 an update and a model each crossed the peer's event loop as an HTTP b
 | `Client`, 800 MB: submit | 4 cores | 1.2 to 2.0 | 1.1 to 1.5 |
 | The peer's CPU | | 1.8 to 2.8 | 2.2 to 3.8 |
 | `Client`, 800 MB: download | | 0.76 to 2.9 | 0.17 to 0.29 |
-| `Client`, 20 MB: submit | | 0.063 to 0.116 | 0.052 to 0.104 |
-| `Client`, 20 MB: download | | 0.043 to 0.107 | 0.012 to 0.028 |
+| `Client`, 20 MB: submit | | 0.063 to 0.141 | 0.052 to 0.154 |
+| `Client`, 20 MB: download | | 0.043 to 0.132 | 0.012 to 0.038 |
 | PyTorch callback, 800 MB: submit | 32 busy cores, 4 PyTorch threads | 1.8 to 2.2 | 0.79 to 0.95 |
 | PyTorch callback, 800 MB: download and load | | 0.85 to 2.7 | 0.13 to 0.18 |
 | PyTorch callback, 20 MB: submit | | 0.069 to 0.113 | 0.060 to 0.151 |
@@ -22,7 +22,7 @@ In c56d586 an update and a model each crossed the peer's event loop as an HTTP b
 
 Plain HTTP was measured before the last two changes below: with 800 MB, a submit took 1.3 to 2.1 s with c56d586 and 1.1 to 2.1 s after, and a download 0.6 to 1.2 s and 0.7 to 1.1 s. With 20 MB nothing changed either.
 
-The download gains a factor of five, and costs the peer no work. **The submit gains little on an idle machine, and no CPU.** Its work was never mainly the copies. By thread, 800 MB cost 0.65 s of SHA-256, 1.1 s to read and verify the base, encode and store, about 0.3 s to leave the ring with `pread`, and 0.55 s on the event loop for TLS. The roofline is the SHA-256, 0.65 s.
+The download gains a factor of five, and the peer no longer reads the model for it. **The submit gains little on an idle machine, and no CPU.** Its work was never mainly the copies. By thread, 800 MB cost 0.65 s of SHA-256, 1.1 s to read and verify the base, encode and store, about 0.3 s to leave the ring with `pread`, and 0.55 s on the event loop for TLS. The roofline is the SHA-256, 0.65 s.
 
 ## Updates
 
@@ -35,12 +35,12 @@ How the peer gets through the blocks, in the order tried:
 
 | Version | Result |
 |---|---|
-| `pread` in a thread, one job for the SHA-256 and one for encoding | 800 MB in 1.0 to 1.4 s. 20 MB took 0.06 to 0.15 s and *more* CPU than HTTP: three thread handovers cost over 1 ms per batch. Eight batches instead of 32 halved that, but need four times the memory in each of 1,000 peers. Batches of 1 MiB, meant to stay in the cache, doubled the time for 800 MB. |
+| `pread` in a thread, one job for the SHA-256 and one for encoding | 800 MB in 1.0 to 1.4 s. 20 MB took 0.06 to 0.15 s and *more* CPU than c56d586: three thread handovers cost over 1 ms per batch. Eight batches instead of 32 saved a third of that, but need four times the memory in each of 1,000 peers. Batches of 1 MiB, meant to stay in the cache, doubled the time for 800 MB. |
 | A mapping instead of `pread` | 2.0 to 2.3 CPU seconds instead of 2.1 to 3.3 on one machine, and within the noise on another. The ring is sealed against truncation, so the mapping cannot raise SIGBUS. |
 | The SHA-256 inside the encoding job | One handover less. HTTP still works this way. |
 | **Threads that read the ring themselves** | On an idle machine the same as jobs: 1.1 to 1.5 s against 1.1 to 1.3 s. |
 
-The last change answers a measurement on 40 machines: with jobs, the median submit still took 2.4 s while 1.5 cores were idle. A job's successor starts about six iterations of the event loop later, and an iteration then serves 39 links. A benchmark with two peers cannot show that, and this entry has no figure for the gain on 40 machines.
+The last change answers a measurement on 40 machines: with jobs, the median submit still took 2.4 s while 1.5 cores were idle. The suspected cause is that a job's successor starts about six iterations of the event loop later, and an iteration then serves 39 links. A benchmark with two peers cannot show that, and this entry has no figure for the gain on 40 machines.
 
 For 20 MB, one, two and four threads took 0.078, 0.077 and 0.094 s, with 0.09, 0.11 and 0.14 CPU seconds; jobs on the event loop took 0.079 s. A chunk of 64 KiB is encoded in less time than the GIL takes to change threads. So a model of up to 32 MB gets one thread.
 
