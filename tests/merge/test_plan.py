@@ -57,3 +57,13 @@ def test_equal_weights_balance_the_combiners_and_keep_each_chunk_in_one_column(m
     assert max(counts.values()) - min(counts.values()) <= 1
     for owners in zip(*map(plan.get_owners, range(group_count)), strict=True):
         assert len({owner // group_count for owner in owners}) == 1
+
+
+def test_combiner_stays_in_the_column_of_a_chunk_whose_owner_is_excluded():
+    group_count = 4
+    complete = MergePlan(256, group_count, bytes([4]) * 32)
+    plan = MergePlan(256, group_count, bytes([4]) * 32, excluded=(5,))
+    for index in range(256):
+        assert plan.get_combiner(index) // group_count == complete.get_combiner(index) // group_count
+        assert complete.get_combiner(index) in (5, plan.get_combiner(index))
+        assert plan.get_combiner(index) != 5

@@ -1,7 +1,12 @@
+import asyncio
+
 import pytest
 
+from swarmledger.protocol.messages import ProbeRequest
 from swarmledger.round.upload import Upload
 from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.transfer.probe import LinkProbe
+from swarmledger.transport.rpc import RpcError
 
 
 @pytest.mark.parametrize(("model_bytes", "is_paced"), [(2**20, False), (2**26, True)])
@@ -33,3 +38,16 @@ def test_upload_is_measured_only_if_most_of_it_follows_the_signature(early_chunk
     for index in range(early_chunk_count, 100):
         upload.record_sent_chunks([index], b"owner", 1000, float(index))
     assert bandwidth.upload_rate == expected_rate
+
+
+def test_probes_are_answered_up_to_two_models_per_round():
+    async def send_probes():
+        probe = LinkProbe(None, None, None, model_bytes=10_000)
+        for _ in range(2):
+            for _ in range(21):
+                assert probe.serve_request(ProbeRequest(bytes(1000))) == bytes(1000)
+            with pytest.raises(RpcError, match="21000 bytes in this round"):
+                probe.serve_request(ProbeRequest(bytes(1000)))
+            probe.open_round()
+
+    asyncio.run(send_probes())

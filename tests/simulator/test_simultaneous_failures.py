@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from swarmledger import tuning
+from swarmledger.protocol.messages import EntriesRequest
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -59,3 +60,54 @@ def test_member_whose_links_are_reset_keeps_its_update():
         assert len(get_latest_entry(study).updates) == MEMBER_COUNT
 
     assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+
+
+def test_leaders_of_a_large_study_do_not_dial_failed_members(monkeypatch):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        victims = study.sites[-8:]
+        for site in victims:
+            site.stop_process(loses_power=True)
+        await wait_for_more_rounds(study, 1)
+        await asyncio.sleep(40)
+        round_number = study.checker.state.round
+        while study.checker.state.round < round_number + 3:
+            for site in study.sites[:-8]:
+                dialed_keys = {state.remote_key for state in site.peer.dialer.states.values()}
+                assert dialed_keys.intersection(victim.key for victim in victims) <= set(site.peer.get_neighbors())
+            await asyncio.sleep(0.5)
+        for site in victims:
+            study.start_site(site)
+        await wait_for_full_round(study, timeout_seconds=120)
+
+    monkeypatch.setattr(tuning, "MAX_PENDING_CONNECTIONS", MEMBER_COUNT - 1)
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY | {"close_early": False, "round_interval_seconds": 15.0})
+
+
+def test_members_that_return_together_fetch_entries_from_their_neighbors():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        victims = study.sites[-10:]
+        for site in victims:
+            site.process.is_paused = True
+        await wait_for_more_rounds(study, 1)
+        sources = []
+        for site in victims:
+            record_entry_sources(site, sources)
+            study.loop.resume_process(site.process)
+        await wait_for_full_round(study)
+        assert {site for site, _ in sources} == set(victims)
+        assert all(key in site.peer.get_neighbors() for site, key in sources)
+
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+
+
+def record_entry_sources(site, sources):
+    call = site.peer.rpc.call
+
+    def record_call(destination, request, reply_type):
+        if isinstance(request, EntriesRequest):
+            sources.append((site, destination))
+        return call(destination, request, reply_type)
+
+    site.peer.rpc.call = record_call

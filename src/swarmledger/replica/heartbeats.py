@@ -7,11 +7,12 @@ Periodic heartbeats leave at multiples of the interval on the wall clock. A peer
 together and wakes once for them. Clocks that disagree cost only that gain. See journal/idle-peers.md.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from swarmledger import tuning
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import Heartbeat, LeaverNotice, Progress, Status
@@ -78,7 +79,7 @@ class Heartbeats:
             self.next_broadcast_at = now + self._compute_broadcast_delay()
             destinations += [*coordinators, *members.get_group(members.get_group_index(detector.key)), *linked_keys]
             if status.is_coordinator or (previous is not None and previous.is_coordinator):
-                destinations += [*members.keys, *detector.online]
+                destinations += [*self._list_reachable_members(), *detector.online]
         elif status != previous:
             destinations += coordinators
             if _get_advertised_data(status) != _get_advertised_data(previous):
@@ -93,6 +94,25 @@ class Heartbeats:
             self._send_report(others, heartbeat, report)
         if leavers := [key for key in keys if key in self._history.departures and not self._is_participant(key)]:
             self._actions.append(Send(leavers, LeaverNotice(status.committed_round, progress.replica_count)))
+
+    def _list_reachable_members(self) -> Sequence[Key]:
+        """In a large study, leave out the members that their groups do not hear. A message without a route dials.
+
+        Those dials would all succeed when the members return, and each would then get its own copy of every directive.
+        """
+        detector = self._table.detector
+        members = self._history.state.members
+        if len(members) <= tuning.MAX_PENDING_CONNECTIONS:
+            return members.keys
+        reporting_groups = {members.get_group_index(key) for key in detector.online if key in members}
+        return [
+            key
+            for key in members.keys
+            if key in detector.online
+            or self._environment.has_route(key)
+            or members.get_group_index(key) not in reporting_groups
+            or detector.is_heard_by_group(members, key)
+        ]
 
     def _compute_broadcast_delay(self) -> float:
         """The lag lengthens the delay, because on an overloaded machine heartbeats take time from the round."""
