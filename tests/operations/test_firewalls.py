@@ -157,3 +157,6 @@ def test_slow_link_is_reported_with_the_rate_it_needs(cluster, create_site):
     cluster.start_trainers(sites[:2])
     wait_for_warning(sites[2], "slow_link", "link of slow", "needs more than 32 Mbit/s", 'compression = "int2"')
     wait_for_warning(sites[0], "slow_link", "at slow;", "needs more than 32 Mbit/s", 'compression = "int2"')
+    assert 'set compression = "int2"' in wait_until(
+        lambda: sites[2].request("GET", "/v1/diagnostics")["compression_advice"]
+    )

@@ -95,7 +95,15 @@ def export_model(study, site, model_hash):
     return b"".join(blocks)
 
 
-@pytest.mark.parametrize("settings", [{}, {"compression": "int2"}, {"secure_aggregation": True, "min_updates": 3}])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"compression": "int2"},
+        {"secure_aggregation": True, "min_updates": 3},
+        {"secure_aggregation": True, "min_updates": 3, "compression": "int2"},
+    ],
+)
 def test_majority_exports_the_model_after_a_power_loss_at_the_commit(settings):
     async def lose_power_at_commits(study):
         for _ in range(3):

@@ -1,5 +1,6 @@
 import pytest
 
+from swarmledger.doctor.checks import _describe_measurements
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import TensorSpec
@@ -56,3 +57,16 @@ def test_advice_states_the_share_of_a_round():
 def test_advice_without_a_rate_lists_the_options_that_help(study, expected):
     advice = describe_advice(*create_study(**study), None)
     assert advice is None if expected is None else expected in advice
+
+
+def test_doctor_adds_the_advice_to_a_passing_link_check():
+    diagnostics = {
+        "free_bytes": 10**12,
+        "model_bytes": 8 * 10**8,
+        "link_bytes_per_second": 30 * MEGABIT_BYTES,
+        "required_link_bytes_per_second": 21 * MEGABIT_BYTES,
+        "compression_advice": describe_advice(*create_study(), 30 * MEGABIT_BYTES),
+    }
+    check = next(check for check in _describe_measurements({}, diagnostics) if check.name == "link")
+    assert check.outcome == "ok"
+    assert "needs more than 21 Mbit/s; at 30 Mbit/s, transfers take about 5 min" in check.message
