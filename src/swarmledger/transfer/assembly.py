@@ -13,6 +13,9 @@ from swarmledger.runtime.tasks import Job, Signal
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.decoding import DecodedChunks
 
+# A job takes this many batches if the SHA-256 is behind, because each job waits for the busy event loop.
+_MAX_JOB_BATCH_COUNT = 3
+
 
 class ModelAssembly:
     """SHA-256 needs the chunks in order, so they are read back from the page cache and verified again."""
@@ -51,19 +54,16 @@ class ModelAssembly:
         layout = self._layout
         runtime = self._context.runtime
         file_hash = hashlib.sha256(layout.header)
-        batch_count = max(1, tuning.WORK_BATCH_BYTES // layout.chunk_size)
-        batches = [
-            range(layout.chunk_count)[index:][:batch_count] for index in range(0, layout.chunk_count, batch_count)
-        ]
-        reading = self._context.tasks.start_task(self._read_batch(batches[0]))
+        start_task = self._context.tasks.start_task
+        reading = start_task(self._read_batches(0))
         try:
-            for batch, next_batch in itertools.zip_longest(batches, batches[1:]):
-                block = await reading
-                if next_batch is not None:
+            while self.hashed_count < layout.chunk_count:
+                end_index, blocks = await reading
+                if end_index < layout.chunk_count:
                     # Reading ahead leaves only the SHA-256 itself sequential.
-                    reading = self._context.tasks.start_task(self._read_batch(next_batch))
-                await runtime.run_blocking(functools.partial(file_hash.update, block))
-                self.hashed_count = batch.stop
+                    reading = start_task(self._read_batches(end_index))
+                await runtime.run_blocking(functools.partial(_hash_blocks, file_hash, blocks))
+                self.hashed_count = end_index
         finally:
             reading.cancel()
         manifest = b"".join(self.digests[index] for index in range(layout.chunk_count))
@@ -80,19 +80,32 @@ class ModelAssembly:
         self.digests.update(await self._context.runtime.run_compute(byte_count, decode_and_write))
         self._chunks_written.notify()
 
-    async def _read_batch(self, indices: range) -> Buffer:
-        """Return the chunks at `indices` once they are written, and start their writeback."""
+    async def _read_batches(self, first_index: int) -> tuple[int, list[Buffer]]:
+        """Wait for one batch of chunks, and start its writeback. Return the end index and the bytes of each batch."""
         run_blocking = self._context.runtime.run_blocking
-        await self._chunks_written.wait_until(lambda: all(map(self.digests.__contains__, indices)))
+        batch_size = max(1, tuning.WORK_BATCH_BYTES // self._layout.chunk_size)
+        indices = range(first_index, self._layout.chunk_count)[: _MAX_JOB_BATCH_COUNT * batch_size]
+        candidates = [indices[offset : offset + batch_size] for offset in range(0, len(indices), batch_size)]
+        await self._chunks_written.wait_until(lambda: self._has_chunks(candidates[0]))
+        batches = list(itertools.takewhile(self._has_chunks, candidates))
+        end_index = batches[-1].stop
         if not self._defers_writeback and self._writeback_job.is_idle:
-            end_offset = indices.stop * self._layout.chunk_size
+            end_offset = end_index * self._layout.chunk_size
             byte_range = self._writeback_offset, end_offset - self._writeback_offset
             self._writeback_job.start(run_blocking(functools.partial(self._content.file.start_writeback, *byte_range)))
             self._writeback_offset = end_offset
-        return await run_blocking(functools.partial(self._read_chunks, indices))
+        return end_index, await run_blocking(lambda: [self._read_chunks(batch) for batch in batches])
+
+    def _has_chunks(self, indices: range) -> bool:
+        return all(map(self.digests.__contains__, indices))
 
     def _read_chunks(self, indices: range) -> Buffer:
         _, digests, blocks = self._content.read_and_hash_chunks(indices)
         if digests != [self.digests[index] for index in indices]:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)
+
+
+def _hash_blocks(file_hash: "hashlib._Hash", blocks: list[Buffer]) -> None:
+    for block in blocks:
+        file_hash.update(block)
