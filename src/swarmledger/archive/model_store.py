@@ -192,8 +192,9 @@ class ModelStore:
                 continue
             restore = self.files.restore_model if model_hash in stored_hashes else self.files.restore_partial
             async with self._get_lock(model_hash.hex()):
-                # A download that finds no holder never opens its file.
-                is_in_use = model_hash in self._pending or model_hash.hex() in self._opened_partials
+                # A download uses only the partial file, and waits forever if its last holder has lost the model too.
+                is_downloading = model_hash not in stored_hashes and model_hash.hex() in self._opened_partials
+                is_in_use = model_hash in self._pending or is_downloading
                 if model_hash not in self.held and not is_in_use:
                     with contextlib.suppress(CorruptModelError):
                         await self._context.runtime.run_blocking(functools.partial(restore, model_hash))
