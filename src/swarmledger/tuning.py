@@ -55,8 +55,8 @@ MAX_SLOW_MACHINE_FRACTION = 1 / 8
 ENDED_UPLOAD_FRACTION = 0.05
 # A source whose receivers lack more than this percentage of its chunks has hardly begun.
 LAGGING_PERCENT = 50
-# A shorter predicted delay, in heartbeat intervals, ends before a new plan reaches the members.
-MIN_DELAY_HEARTBEATS = 1 / 2
+# Beside two round trips, the time that new owners need to pull the moved chunks. A shorter predicted delay is accepted.
+MIN_MOVE_SECONDS = 0.2
 # The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.
 LAG_MARGIN_FRACTION = 1 / 4
 # With fewer owners in a group, their reports cannot tell which end of a transfer is slow.

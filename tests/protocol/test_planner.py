@@ -14,6 +14,7 @@ from tests.protocol.leader import UPDATE_BYTES, Leader
 
 ALL = list(range(10))
 RUNNING_UPLOAD = {"upload_remaining_fraction": 1.0, "upload_seconds_left": 4.0}
+FAST_LINK = {"link_bytes_per_second": 2e9}
 SLOW_LINK = {"link_bytes_per_second": 30e6 / 8}
 
 
@@ -118,6 +119,7 @@ def test_chunks_that_one_slow_owner_has_not_pulled_do_not_count_against_the_site
         ({}, {3: RUNNING_UPLOAD | {"upload_remaining_fraction": 0.4}}, ()),
         ({}, {3: RUNNING_UPLOAD, 9: SLOW_LINK}, ()),
         ({}, {3: {"upload_remaining_fraction": 1.0, "upload_seconds_left": 0.2}}, ()),
+        (FAST_LINK, {3: {"upload_remaining_fraction": 1.0, "upload_seconds_left": 0.4}}, (3,)),
         ({"link_bytes_per_second": None}, {3: RUNNING_UPLOAD}, (3,)),
         ({}, dict.fromkeys(range(4), RUNNING_UPLOAD), (0, 1, 2, 3)),
         ({}, dict.fromkeys(range(4), RUNNING_UPLOAD | {"upload_seconds_left": 1.5}), (0, 1)),
@@ -129,6 +131,7 @@ def test_chunks_that_one_slow_owner_has_not_pulled_do_not_count_against_the_site
         "mostly_uploaded",
         "slow_link_would_upload_again",
         "short_upload",
+        "upload_shorter_than_a_heartbeat_interval",
         "loopback",
         "several_late_uploads",
         "cost_grows_with_each_owner",
@@ -138,6 +141,16 @@ def test_chunks_move_at_the_seal_if_that_saves_time(usual_fields, unusual_sites,
     leader = Leader()
     for index in ALL:
         leader.announce_updates([index], **usual_fields | unusual_sites.get(index, {}))
+    assert leader.run_until(0).excluded_owners == expected_owners
+
+
+@pytest.mark.parametrize(("report_age_seconds", "expected_owners"), [(0.25, (3,)), (0.75, ())])
+def test_upload_that_has_ended_since_its_report_keeps_its_chunks(report_age_seconds, expected_owners):
+    leader = Leader()
+    leader.announce_updates(**FAST_LINK)
+    leader.set_fields([3], upload_remaining_fraction=1.0, upload_seconds_left=0.8)
+    leader.run_until(-report_age_seconds)
+    leader.stopped_indices.add(3)
     assert leader.run_until(0).excluded_owners == expected_owners
 
 

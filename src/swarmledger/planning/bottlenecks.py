@@ -8,7 +8,7 @@ from swarmledger import tuning
 from swarmledger.protocol.messages import MergeProgress, Progress
 
 
-def predict_delays(sites: Mapping[int, Progress | None], min_seconds: float) -> dict[int, float]:
+def predict_delays(sites: Mapping[int, Progress | None]) -> dict[int, float]:
     """Return the remaining seconds of the uploads that have hardly begun, once most others have ended.
 
     Such a site's uplink cannot also carry merged chunks. While most links are busy, a move costs more than it saves.
@@ -20,7 +20,7 @@ def predict_delays(sites: Mapping[int, Progress | None], min_seconds: float) -> 
     return {
         index: item.upload_seconds_left
         for index, item in progresses.items()
-        if 100 * item.upload_remaining_fraction > tuning.LAGGING_PERCENT and item.upload_seconds_left > min_seconds
+        if 100 * item.upload_remaining_fraction > tuning.LAGGING_PERCENT
     }
 
 

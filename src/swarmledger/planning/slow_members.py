@@ -192,7 +192,15 @@ class SlowMemberHandler:
         return {self._members.indices[key]: online[key].progress if key in online else None for key in keys}
 
     def _predict_delays(self) -> dict[int, float]:
-        return predict_delays(self._list_sites(), tuning.MIN_DELAY_HEARTBEATS * self._detector.heartbeat_seconds)
+        """An upload has continued since its report, which may be a heartbeat interval old."""
+        detector = self._detector
+        min_seconds = tuning.MIN_MOVE_SECONDS + 2 * detector.round_trip_seconds
+        delays = {}
+        for index, seconds in predict_delays(self._list_sites()).items():
+            report_age_seconds = self._draft.now - detector.online[self._members.keys[index]].received_at
+            if seconds - report_age_seconds > min_seconds:
+                delays[index] = seconds - report_age_seconds
+        return delays
 
     def _move_chunks(self, delays: Mapping[int, float]) -> None:
         self._draft.set_owners(self._draft.owners.move_chunks(delays, self._list_sites(), self._update_bytes))
