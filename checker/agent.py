@@ -183,8 +183,8 @@ class Agent:
         if names := [name for name in self.plan.scenarios if name not in CHANGE_SCENARIOS]:
             await self.injector.run_scenarios(names, end_time, self.plan.gap_seconds)
         if replacement is not None:
-            await asyncio.sleep(self.start_time + replacement.start_seconds - get_time())
-            await self.injector.replace_all_disks(replacement.batch_size, self.end_time)
+            start_time = self.start_time + replacement.start_seconds
+            await self.injector.replace_all_disks(replacement.batch_size, start_time, self.end_time)
         await asyncio.sleep(self.end_time - get_time())
 
     async def run_pause_window(self, window: PauseWindow) -> None:

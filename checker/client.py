@@ -109,11 +109,13 @@ class SiteClient:
                 self.site.status = status = {**json.loads(body), "time": get_time()}
                 if status["voting"]:
                     self.site.has_lost_disk = False
+                    if status["state"] == "ready":
+                        self.site.voting_rounds.add(status["committed_round"] + 1)
                 fields = {key: status[key] for key in STATUS_FIELDS}
                 fields["members_digest"] = digest_json(sorted(status["members"]))
                 if previous != (start_count, fields):
                     previous = (start_count, fields)
-                    self.record("status", **fields)
+                    self.record("status", bytes_received=status["bytes_received"], **fields)
             await asyncio.sleep(self.poll_seconds)
 
     async def probe_latest(self) -> None:

@@ -263,15 +263,26 @@ class FaultInjector:
             async with self.stop_peers("kill", sites):
                 await self.machine.inspect_disks(sites)
 
-    async def replace_all_disks(self, batch_size: int, end_time: float) -> None:
-        """Wipe every founder, `batch_size` at a time, each batch once the ledger has recorded the previous one."""
+    async def replace_all_disks(self, batch_size: int, start_time: float, end_time: float) -> None:
+        """Wipe every founder, `batch_size` at a time, each batch once the ledger has recorded the previous one.
+
+        Machines get here at different times, so they count from the first round that was proposed after `start_time`.
+        """
         machine = self.machine
         events = machine.recorder.previous_events
+
+        def list_later_rounds() -> list[int]:
+            return [number for number, time in machine.proposal_times.items() if time > start_time]
+
         if start := next((event for event in events if event["type"] == "disk_replacement"), None):
             start_round, events = start["round"], events[events.index(start) :]
-        else:
-            start_round, events = machine.latest_round, []
+        elif await poll_until(list_later_rounds, end_time - get_time()):
+            start_round, events = min(list_later_rounds()), []
             machine.record("disk_replacement", round=start_round)
+        else:
+            return
+        # The machines' `start_time` differs a little, and `start_round` by at most one.
+        await poll_until(lambda: machine.latest_round > start_round, end_time - get_time())
         wiped_ids = {event["site"] for event in events if event["type"] == "disk_loss" and event["kind"] == "wipe"}
 
         def is_recorded(indices: range) -> bool:
@@ -369,7 +380,10 @@ class FaultInjector:
 
         def list_outdated_sites() -> list[Site]:
             voters = [site for site in sites if site.status.get("voting")]
-            return [site for site in voters if site.status["committed_round"] >= backup_round + round_count]
+            # The newest of a site's voting rounds may still be open.
+            return [
+                site for site in voters if sum(number > backup_round for number in site.voting_rounds) > round_count
+            ]
 
         await self.machine.wait_for_rounds(round_count)
         await poll_until(lambda: list_outdated_sites() == sites, timeout_seconds)

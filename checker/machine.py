@@ -5,6 +5,7 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -60,6 +61,7 @@ class Machine:
         }
         self.replacement_fingerprints: dict[str, str] = {}
         self.model_hashes: dict[int, str] = {}
+        self.proposal_times: dict[int, float] = {}
         self.report_fields: dict[str, dict[str, Any]] = {}
         self.entry_digests: set[str] = set()
         self.on_new_round: Callable[[Site], None] | None = None
@@ -110,6 +112,8 @@ class Machine:
             if change["type"] == "replace":
                 self.replacement_fingerprints[change["member"]] = change["fingerprint"]
         self.model_hashes[entry["round"]] = entry["model_hash"]
+        if entry["round"] > 0:
+            self.proposal_times[entry["round"]] = datetime.fromisoformat(entry["proposed_at"]).timestamp()
         digest = digest_entry(entry)
         if digest not in self.entry_digests and self.host_index < ENTRY_RECORDING_HOST_COUNT:
             self.entry_digests.add(digest)

@@ -90,6 +90,14 @@ def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
 
 
 @pytest.mark.slow
+def test_planted_contribution_bug_fails(tmp_path, capfd):
+    command = f"{sys.executable} -m simulator.planted_bugs statistics_counted --"
+    options = ["--seconds", 30, "--interval", 0.5, "--faults", "", "--peer-command", command]
+    assert run_checker("run", "--directory", tmp_path, *options) == 1
+    assert "VIOLATION contribution " in capfd.readouterr().out
+
+
+@pytest.mark.slow
 def test_outbound_only_sites_pass(tmp_path):
     options = ["--seconds", 30, "--outbound-only", 2, "--faults", "kill,clone,partition,membership"]
     assert run_checker("run", "--directory", tmp_path, *options) == 0
