@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import logging
 import os
 import shlex
 import shutil
@@ -204,6 +205,8 @@ def run_command(options: argparse.Namespace) -> bool:
 
 def main() -> int:
     raise_open_file_limit()
+    # The history has every refusal, which `Client` would also log.
+    logging.getLogger("swarmledger.client").setLevel(logging.ERROR)
     try:
         return 0 if run_command(build_parser().parse_args()) else 1
     except (HarnessError, OSError) as error:

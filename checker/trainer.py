@@ -4,7 +4,6 @@ Every call makes one attempt, so that the history has each request's own answer.
 """
 
 import asyncio
-import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -18,8 +17,6 @@ from swarmledger.client.task import Task
 
 NO_ANSWER = 0
 Result = TypeVar("Result")
-# The history has every refusal, which the client would also log.
-logging.getLogger("swarmledger.client").setLevel(logging.ERROR)
 
 
 class LibraryTrainer:
