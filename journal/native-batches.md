@@ -25,6 +25,17 @@ CPU seconds per 800 MB of model for one peer of 40. The first column is each pri
 
 The profile is that of 815513a. Under load the same primitives take 1.1 to 2 times as long, probably because the threads, the network's tunnel and other tenants share caches and cores. So on these machines the bytes alone cost more than the targets: 7.2 and 4.5 s with reused pages. The interpreter's time is diffuse. No function has more than 12% of the samples that hold the GIL, and TLS records together have 30%.
 
+## Result
+
+Steady rounds. The first row had no shared memory and no vote on a difference, so the difference is not that of this entry alone.
+
+| | Commit: `lossless` | `int8` | Secure | CPU s: `lossless` | `int8` | Secure | Memory, GB |
+|---|---|---|---|---|---|---|---|
+| 357d2a6 | 10.0, 11.1 | 6.1, 6.2 | 11.3, 12.1 | 13.3, 13.4 | 9.1, 9.9 | 14.9, 15.0 | 0.45; 0.46; 1.14 |
+| a257383 with 4fba04a | 9.5 to 9.7 | 4.9 to 5.0 | 9.5 to 10.2 | 11.2 to 12.0 | 7.2 to 7.5 | 11.6 to 12.3 | 0.46; 0.46; 0.90 to 1.08 |
+
+An owner among 8 sites combines five times as many chunks as one among 40, and a secure site has 7 pair masks instead of 39. Models above 800 MB were not run.
+
 ## What each change gained
 
 | Change | Effect by itself | Verdict |
@@ -34,8 +45,10 @@ The profile is that of 815513a. Under load the same primitives take 1.1 to 2 tim
 | Hash each chunk directly after its read, in that call; send replies without joining their chunks | Together `int8` 7.7 to 8.2 became 7.3 to 7.4 s; `lossless` within the noise | Kept |
 | Drop the cached pages of the model before the base while the next file is faulted in | 2.6 to 3.4 s became 0.11 to 0.26 s in a microbenchmark, and 0.11 to 0.25 s in the peer | Kept, see below |
 | AES-256 with VAES, added to the payload in one call for all masks | 39 masks of 400 MB: 2.1 s became 0.9 s, in a microbenchmark | Kept |
-| Store a chunk's masked codes in the space of its pair masks | Secure: 1.14 GB became 0.89 GB, and no code is computed twice | Kept |
-| Batches of up to 1 MiB stay on the event loop | With every reply in a thread, workload C had taken 1.2 instead of 0.75 CPU s | Kept |
+| Store a chunk's masked codes in the space of its pair masks | Secure: 1.14 GB became 0.89 GB from the third round on, and no code is computed twice | Kept |
+| Batches of up to 1 MiB stay on the event loop | With every reply in a thread, workload C had taken 1.2 instead of 0.75 CPU s. C was not measured again for this change | Kept |
+| The vector kernels, against the libraries, in otherwise equal code | `int8` 7.9 to 8.8 became 7.6 to 8.1 s, which is within the noise | Kept |
+| The SHA-256 takes up to three batches per job when it is behind | `int8`: the hash ended 0.19 to 0.55 s after the last chunk, and then 0.02 to 0.14 s. The commit fell from 5.4 to 5.5 s to 4.9 to 5.0. In `lossless` it ends after 0.01 to 0.03 s | Kept |
 | Requests of up to 8 MiB instead of 2 | `int8` 7.3, 7.4 against 7.4, 7.3 s | Dropped |
 
 ## Pages
@@ -51,7 +64,7 @@ A page that the guest has freed for a few seconds is taken back by the hyperviso
 | Read it directly after another file was deleted | 0.06 to 0.13 | 0.09 to 0.12 |
 | Read it while `POSIX_FADV_DONTNEED` drops another file's pages (chosen) | 0.16 to 0.26 | 0.08 to 0.14 |
 
-The benchmark retains one model, so its pruning already freed pages at the right moment in most rounds, and it shows little of this gain. A study that retains more models had paid the 3 s in every round. Overwriting an old file would be no cheaper, and is not allowed while it is retained. The price: a peer that is one round behind gets its lossless delta from the others' disks instead of their caches. The first two rounds still use cold pages.
+The benchmark retains one model, so its pruning already freed pages at the right moment in most rounds, and it shows little of this gain. A study that retains more models frees no pages, and should gain the 3 s in every round; that was not run. Overwriting an old file would be no cheaper, and is not allowed while it is retained. The price: a peer that is one round behind gets its lossless delta from the others' disks instead of their caches. The first two rounds still use cold pages.
 
 ## Buffers
 
@@ -60,12 +73,13 @@ A scratch chunk is a NumPy view whose finalizer returns its extent, so CPython's
 ## Wrong guesses
 
 - **The GIL was the main cost.** Removing half of the wake-ups gained about 0.6 s of 8, and lost a third of that to the cache.
+- **The hash was late because one source lagged.** It stood at 44 to 79% when the last chunk arrived, but the cause was two waits for the busy event loop per 4 MiB.
 - **`mmap` would save the reads of the base.** Reading cached pages costs 0.04 to 0.07 s per 800 MB, and a mapping turns a bad sector into SIGBUS.
 - **A faster BLAKE3 was possible.** `csrc/digest.c` is as fast as the library (0.15 s per 800 MB). It is there only to hash many chunks per release of the GIL.
 
 ## Workload D
 
-40 peers and 20 MB on one idle machine with 32 cores, `close_round --rounds 5`. Three alternating runs, each cell the range of their medians. c56d586 uses its own client, which does not read the adopted model.
+40 peers and 20 MB on one idle machine with 32 cores, `close_round --rounds 5`. Three alternating runs, each cell the range of their medians. c56d586 uses its own client.
 
 | | Last adoption: c56d586 | 6602fa9 | Target | CPU s per peer: c56d586 | 6602fa9 |
 |---|---|---|---|---|---|
