@@ -3,8 +3,11 @@
 import asyncio
 
 import pytest
+import safetensors.numpy
 
-from simulator.trainer import Trainer
+from simulator.reference import train_model
+from simulator.trainer import Trainer, download_model
+from swarmledger.peer.submission import UpdateRequest, submit_update
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -98,4 +101,54 @@ def test_sum_with_too_few_contributors_is_not_merged_before_the_seal(max_group_s
         assert not get_latest_entry(study).updates
 
     monkeypatch.setattr(Trainer, "_train_update", train_at_one_site)
+    assert_scenario_passes(run_scenario, max_group_size=max_group_size, min_updates=3, **STUDY)
+
+
+async def stream_update_without_its_end(study, site, step):
+    """Submit the base model, with `step` added to its matrix, and withhold the last byte."""
+    state = study.checker.state
+    base = safetensors.numpy.load(await download_model(site, site.peer, study.checker, state.round))
+    tensors = train_model(base, site.generator)
+    tensors["weights"] += step
+
+    async def send_body():
+        content = safetensors.numpy.save(tensors)
+        yield content[:1000]
+        yield content[1000:-1]
+        await asyncio.Future()
+
+    await submit_update(site.peer, UpdateRequest(state.round + 1, state.model_hash, 500), send_body())
+
+
+def count_peers_with_merged_chunks(study):
+    reducers = [site.peer.data.session._reducer for site in study.sites]
+    return sum(reducer.merge.difference.chunks.count_bytes(range(100)) > 0 for reducer in reducers if reducer)
+
+
+@each_group_count
+@pytest.mark.parametrize(("step", "is_merged"), [(0.0, True), (1e5, False)])
+def test_unsigned_update_is_merged_unless_it_makes_the_others_negligible(max_group_size, step, is_merged):
+    async def run_scenario(study):
+        straggler = await stop_trainer_after_a_round(study)
+        await asyncio.sleep(5)
+        study.loop.start_task(straggler.process, stream_update_without_its_end(study, straggler, step))
+        await asyncio.sleep(2)
+        assert len(get_plan(study).predicted_updates) == MEMBER_COUNT
+        assert bool(count_peers_with_merged_chunks(study)) == is_merged
+
+    assert_scenario_passes(run_scenario, max_group_size=max_group_size, **STUDY | {"parameter_count": 100_000})
+
+
+@each_group_count
+def test_only_trained_update_is_not_merged_while_it_streams(max_group_size, monkeypatch):
+    async def run_scenario(study):
+        await wait_until(study, lambda: all(site.peer for site in study.sites), "the start")
+        study.sites[-1].trainer_task.cancel()
+        await asyncio.sleep(10)
+        study.loop.start_task(study.sites[-1].process, stream_update_without_its_end(study, study.sites[-1], 0.0))
+        await asyncio.sleep(2)
+        assert all(site.peer.data.session.own_update.announcement for site in study.sites)
+        assert not any(site.peer.data.session.describe_progress() for site in study.sites)
+
+    monkeypatch.setattr(Trainer, "_train_update", lambda trainer, base_round, base_model_hash, base: (base, 500))
     assert_scenario_passes(run_scenario, max_group_size=max_group_size, min_updates=3, **STUDY)

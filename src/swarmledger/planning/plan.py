@@ -48,6 +48,7 @@ class RoundPlan(NamedTuple):
     """Set only in the phase COLLECTING, while the round is overdue and has no list that it could merge."""
     predicted_updates: tuple[PredictedUpdate, ...] = ()
     """Set only in the phase COLLECTING. See `planning/prediction.py`."""
+    max_predicted_distance: float = 0.0
 
 
 class PlanDraft:
@@ -88,9 +89,9 @@ class PlanDraft:
         if sealed != self.plan.updates:
             self._set_list(Phase.SEALED, sealed, self.plan.scale)
 
-    def predict_updates(self, updates: tuple[PredictedUpdate, ...]) -> None:
+    def predict_updates(self, updates: tuple[PredictedUpdate, ...], max_distance: float) -> None:
         assert self.phase is Phase.COLLECTING
-        self.plan = self.plan._replace(predicted_updates=updates)
+        self.plan = self.plan._replace(predicted_updates=updates, max_predicted_distance=max_distance)
 
     def reopen_collection(self) -> None:
         assert self.phase in (Phase.COLLECTING, Phase.SEALED)

@@ -5,7 +5,8 @@
 | Every site that trains has announced an update | The slowest submission, and the time until the deadline |
 | The sites' margin before the deadline has begun | The wait for the stragglers |
 
-The signed updates of a predicted list satisfy the contribution rule by themselves. See journal/groups.md.
+A predicted merge reveals no sum that the contribution rule would refuse. Its signed updates satisfy the rule by
+themselves, and the owners add no part of an unsigned one that would make those negligible. See journal/groups.md.
 """
 
 import math
@@ -49,19 +50,27 @@ class ListPredictor:
             if (updates := self._list_expected_updates(selection)) != self._expected_updates:
                 self._expected_updates = updates
                 self._changed_at = draft.now
-                draft.predict_updates(())
+                draft.predict_updates((), 0.0)
         is_settled = not self._prediction_count or draft.now >= self._changed_at + settle_seconds
         is_new = bool(self._expected_updates) and not draft.plan.predicted_updates
         if is_new and is_settled and self._prediction_count < _MAX_PREDICTION_COUNT:
             self._prediction_count += 1
-            draft.predict_updates(self._expected_updates)
+            draft.predict_updates(self._expected_updates, self._compute_max_distance(selection))
+
+    def _compute_max_distance(self, selection: Selection) -> float:
+        """Return the least `matrix_distance` of an unsigned update at which too few signed ones contribute."""
+        if not self._table.streaming:
+            return math.inf
+        distances = sorted((update.matrix_distance for update in selection.updates), reverse=True)
+        distance = distances[self._state.min_updates - 1]
+        return distance and distance * (self._state.settings.max_distance_ratio or math.inf)
 
     def _list_expected_updates(self, selection: Selection) -> tuple[PredictedUpdate, ...]:
         """Return `selection` and the updates that are arriving from their trainers, or () if that cannot be merged."""
         state = self._state
         streaming = self._table.streaming
         needs_distances = state.settings.merge == "clipped_mean"
-        if not selection.updates or (streaming and needs_distances):
+        if not selection.updates or (streaming and needs_distances) or not self._compute_max_distance(selection):
             return ()
         # An unsigned update is assumed to be as far as a typical signed one. Its sample count is known.
         typical = sorted(selection.updates, key=lambda update: update.distance)[len(selection.updates) // 2]

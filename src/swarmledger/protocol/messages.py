@@ -237,6 +237,8 @@ class Directive(Record, frozen=True, tag=1):
     """Why the round is overdue. With several groups only the leader hears every member."""
     predicted_updates: tuple[PredictedUpdate, ...] = ()
     """The list to merge until one is sealed, in merge order."""
+    max_predicted_distance: float = 0.0
+    """The merge of `predicted_updates` pauses at an update whose `matrix_distance` so far reaches this."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:
@@ -367,6 +369,8 @@ class ChunkReply(Record, frozen=True):
     """The header of a payload of concatenated chunks: the size, the digest and the encoding of each."""
 
     chunks: list[tuple[int, bytes, str]]
+    matrix_distance: float = 0.0
+    """Of a plain update: the distance of the part that its site has encoded so far, which includes these chunks."""
 
 
 def get_max_request_chunks(layout: ModelLayout) -> int:

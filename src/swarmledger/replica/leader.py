@@ -159,6 +159,7 @@ class Leader:
             scale=plan.scale,
             stall=None if value else plan.stall,
             predicted_updates=() if entry else plan.predicted_updates,
+            max_predicted_distance=plan.max_predicted_distance,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:

@@ -38,7 +38,7 @@ class Difference:
         The difference file gets a chunk in any encoding, and then also serves the quantized one.
         """
         writer = self.writer
-        offsets = writer.add_chunks(chunks) if writer else {}
+        offsets = writer.add_chunks({index: chunk[:3] for index, chunk in chunks.items()}) if writer else {}
         quantized = {index: chunk for index, chunk in chunks.items() if chunk.encoding not in ("", "lossless")}
         written = {index: quantized.pop(index) for index in offsets if index in quantized}
         with contextlib.suppress(OSError, ScratchReleasedError):

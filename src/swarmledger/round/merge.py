@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -66,6 +67,7 @@ class Merge:
         """The chunks whose partial sum this peer computes. `set_assignment` changes the list in place."""
         self.fetch_specs: dict[bytes, FetchSpec] = {}
         """What the assignment needs from other groups."""
+        self._max_distance = math.inf
         self._combined_chunks: list[int] = []
         self._state = state
         self._inputs = inputs
@@ -77,6 +79,12 @@ class Merge:
         if self.updates is updates:
             return True
         return [update.update_id for update in self.updates] == [update.update_id for update in updates]
+
+    def set_max_distance(self, max_distance: float) -> None:
+        """Add no chunks while an update's `matrix_distance` is at least `max_distance`."""
+        if max_distance != self._max_distance:
+            self._max_distance = max_distance
+            self._inputs.changed.notify()
 
     def set_assignment(self, assignment: Assignment) -> None:
         """The order of the chunks must be that of the gather's requests, or a late chunk blocks the others."""
@@ -127,7 +135,9 @@ class Merge:
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             missing = itertools.islice(output.find_missing(indices), max_count)
-            return list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
+            ready = list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
+            # The distances are read last, because a worker thread may store further chunks.
+            return ready if ready and all(chunks.matrix_distance < self._max_distance for chunks in inputs) else []
 
         def compute_and_store(batch: list[int]) -> None:
             rows = load_chunk_sets(inputs, batch)
@@ -140,7 +150,8 @@ class Merge:
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
         while await self._inputs.changed.wait_until(list_ready_indices):
-            batch = list_ready_indices(max_batch_count)
+            if not (batch := list_ready_indices(max_batch_count)):
+                continue
             try:
                 # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
                 await self._runtime.run_blocking(functools.partial(compute_and_store, batch))

@@ -5,6 +5,7 @@ sites' announcements as arguments of `advance_round`, and tells its results thro
 which the peer puts into its status. Its `Aggregation` has all that differs between a plain and a masked round.
 """
 
+import math
 from collections.abc import Mapping
 
 import msgspec
@@ -127,11 +128,11 @@ class RoundSession:
         if directive is not None and directive.model is None:
             if directive.updates:
                 self._predicted_updates = ()
-                self._seal_updates(directive.updates, assignment)
+                self._seal_updates(directive.updates, assignment, math.inf)
             elif directive.predicted_updates not in ((), self._predicted_updates):
                 self._predicted_updates = directive.predicted_updates
                 headers = (_create_unsigned_header(self._state, item) for item in directive.predicted_updates)
-                self._seal_updates(tuple(headers), assignment)
+                self._seal_updates(tuple(headers), assignment, directive.max_predicted_distance)
         self.own_update.withdraw_if_corrupt()
         self._scatter_updates({} if directive and directive.sealed_updates else announcements, assignment)
         self._reduce_chunks()
@@ -171,9 +172,10 @@ class RoundSession:
             fetch_specs.update(reducer.fetch_specs)
         self._inputs.set_fetch_specs(fetch_specs)
 
-    def _seal_updates(self, updates: tuple[UpdateHeader, ...], assignment: Assignment) -> None:
+    def _seal_updates(self, updates: tuple[UpdateHeader, ...], assignment: Assignment, max_distance: float) -> None:
         """Step 3, seal: another list is another merge, which reuses the inputs and partial sums that it shares."""
-        if not updates or (self._reducer is not None and self._reducer.merge.has_updates(updates)):
+        if self._reducer is not None and self._reducer.merge.has_updates(updates):
+            self._reducer.merge.set_max_distance(max_distance)
             return
         state = self._state
         services = self._services
@@ -183,6 +185,7 @@ class RoundSession:
         difference = Difference(merge_id, state.model_hash, chunks, chunk_bytes, self._difference_capacity)
         services.differences.add_difference(self.round_number, difference)
         reducer = self._aggregation.create_reducer(Merge(state, updates, difference, self._inputs, services))
+        reducer.merge.set_max_distance(max_distance)
         reducer.set_assignment(assignment)
         self._replace_reducer(reducer)
 

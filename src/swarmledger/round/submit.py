@@ -1,7 +1,8 @@
 """The submit step: reads a trainer's safetensors stream into validated and encoded chunks.
 
 The owners can pull a chunk as soon as it is encoded. That is safe, because only a signed update is ever sealed, and
-an update is signed only after its last chunk has passed validation.
+an update is signed only after its last chunk has passed validation. Each chunk carries the distance so far, which
+limits a merge before the seal (`planning/prediction.py`).
 """
 
 import abc
@@ -135,7 +136,10 @@ class Submission:
                 subtract_vector_distance(self._layout, index, chunks[index], base_chunk, squared_distance)
             )
         digests = dict(zip(encodings, hash_chunks([*encodings.values()]), strict=True))
-        self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in encodings.items()})
+        distance = math.sqrt(sum(self._squared_matrix_distances))
+        self.chunks.store_chunks(
+            {index: EncodedChunk(data, digests[index], matrix_distance=distance) for index, data in encodings.items()}
+        )
         self._digests.update(digests)
 
     def _create_header(self, request: UpdateRequest) -> UpdateHeader:

@@ -20,24 +20,26 @@ RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, BufferList]]], Awaita
 class EncodedChunk(NamedTuple):
     """`digest` is that of the decoded bytes for a model's chunk, and otherwise that of `data`.
 
-    `encoding` names the compression of a model's chunk, and is empty for its plain bytes.
+    `encoding` names the compression of a model's chunk, and is empty for its plain bytes. `matrix_distance` is that
+    of the `ChunkReply` in which the chunk arrived.
     """
 
     data: Buffer
     digest: bytes
     encoding: str = ""
+    matrix_distance: float = 0.0
 
 
-def pack_chunks(chunks: Sequence[EncodedChunk]) -> tuple[ChunkReply, BufferList]:
+def pack_chunks(chunks: Sequence[EncodedChunk], matrix_distance: float = 0.0) -> tuple[ChunkReply, BufferList]:
     """Return the header and the payload of a reply."""
-    header = ChunkReply([(len(chunk.data), chunk.digest, chunk.encoding) for chunk in chunks])
+    header = ChunkReply([(len(chunk.data), chunk.digest, chunk.encoding) for chunk in chunks], matrix_distance)
     return header, BufferList([chunk.data for chunk in chunks])
 
 
 def unpack_chunks(header: ChunkReply, payload: Buffer) -> list[EncodedChunk]:
     chunks, remainder = [], memoryview(payload)
     for byte_count, digest, encoding in header.chunks:
-        chunks.append(EncodedChunk(remainder[:byte_count], digest, encoding))
+        chunks.append(EncodedChunk(remainder[:byte_count], digest, encoding, header.matrix_distance))
         remainder = remainder[byte_count:]
     return chunks
 
@@ -61,6 +63,8 @@ class ChunkSet:
         self.changed = Signal()
         """Notify it on the event loop after `store_chunks`."""
         self.has_lost_chunks = False
+        self.matrix_distance = 0.0
+        """Of a plain update: at least the distance of the held chunks. It rises before they are added."""
         self._scratch = scratch
         self._entries: dict[int, tuple[ChunkHandle, bytes, str]] = {}
         self._is_final = False
@@ -88,6 +92,8 @@ class ChunkSet:
 
     def store_chunks(self, chunks: Mapping[int, EncodedChunk], *, is_rarely_read: bool = False) -> None:
         """Copy those of `chunks` that the set lacks."""
+        with self._lock:
+            self.matrix_distance = max([self.matrix_distance, *(chunk.matrix_distance for chunk in chunks.values())])
         chunks = {index: chunks[index] for index in self.find_missing(chunks)}
         pairs = [(chunk.data, b"" if chunk.encoding else chunk.digest) for chunk in chunks.values()]
         self._add_entries(chunks, self._scratch.store_chunks(pairs, is_rarely_read))
@@ -180,7 +186,7 @@ def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> l
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:
     """Return the reply with the stored chunks at `indices`, which are loaded when the link can send them."""
 
-    async def load_chunks() -> tuple[ChunkReply, BufferList]:
-        return await run_compute(chunks.count_spilled_bytes(indices), lambda: pack_chunks(chunks.load_chunks(indices)))
+    def load_chunks() -> tuple[ChunkReply, BufferList]:
+        return pack_chunks(chunks.load_chunks(indices), chunks.matrix_distance)
 
-    return BulkReply(load_chunks)
+    return BulkReply(lambda: run_compute(chunks.count_spilled_bytes(indices), load_chunks))
