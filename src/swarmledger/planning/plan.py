@@ -159,6 +159,8 @@ class PlanDraft:
 
     def _set_list(self, phase: Phase, updates: tuple[UpdateHeader, ...], scale: bytes) -> None:
         self.phase = phase
-        self.plan = self.plan._replace(updates=updates, scale=scale, stall=None, predicted_updates=())
+        self.plan = self.plan._replace(
+            updates=updates, scale=scale, stall=None, predicted_updates=(), max_predicted_distance=0.0
+        )
         self.merge_id = compute_merge_id(self.state.entry_hash, updates, scale) if updates else b""
         self.progressed_at = self.now
