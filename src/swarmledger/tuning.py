@@ -158,6 +158,8 @@ EFFICIENT_REQUEST_BYTES = 256 * KIB
 MIN_REQUESTS_PER_SHARE = 8
 # No share is split into smaller requests, whose processor time would exceed what their overlap saves.
 MIN_REQUEST_BYTES = 16 * KIB
+# Nor into requests whose bytes take a smaller part of a round trip.
+MIN_REQUEST_ROUND_TRIPS = 1 / 10
 # A source sends one reply while the next request travels.
 MIN_SOURCE_REQUEST_COUNT = 2
 # Enough to finish a download past a stalled source, and too few to fill a link.

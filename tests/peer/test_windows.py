@@ -8,6 +8,7 @@ from swarmledger.transfer.windows import compute_request_bytes
     [
         pytest.param(320_000, 12e6, 0.0, 40_000, id="small share is split into eight rows"),
         pytest.param(32_000, 12e6, 0.0, 16_384, id="tiny share gets the minimum size"),
+        pytest.param(1.3e6, 60e6, 0.05, 300_000, id="long round trip raises the minimum size"),
         pytest.param(12e6, 120e6, 0.05, 1.2e6, id="large share gets 10 ms of the link"),
         pytest.param(float("inf"), 12e6, 0.0, 120_000, id="download without assigned sources"),
     ],

@@ -84,5 +84,5 @@ class LinkProbe:
                 min_seconds = min(min_seconds, seconds)
                 is_below_delay_limit = seconds < min_seconds + tuning.RATE_SAMPLE_SECONDS
                 byte_count = 2 * byte_count if is_below_delay_limit else byte_count // 2
-                byte_count = min(max(byte_count, min_bytes), MAX_REQUEST_BYTES // 2)
+                byte_count = min(max(byte_count, min_bytes), MAX_REQUEST_BYTES // 4)
         await asyncio.Future()

@@ -17,7 +17,8 @@ def compute_request_bytes(share_bytes: float, download_rate: float, round_trip_s
     """Return the size of one request to a source that has to send `share_bytes` of the object in all."""
     path_bytes = download_rate * (tuning.QUEUE_SECONDS + round_trip_seconds)
     efficient_bytes = max(tuning.QUEUE_SECONDS / 2 * download_rate, min(path_bytes / 2, tuning.EFFICIENT_REQUEST_BYTES))
-    return min(efficient_bytes, max(share_bytes / tuning.MIN_REQUESTS_PER_SHARE, tuning.MIN_REQUEST_BYTES))
+    min_bytes = max(tuning.MIN_REQUEST_BYTES, tuning.MIN_REQUEST_ROUND_TRIPS * round_trip_seconds * download_rate)
+    return min(efficient_bytes, max(share_bytes / tuning.MIN_REQUESTS_PER_SHARE, min_bytes))
 
 
 class BackfillWindow:
