@@ -1,7 +1,9 @@
 """Frozen local tensors are the same at every site, and trained ones survive a restart. The peers are real."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -13,7 +15,7 @@ from torch import nn  # noqa: E402
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
 from tests.client.model_studies import create_lora_model, get_error, train_model, write_masked_language_model  # noqa: E402
-from tests.support.cluster import run_command, run_json_command  # noqa: E402
+from tests.support.cluster import PeerProcess, run_command, run_json_command  # noqa: E402
 
 LORA_PATTERNS = ["*", "!*.lora_*", "!*.modules_to_save.*"]
 
@@ -108,7 +110,7 @@ def test_random_backbone_that_the_study_does_not_record(start_fake_peer, tmp_pat
         assert "pooler.dense.bias' at random" in caplog.text
 
 
-def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_path, caplog, monkeypatch):
+def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_path, monkeypatch):
     patterns, model = ["1.*", "2.*"], create_network(0, is_frozen=False)
     save_model(model, tmp_path / "initial", patterns)
     site = found_study(tmp_path / "initial")[0].path
@@ -125,14 +127,38 @@ def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_pat
     assert torch.equal(frozen_model[2].bias, model[2].bias)
     (path,) = site.glob("local-tensors-*")
     path.write_bytes(path.read_bytes()[:-1])
-    with pytest.raises(SwarmLedgerError, match=r"cannot read.*delete the file"):
+    with pytest.raises(SwarmLedgerError, match=r"cannot read.*create the empty file"):
         restart_trainer()
     path.unlink()
+    with pytest.raises(SwarmLedgerError, match=rf"has contributed before.*{path.stem}\.reset"):
+        restart_trainer()
+    path.with_suffix(".reset").touch()
     assert torch.equal(restart_trainer()["2.bias"], create_network(1)[2].bias)
-    assert "has submitted updates before" in caplog.text
     monkeypatch.setenv("SWARMLEDGER_STATE_DIRECTORY", str(tmp_path / "absent"))
     with pytest.raises(SwarmLedgerError, match="set SWARMLEDGER_STATE_DIRECTORY"):
         restart_trainer()
+
+
+def test_successor_needs_the_local_tensors_of_its_predecessor(found_study, tmp_path):
+    patterns, model = ["2.*"], create_network(0, is_frozen=False)
+    save_model(model, tmp_path / "initial", patterns)
+    cluster = found_study(tmp_path / "initial")
+    old_site = cluster[0].path
+    train_model(model, old_site, compute_loss, patterns)
+    site, genesis_path, port = tmp_path / "new-site", tmp_path / "successor.json", cluster.ports.reserve(1)
+    run_command("export", old_site, "--output", tmp_path / "last")
+    run_command("init", site, "--name", "new", "--address", f"127.0.0.1:{port}")
+    options = ["--continue-from", old_site, "--round", 2, "--output", genesis_path]
+    run_command("genesis", cluster.study_path, *options, site / "member.json")
+    run_command("join", site, genesis_path, "--model", tmp_path / "last")
+    cluster.peers.append(PeerProcess(site))
+    cluster.start(cluster.peers[1:])
+    with pytest.raises(SwarmLedgerError, match="former directory") as refusal:
+        train_model(create_network(1, is_frozen=False), site, compute_loss, patterns)
+    reset_path = Path(re.search(r"\S+\.reset", str(refusal.value))[0])
+    reset_path.touch()
+    train_model(create_network(1, is_frozen=False), site, compute_loss, patterns)
+    assert list(site.glob("local-tensors-*")) == [reset_path.with_suffix(".safetensors")]
 
 
 @pytest.mark.parametrize("has_weight_buffer", [False, True])

@@ -9,6 +9,7 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
+from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.peer.view import PeerView, create_view
 from swarmledger.storage.compression_advice import describe_advice
@@ -107,10 +108,19 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "study_id": history.state.study_id.hex(),
             "member_key": key.hex(),
             "format_version": history.genesis.format_version,
-            "has_contributed": key in history.last_merged_rounds,
+            "has_contributed": _has_contributed(history, key),
             "tensor_catalog": history.genesis.tensor_catalog,
         }
     )
+
+
+def _has_contributed(history: History, key: Key) -> bool:
+    """Count a replaced key of the same name. A founder also counts if its earlier rounds are not in `history`."""
+    is_founder = any(founder.key == key for founder in history.genesis.founders)
+    if is_founder and (history.genesis.predecessor is not None or not history.is_complete):
+        return True
+    name = history.find_name(key)
+    return name is not None and name in map(history.find_name, history.last_merged_rounds)
 
 
 async def get_metrics(request: web.Request) -> web.Response:

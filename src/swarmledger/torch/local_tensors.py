@@ -27,6 +27,8 @@ from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, load_te
 logger = logging.getLogger("swarmledger.torch")
 
 STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
+# An operator's file with this suffix makes the trainer ignore the stored tensors, until it has stored new ones.
+_RESET_SUFFIX = ".reset"
 
 
 class LocalTensorKeeper:
@@ -69,7 +71,9 @@ class LocalTensorKeeper:
         if self._stored_names and not self._dry_run:
             state = get_state(self._module)
             tensors = {name: state[name].to("cpu", copy=True).contiguous() for name in self._stored_names}
-            write_file(self._get_writable_path(), safetensors.torch.save(tensors), SECRET_MODE, overwrite=True)
+            path = self._get_writable_path()
+            write_file(path, safetensors.torch.save(tensors), SECRET_MODE, overwrite=True)
+            path.with_suffix(_RESET_SUFFIX).unlink(missing_ok=True)
 
     def _check_random_tensors(self, catalog: TensorCatalog, file_names: Collection[str]) -> None:
         """An earlier release's study may run correctly on equal seeds, which its sites cannot verify."""
@@ -111,15 +115,17 @@ class LocalTensorKeeper:
             path = self._get_writable_path()
         elif path is None or not path.exists():
             return {}
+        reset_path = path.with_suffix(_RESET_SUFFIX)
+        advice = f"create the empty file {reset_path} to start from the script's values instead"
+        if reset_path.exists():
+            return {}
         if not path.exists():
             if self._study["has_contributed"] and not self._dry_run:
-                logger.warning(
-                    "this site has submitted updates before, but %s does not exist: its trained local tensors start "
-                    "from the values that the script gave them",
-                    path,
+                raise SwarmLedgerError(
+                    f"this site has contributed before, but {path} does not exist; copy the site's last "
+                    f"local-tensors-*.safetensors there, from a backup or its former directory, or {advice}"
                 )
             return {}
-        advice = "delete the file to start from the script's values instead"
         try:
             tensors = safetensors.torch.load(path.read_bytes())
         except (OSError, safetensors.SafetensorError) as error:
