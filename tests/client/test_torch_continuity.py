@@ -1,5 +1,7 @@
 """The training continues from each merged model, whatever else holds the weights or the optimizer's state."""
 
+import gc
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -219,7 +221,19 @@ def test_revert_resets_an_optimizer_that_was_not_passed(peer):
     assert optimizer.state[model.weight]["step"] == STEPS_PER_ROUND
 
 
+def test_revert_restarts_an_averaged_model(peer):
+    peer.changes = {3: [{"type": "revert"}]}
+    model = create_model()
+    average = torch.optim.swa_utils.AveragedModel(model)
+    unrelated_average = torch.optim.swa_utils.AveragedModel(torch.nn.Linear(2, 1))
+    unrelated_average.update_parameters(torch.nn.Linear(2, 1))
+    train_study(peer, model, lambda: None, on_merged_model=lambda module, _: average.update_parameters(module))
+    assert torch.equal(average.module.weight, model.weight)
+    assert (average.n_averaged, unrelated_average.n_averaged) == (1, 1)
+
+
 def test_revert_without_the_hook_warns_about_averages(peer, caplog):
+    gc.collect()  # Another test's averaged model may be left in a reference cycle.
     peer.changes = {2: [{"type": "revert"}]}
     train_study(peer, create_model(), lambda: None)
     assert caplog.text.count("reset it in on_revert") == 1

@@ -23,7 +23,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode
 from swarmledger.torch.local_tensors import LocalTensorKeeper
-from swarmledger.torch.optimization import ProximalTerm, reset_optimizer_state, unwrap_optimizers
+from swarmledger.torch.optimization import ProximalTerm, reset_averaged_models, reset_optimizer_state, unwrap_optimizers
 from swarmledger.torch.pacing import GapPredictor
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
@@ -70,7 +70,8 @@ class SwarmCallback:
     without gradients: once per round for the merged model, and once for the local weights.
     `evaluation_sample_count` is the number of samples that it scores.
     `on_merged_model(module, round_number)` runs on rank 0 while the module holds that round's model.
-    `on_revert` precedes it with the same arguments if that model undoes earlier rounds.
+    `on_revert` precedes it with the same arguments if that model undoes earlier rounds. Without it, each
+    `AveragedModel` of the module restarts from that model.
     `proximal_mu` adds FedProx's term to the steps of `optimizer`. The state of `optimizer` is reset after a
     non-finite update and after a revert, since it stems from the discarded steps. A dry run stops after one update.
     """
@@ -328,7 +329,7 @@ class SwarmCallback:
     def _handle_revert(self, round_number: int) -> None:
         reset_optimizer_state(self._continuity.optimizers)
         self._run_script_hook(self._on_revert, round_number)
-        if self._on_revert is None:
+        if self._on_revert is None and not reset_averaged_models(self._model):
             logger.warning(
                 "the model of round %d undoes earlier rounds. An average of the weights that the script keeps, such as "
                 "an EMA in on_merged_model, still contains them; reset it in on_revert",

@@ -7,6 +7,9 @@ from typing import Any
 
 import torch
 from torch.optim import Optimizer
+from torch.optim.swa_utils import AveragedModel
+
+from swarmledger.torch.state import unwrap_model
 
 
 def list_wrapped_optimizers(optimizer: Any) -> list[Optimizer]:
@@ -37,6 +40,20 @@ def find_optimizers(module: torch.nn.Module) -> list[Optimizer]:
     parameters = set(module.parameters())
     candidates = [value for value in gc.get_objects() if Optimizer in type(value).__mro__]
     return [optimizer for optimizer in candidates if not parameters.isdisjoint(list_optimized_parameters(optimizer))]
+
+
+def reset_averaged_models(module: torch.nn.Module) -> int:
+    """Restart from `module` each `AveragedModel` of this process with the same tensors. Return their number."""
+
+    def get_shapes(model: torch.nn.Module) -> dict[str, object]:
+        return {name: getattr(value, "shape", None) for name, value in model.state_dict().items()}
+
+    candidates = [value for value in gc.get_objects() if AveragedModel in type(value).__mro__]
+    averages = [value for value in candidates if get_shapes(unwrap_model(value.module)) == get_shapes(module)]
+    for average in averages:
+        unwrap_model(average.module).load_state_dict(module.state_dict())
+        average.n_averaged.zero_()
+    return len(averages)
 
 
 def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
