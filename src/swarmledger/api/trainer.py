@@ -8,8 +8,8 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response
 from swarmledger.peer.peer import Peer
 
-# The trainer's kernel answers these probes also while its process is busy. Nine missed ones close the lease.
-_KEEPALIVE_SECONDS = 10
+# The trainer's kernel answers these probes also while its process is busy. The lease closes after 10 + 9 * 10 seconds.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 9}
 
 
 async def start_training(request: web.Request) -> web.Response:
@@ -45,8 +45,8 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
 def _enable_keepalive(request: web.Request) -> None:
     if (stream := request.get_extra_info("socket")) is not None:
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-            stream.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_SECONDS)
+        for name in _KEEPALIVE_OPTIONS.keys() & vars(socket).keys():
+            stream.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _KEEPALIVE_OPTIONS[name])
 
 
 def _create_state_response(peer: Peer) -> web.Response:
