@@ -1,3 +1,4 @@
+import logging
 from contextlib import ExitStack
 
 import pytest
@@ -5,6 +6,12 @@ import tomlkit
 
 from tests.client.fake_peer import FakePeer
 from tests.support.cluster import PeerProcess
+
+
+@pytest.fixture(autouse=True)
+def capture_warnings(caplog):
+    """A simulation that ran earlier in this worker has raised the root logger's level."""
+    caplog.set_level(logging.WARNING)
 
 
 @pytest.fixture

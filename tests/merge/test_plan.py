@@ -22,7 +22,8 @@ def test_each_chunk_has_one_owner_per_group_in_proportion_to_the_weights(argumen
     for group in range(group_count):
         members = range(group, len(weights), group_count)
         total_weight = sum(weights[member] for member in members)
-        chunks = {member: plan.get_owned_chunks(member) for member in members}
+        owners = plan.get_owners(group)
+        chunks = {member: [index for index, owner in enumerate(owners) if owner == member] for member in members}
         expected_indices = list(range(chunk_count)) if total_weight else []
         assert sorted(index for indices in chunks.values() for index in indices) == expected_indices
         for member, indices in chunks.items():

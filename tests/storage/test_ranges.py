@@ -12,7 +12,6 @@ from swarmledger.storage.ranges import load_page_cache, read_and_hash_ranges, re
 def disk(request, tmp_path, monkeypatch):
     if request.param == "fallback":
         monkeypatch.setattr(native, "HAS_BATCH_IO", False)
-        monkeypatch.setattr(native, "HAS_BATCH_KERNELS", False)
     return LocalDisk(tmp_path / "data")
 
 

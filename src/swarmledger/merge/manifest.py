@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 from blake3 import blake3
 
-from swarmledger.merge import native
 from swarmledger.merge.schema import Buffer, SchemaError
 
 DIGEST_SIZE = 16
@@ -16,14 +15,7 @@ def hash_chunk(data: Buffer) -> bytes:
 
 
 def hash_chunks(chunks: Sequence[Buffer]) -> list[bytes]:
-    """Return the `hash_chunk` of each. One native call releases the GIL once, instead of once for each chunk."""
-    if not (chunks and native.HAS_BATCH_KERNELS):
-        return [hash_chunk(data) for data in chunks]
-    return split_digests(native.batch.compute_digests(tuple(chunks)))
-
-
-def split_digests(digests: bytes) -> list[bytes]:
-    return [digests[offset : offset + DIGEST_SIZE] for offset in range(0, len(digests), DIGEST_SIZE)]
+    return [hash_chunk(data) for data in chunks]
 
 
 def get_digest(manifest: Buffer, index: int) -> bytes:

@@ -13,8 +13,8 @@ HAS_BATCH_IO = importlib.util.find_spec("swarmledger.merge._batch") is not None
 if HAS_BATCH_IO:
     from swarmledger.merge import _batch as batch
 
-# The digests and the keystreams of `batch` need AVX-512 with VAES.
-HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "read_and_hash")
+# The keystreams of `batch` need AVX-512 with VAES.
+HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "add_keystreams")
 
 __all__ = ["HAS_BATCH_IO", "HAS_BATCH_KERNELS", "IS_AVAILABLE", "KERNEL_TYPES", "KernelInputs", "batch", "kernels"]
 

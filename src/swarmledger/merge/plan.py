@@ -50,9 +50,6 @@ class MergePlan:
             self._owners[group] = self._assign_chunks(group) if group in self.active_groups else []
         return self._owners[group]
 
-    def get_owned_chunks(self, member: int) -> list[int]:
-        return [index for index, owner in enumerate(self.get_owners(member % self.group_count)) if owner == member]
-
     def get_combiner(self, index: int) -> int:
         """Prefer an owner in the chunk's own column. Any other would get every group's sum through a relay."""
         row, column = divmod(index, self._width)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmledger.merge import native
-from swarmledger.merge.manifest import hash_chunks, split_digests
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import WORK_BATCH_BYTES
@@ -34,7 +34,7 @@ def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
 
 def read_and_hash_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> HashedRanges:
     """Read each (offset, byte count). The digest of a range that passes the end of the file covers only what exists."""
-    if not (native.HAS_BATCH_KERNELS and isinstance(file, LocalFile)):
+    if not (native.HAS_BATCH_IO and isinstance(file, LocalFile)):
         buffers = read_ranges(file, ranges)
         return HashedRanges(buffers, hash_chunks(buffers), buffers)
     block = np.empty(sum(byte_count for _, byte_count in ranges), np.uint8).data
@@ -43,8 +43,9 @@ def read_and_hash_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> Hashe
     for offset, byte_count in ranges:
         targets.append((block[block_offset : block_offset + byte_count], offset))
         block_offset += byte_count
-    digests = split_digests(native.batch.read_and_hash(file.descriptor, tuple(targets)))
-    return HashedRanges([buffer for buffer, _ in targets], digests, [block])
+    byte_counts = native.batch.read_ranges(file.descriptor, tuple(targets))
+    buffers = [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
+    return HashedRanges(buffers, hash_chunks(buffers), [block])
 
 
 def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:

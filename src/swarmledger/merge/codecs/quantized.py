@@ -12,7 +12,7 @@ import functools
 import hashlib
 from array import array
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -61,10 +61,6 @@ class _ExactLayout(ChunkLayout):
         self._layout.check_chunk_size(index, chunk)
         parts, view = self.parts[index], memoryview(chunk)
         return b"".join([view[part] for part in parts.exact_slices]) if parts.runs else chunk
-
-    def view_exact_part(self, index: int, chunk: Buffer) -> list[NDArray[Any]]:
-        exact = self.extract_exact_part(index, chunk)
-        return self.view_chunk(index, exact) if exact else []
 
 
 # A codec lasts for one round, and a layout for the study.

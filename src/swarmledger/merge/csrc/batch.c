@@ -1,6 +1,6 @@
 /* The Python module `_batch`: each function processes many buffers and releases the GIL once.
  *
- * Taking the GIL back often makes two threads sleep, which costs as much as reading or hashing a chunk.
+ * Taking the GIL back often makes two threads sleep, which costs as much as reading a chunk.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -13,7 +13,7 @@
 #include <cpuid.h>
 #endif
 
-/* A buffer, and for I/O its position in the file. */
+/* A buffer and its position in the file. */
 typedef struct {
     Py_buffer buffer;
     long long offset;
@@ -30,9 +30,7 @@ static void release_ranges(RangeList *list) {
     PyMem_Free(list->ranges);
 }
 
-/* Parses each item of `tuple` with `format`, which has a buffer and optionally an offset. The caller releases `list`
- * even after a failure.
- */
+/* Parses each item of `tuple` with `format`, which has a buffer and an offset. The caller always releases `list`. */
 static int parse_ranges(RangeList *list, PyObject *tuple, const char *format) {
     list->ranges = PyMem_Calloc(PyTuple_GET_SIZE(tuple), sizeof(Range));
     if (!list->ranges) return !!PyErr_NoMemory();
@@ -91,52 +89,6 @@ static PyMethodDef methods[] = {
 };
 
 #ifdef HAS_VECTOR_KERNELS
-/* Returns the concatenated digests of the buffers. Unless `descriptor` is negative, each is first read from it, so that
- * it is hashed while the processor's cache holds it.
- */
-static PyObject *hash_ranges(PyObject *tuple, int descriptor) {
-    PyObject *digests = NULL;
-    RangeList list = {0};
-    uint8_t *work_space = NULL;
-    int error = 0;
-    if (parse_ranges(&list, tuple, descriptor < 0 ? "y*" : "(w*L)")) {
-        Py_ssize_t max_size = 0;
-        for (Py_ssize_t i = 0; i < list.count; i++) max_size = Py_MAX(max_size, list.ranges[i].buffer.len);
-        work_space = PyMem_Malloc(get_digest_work_size(max_size));
-        digests = work_space ? PyBytes_FromStringAndSize(NULL, DIGEST_BYTES * list.count) : PyErr_NoMemory();
-    }
-    if (digests) {
-        uint8_t *output = (uint8_t *)PyBytes_AS_STRING(digests);
-        Py_BEGIN_ALLOW_THREADS
-        for (Range *range = list.ranges; range < list.ranges + list.count && !error; range++, output += DIGEST_BYTES) {
-            if (descriptor < 0) range->transferred_size = range->buffer.len;
-            else error = transfer_range(descriptor, range, 0);
-            compute_digest(output, range->buffer.buf, range->transferred_size, work_space);
-        }
-        Py_END_ALLOW_THREADS
-    }
-    PyMem_Free(work_space);
-    release_ranges(&list);
-    if (!error) return digests;
-    Py_DECREF(digests);
-    errno = error;
-    return PyErr_SetFromErrno(PyExc_OSError);
-}
-
-/* Takes a tuple of buffers. */
-static PyObject *call_compute_digests(PyObject *module, PyObject *arguments) {
-    PyObject *tuple;
-    return PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) ? hash_ranges(tuple, -1) : NULL;
-}
-
-/* Takes a descriptor and a tuple of (buffer, offset). */
-static PyObject *call_read_and_hash(PyObject *module, PyObject *arguments) {
-    PyObject *tuple;
-    int descriptor;
-    if (!PyArg_ParseTuple(arguments, "iO!", &descriptor, &PyTuple_Type, &tuple)) return NULL;
-    return hash_ranges(tuple, descriptor);
-}
-
 /* Takes a payload, its chunk index, the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
 static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
     Py_buffer payload, seeds, is_added;
@@ -152,8 +104,6 @@ static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
 }
 
 static PyMethodDef vector_methods[] = {
-    {"compute_digests", call_compute_digests, METH_VARARGS, NULL},
-    {"read_and_hash", call_read_and_hash, METH_VARARGS, NULL},
     {"add_keystreams", call_add_keystreams, METH_VARARGS, NULL},
     {NULL},
 };
