@@ -130,8 +130,12 @@ class Merge:
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        # A job takes many chunks, because on a busy machine each job waits for a core and for the event loop.
-        max_batch_count = max(1, 4 * tuning.WORK_BATCH_BYTES // (len(inputs) * self._store.files.layout.chunk_size))
+
+        def count_batch_chunks() -> int:
+            """A job takes many chunks, because on a busy machine each job waits for a core and for the event loop."""
+            next_indices = list(itertools.islice(output.find_missing(indices), 1))
+            input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
+            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             missing = itertools.islice(output.find_missing(indices), max_count)
@@ -150,7 +154,7 @@ class Merge:
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
         while await self._inputs.changed.wait_until(list_ready_indices):
-            if not (batch := list_ready_indices(max_batch_count)):
+            if not (batch := list_ready_indices(count_batch_chunks())):
                 continue
             try:
                 # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
