@@ -1,5 +1,6 @@
 """The merge of one update list at one owner: each chunk is computed as soon as its inputs have arrived."""
 
+import asyncio
 import functools
 import itertools
 import math
@@ -22,6 +23,11 @@ from swarmledger.runtime.tasks import run_until_first
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets
 from swarmledger.transfer.scheduler import Priority
+
+# Every member waits for the last owner, so an owner with a backlog of inputs uses several cores.
+_MAX_JOB_COUNT = 3
+# On a busy machine each job waits for a core and for the event loop.
+_MIN_JOB_CHUNK_COUNT = 4
 
 ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
 """Takes a chunk index, that chunk of each input, and that chunk of the base model."""
@@ -132,7 +138,7 @@ class Merge:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
 
         def count_batch_chunks() -> int:
-            """A job takes many chunks, because on a busy machine each job waits for a core and for the event loop."""
+            """Return how many chunks' inputs a thread loads at once."""
             next_indices = list(itertools.islice(output.find_missing(indices), 1))
             input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
             return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + self._store.files.layout.chunk_size))
@@ -151,19 +157,29 @@ class Merge:
                 results[index] = compute(index, [chunk.data for chunk in chunks], base_chunks[index])
             output.store_chunks(results)
 
+        async def run_job(job_indices: list[int], batch_count: int) -> None:
+            def compute_batches() -> None:
+                for start in range(0, len(job_indices), batch_count):
+                    compute_and_store(job_indices[start : start + batch_count])
+
+            # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
+            await self._runtime.run_blocking(compute_batches)
+            output.changed.notify()
+
         # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
         output.changed.notify()
         while await self._inputs.changed.wait_until(list_ready_indices):
-            if not (batch := list_ready_indices(count_batch_chunks())):
+            batch_count = count_batch_chunks()
+            job_chunk_count = max(batch_count, _MIN_JOB_CHUNK_COUNT)
+            if not (ready := list_ready_indices(_MAX_JOB_COUNT * job_chunk_count)):
                 continue
+            jobs = [ready[start : start + job_chunk_count] for start in range(0, len(ready), job_chunk_count)]
             try:
-                # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
-                await self._runtime.run_blocking(functools.partial(compute_and_store, batch))
+                await asyncio.gather(*(run_job(job_indices, batch_count) for job_indices in jobs))
             except CorruptModelError as error:
                 if error.model_hash in self._store.held:
                     self._store.verify_model(base.model_hash)
                 raise
-            output.changed.notify()
             self._inputs.changed.notify()
             if indices is self.summed_chunks and output.has_chunks(indices):
                 log_phase(self._state.round + 1, "reduced")
