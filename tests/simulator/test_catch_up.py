@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from simulator.disk import SimulatedDisk
+from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.messages import (
     CheckpointRequest,
     EntriesRequest,
@@ -185,5 +186,31 @@ def test_overtaken_catch_up_skips_the_intermediate_differences():
         await wait_until(study, lambda: has_newest_model(study, site), "the model")
         model_hashes = study.checker.history.model_hashes
         assert list(dict.fromkeys(requested_hashes)) == [model_hashes[first_round], model_hashes[first_round + 2]]
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=100_000, compression="int8")
+
+
+def test_restarted_peer_verifies_its_newest_model_before_it_requests_chunks():
+    """Without a verified base model, the holders would send the whole model instead of a difference."""
+
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 1)
+        verify_file = ModelStore._verify_file
+        base_hashes = []
+
+        async def verify_file_slowly(store, model_hash):
+            await asyncio.sleep(3)
+            return await verify_file(store, model_hash)
+
+        async def record_base_hash(destination, request):
+            if isinstance(request, ModelChunkRequest):
+                base_hashes.append(request.base_hash)
+
+        ModelStore._verify_file = verify_file_slowly
+        intercept_requests(study, site, record_base_hash)
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model")
+        assert base_hashes
+        assert b"" not in base_hashes
 
     assert_scenario_passes(run_scenario, 3, parameter_count=100_000, compression="int8")

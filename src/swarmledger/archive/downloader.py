@@ -29,6 +29,9 @@ class _ModelPlan:
     async def run_steps(self, download: Download) -> None:
         services = self._services
         if self._target.model_hash not in services.store.held:
+            # Without a verified base model, the holders would send plain bytes instead of a difference.
+            if services.store.get_newest_model() is None:
+                await services.store.wait_for_newest_model()
             download.begin_manifest()
             manifest = await call_any_source(
                 self._fetch_manifest,

@@ -90,6 +90,11 @@ class ModelStore:
     def get_newest_model(self) -> StoredModel | None:
         return self.get_model(self._newest_hash)
 
+    async def wait_for_newest_model(self) -> None:
+        """Wait for a running verification of the newest model, for at most one failure timeout."""
+        if verification := self._openings.get(self._newest_hash):
+            await asyncio.wait([verification], timeout=self._context.get_timeout_seconds())
+
     def holds_model(self, model: ModelId) -> bool:
         opened = self._open_models.get(model.model_hash)
         return opened is not None and opened[1] == model.manifest_hash
