@@ -134,8 +134,8 @@ CAPACITY_DECAY = 0.95
 UPLOAD_LINK_FRACTION = 1 / 3
 # How long a peer takes to answer a request. Windows and the pacer keep about this much data queued.
 QUEUE_SECONDS = 0.02
-# The pace in link capacities. Above 1, so that a capacity that was measured too low corrects itself.
-PACING_GAIN_RANGE = 0.25, 1.05
+# The pace in link capacities. The probe may measure a fifth too little, and the first upload must fill the link.
+PACING_GAIN_RANGE = 0.25, 1.25
 # The pace falls when the unacknowledged bytes exceed a round trip by this much.
 PACER_QUEUE_SECONDS = 2 * QUEUE_SECONDS
 # A merged chunk is sent after the update's chunks that are up to this part of the model ahead of it.

@@ -30,7 +30,7 @@ def measure_pace(backlog_bytes, is_live):
 
 @pytest.mark.parametrize(
     ("backlog_bytes", "is_live", "expected_pace"),
-    [(90_000, True, 1.05), (200_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.05)],
+    [(70_000, True, 1.25), (100_000, True, 1.0), (200_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.25)],
 )
 def test_pace_falls_with_the_backlog_of_live_links(backlog_bytes, is_live, expected_pace):
     assert measure_pace(backlog_bytes, is_live) == pytest.approx(expected_pace, rel=0.01)
@@ -65,4 +65,4 @@ def test_replies_leave_by_rank_and_then_in_the_order_of_their_requests():
 @pytest.mark.parametrize("expected_bytes", [50_000, 100_000, 400_000])
 def test_pace_follows_the_actual_size_of_the_replies(expected_bytes):
     times = measure_send_times([(0, expected_bytes, 100_000)] * 101)
-    assert 10 / (times[-1] - times[0]) == pytest.approx(1.05, rel=0.01)
+    assert 10 / (times[-1] - times[0]) == pytest.approx(1.25, rel=0.01)

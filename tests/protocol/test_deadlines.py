@@ -7,7 +7,8 @@ from swarmledger.protocol.deadlines import compute_lead_seconds
 @pytest.mark.parametrize(
     ("submit_seconds", "upload_seconds", "expected_seconds"),
     [
-        pytest.param(1.5, 20.0, 24.0, id="slow link hides the submission"),
+        pytest.param(1.5, 15.0, 17.0, id="slow link hides the submission"),
+        pytest.param(1.5, 100.0, 110.0, id="long upload gets a tenth of its time"),
         pytest.param(1.5, 0.5, 3.5, id="submission hides a fast link"),
         pytest.param(0.0, 0.5, 6.0, id="first submission is assumed to be slow"),
     ],

@@ -17,10 +17,12 @@ def compute_lead_seconds(
 ) -> float:
     """Return how long before the deadline a trainer has to submit. `submit_seconds` is 0 before its first update.
 
-    The owners pull each chunk as soon as it is encoded, so the upload overlaps the submission.
+    The owners pull each chunk as soon as it is encoded, so the upload overlaps the submission. The margin also covers
+    the error of the upload's estimate, unless the upload is long.
     """
     submit_seconds = submit_seconds or model_bytes / tuning.ASSUMED_SUBMIT_BYTES_PER_SECOND
-    return get_margin_seconds(settings) + max(submit_seconds, tuning.ESTIMATE_MARGIN * upload_seconds)
+    delivery_seconds = max(submit_seconds, upload_seconds)
+    return max(delivery_seconds + get_margin_seconds(settings), tuning.ESTIMATE_MARGIN * upload_seconds)
 
 
 def get_grace_seconds(settings: StudySettings) -> float:
