@@ -146,6 +146,7 @@ def test_successor_needs_the_local_tensors_of_its_predecessor(found_study, tmp_p
     old_site = cluster[0].path
     train_model(model, old_site, compute_loss, patterns)
     site, genesis_path, port = tmp_path / "new-site", tmp_path / "successor.json", cluster.ports.reserve(1)
+    assert cluster[0].get_status()["trainer"] == "ended"
     run_command("export", old_site, "--output", tmp_path / "last")
     run_command("init", site, "--name", "new", "--address", f"127.0.0.1:{port}")
     options = ["--continue-from", old_site, "--round", 2, "--output", genesis_path]

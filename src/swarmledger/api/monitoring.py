@@ -22,7 +22,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "study_id": state.study_id.hex(),
         "state": view.state_name,
         "voting": view.is_voting,
-        "trainer": view.status.trainer_state.name.lower(),
+        "trainer": "ended" if state.is_finished else view.status.trainer_state.name.lower(),
         "committed_round": state.round,
         "first_round": view.history.first_round,
         "model_round": view.model_round,
