@@ -50,3 +50,9 @@ names `save_original_format=False`.
 
 The first version wrote metadata for every tied tensor. That broke the equality of `save_model`'s bytes with the
 study's model for plain PyTorch modules, where the shape alone finds the other name.
+
+## A missing file of trained local tensors
+
+A site that had contributed and lacked its file first got a warning, and then submitted updates from a newly initialized head. After `member replace` and in a successor study it got no warning, because the key and the study ID are new. The callback now refuses all three cases. The operator copies the file, or creates an empty `.reset` file. An environment variable or an argument was rejected: it would stay set, and hide the next loss.
+
+Two cases remain. A file from an old backup is not recognized as old. A site that joined after the founding is not known to have contributed while its wiped peer still fetches the entries before a checkpoint.

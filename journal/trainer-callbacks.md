@@ -145,6 +145,10 @@ script did not pass takes 0.13 s once, with `gc.get_objects`. A global step hook
 Schedule-free optimizers are refused. Moving their second sequence would work, but the study would merge the weights
 that they train on, and not those that they evaluate.
 
+### Averages after a revert
+
+An EMA that `on_merged_model` updates kept the undone rounds, with a warning. Without `on_revert`, the callback now restarts each `AveragedModel` of the process that has the module's tensor names and shapes. A script's own kind of average cannot be recognized, so it still gets the warning. Raising instead would stop every script that only saves checkpoints in that hook.
+
 ### SIGTERM
 
 Raising from the signal handler ends a blocked request at once, but only inside a wait, so that a checkpoint in
