@@ -33,9 +33,29 @@ class Ping(Record, frozen=True, tag=0):
 
 
 class Neighbors(Record, frozen=True, tag=1):
-    """The peers for which the sender can relay."""
+    """The peers for which the sender can relay: all of them, or with `removed_keys` the change since its last frame.
+
+    Complete lists would take 50 KB per changed link at each of 40 members. See journal/catch-up.md.
+    """
 
     keys: Annotated[tuple[Key, ...], msgspec.Meta(max_length=_MAX_NEIGHBOR_COUNT)]
+    removed_keys: Annotated[tuple[Key, ...], msgspec.Meta(max_length=_MAX_NEIGHBOR_COUNT)] | None = None
+
+    def apply_to(self, previous_keys: frozenset[Key]) -> frozenset[Key]:
+        """Return the sender's neighbors. Raise `msgspec.DecodeError` if they are too many."""
+        if self.removed_keys is None:
+            return frozenset(self.keys)
+        keys = previous_keys.difference(self.removed_keys).union(self.keys)
+        if len(keys) > _MAX_NEIGHBOR_COUNT:
+            raise msgspec.DecodeError(f"a peer announced {len(keys)} neighbors; the limit is {_MAX_NEIGHBOR_COUNT}")
+        return keys
+
+
+def create_neighbors(previous_keys: frozenset[Key] | None, keys: frozenset[Key]) -> Neighbors:
+    """`previous_keys` are those that the connection has carried, or None for a new connection."""
+    if previous_keys is None:
+        return Neighbors(tuple(sorted(keys)))
+    return Neighbors(tuple(sorted(keys - previous_keys)), tuple(sorted(previous_keys - keys)))
 
 
 class PacketKind(enum.IntEnum):

@@ -25,6 +25,7 @@ from swarmledger.transport.frames import (
     Neighbors,
     Packet,
     Ping,
+    create_neighbors,
     decode_frame,
     decode_hello,
     encode_frame,
@@ -66,7 +67,7 @@ class Link:
     """Whether `is_late` was ever set. Such a link is timely while it is idle, so it is the last choice of relay."""
     is_authorized: bool = False
     neighbors: frozenset[Key] = frozenset()
-    announced_neighbors: tuple[Key, ...] | None = None
+    announced_neighbors: frozenset[Key] | None = None
     pinged_at: float = 0.0
     round_trips: collections.deque[float] = dataclasses.field(default_factory=lambda: collections.deque(maxlen=8))
     bulk_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
@@ -196,13 +197,15 @@ class Links:
         else:
             self._announced_version = self.version
         live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
-        keys, header = tuple(key for key in live_keys if key not in self._recently_closed), b""
+        keys = frozenset(live_keys) - self._recently_closed
+        headers: dict[frozenset[Key] | None, bytes] = {}
         self._recently_closed.clear()
         for link in self.by_key.values():
             if link.is_authorized and link.announced_neighbors != keys:
-                header = header or encode_frame(Neighbors(keys))
-                link.announced_neighbors = keys
-                link.connection.send_frame(header)
+                previous_keys, link.announced_neighbors = link.announced_neighbors, keys
+                if previous_keys not in headers:
+                    headers[previous_keys] = encode_frame(create_neighbors(previous_keys, keys))
+                link.connection.send_frame(headers[previous_keys])
 
     def _record_change(self) -> None:
         self.version += 1
@@ -234,7 +237,7 @@ class Links:
             if isinstance(frame, Packet):
                 self.on_packet(link, frame, payload)
             elif isinstance(frame, Neighbors):
-                previous_keys, link.neighbors = link.neighbors, frozenset(frame.keys)
+                previous_keys, link.neighbors = link.neighbors, frame.apply_to(link.neighbors)
                 self._record_change()
                 if not previous_keys <= link.neighbors:
                     self.on_neighbors_lost(link)
