@@ -79,6 +79,7 @@ class ReplicaCluster:
             get_pending=lambda: pending,
             get_linked_keys=lambda: self.keys,
             has_route=lambda key: self.keys.index(key) not in self.stopped_indices,
+            is_receiving_from=lambda key: False,
             has_tried_every_address=lambda: True,
             has_model_file=lambda model_hash: True,
             holds_model=lambda model: True,

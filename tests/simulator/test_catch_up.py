@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from simulator.disk import SimulatedDisk
+from simulator.network import SimulatedConnection
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.messages import (
     CheckpointRequest,
@@ -13,6 +14,7 @@ from swarmledger.protocol.messages import (
     ModelChunkRequest,
     ModelManifestRequest,
 )
+from swarmledger.transport.frames import Neighbors, decode_frame
 from swarmledger.transport.rpc import Rpc
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_latest_round import request_latest_round
@@ -88,6 +90,50 @@ def test_two_unresponsive_peers_cost_less_than_a_failure_timeout(request_type, m
         assert len(unresponsive_keys) == 2
 
     assert_scenario_passes(run_scenario, 6, seed=seed, round_interval_seconds=20.0, **settings)
+
+
+def test_reconnection_announces_only_the_changes_of_the_neighbors():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 2)
+        others = [other for other in study.sites if other is not site]
+        send_frame, key_counts = SimulatedConnection.send_frame, []
+
+        def count_keys(connection, header, payload=b""):
+            is_old_link = site.host not in (connection.host, connection.remote.host)
+            if is_old_link and isinstance(frame := decode_frame(header), Neighbors):
+                key_counts.append(len(frame.keys))
+            send_frame(connection, header, payload)
+
+        SimulatedConnection.send_frame = count_keys
+        study.start_site(site)
+        await wait_for_more_rounds(study, 2)
+        assert set(key_counts) - {0} == {1}
+        for other in others:
+            for key, link in other.peer.links.by_key.items():
+                assert link.neighbors == {item.key for item in study.sites} - {key}
+
+    assert_scenario_passes(run_scenario, 8)
+
+
+def test_entries_that_are_arriving_are_not_requested_again():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 20, is_wiped=True)
+        first_rounds = []
+
+        async def record_request(destination, request):
+            if isinstance(request, EntriesRequest):
+                first_rounds.append(request.first_round)
+
+        intercept_requests(study, site, record_request)
+        study.fabric.set_bandwidth(site.host, 12_000)
+        study.start_site(site)
+        await wait_until(study, lambda: first_rounds, "the request")
+        started_at = study.loop.now
+        await wait_until(study, lambda: site.peer.history.state.round >= 20, "the entries")
+        assert study.loop.now - started_at > 1.5 * site.peer.replica.detector.heartbeat_seconds
+        assert first_rounds.count(1) == 1
+
+    assert_scenario_passes(run_scenario, 6)
 
 
 def test_unresponsive_reporter_does_not_delay_the_latest_round():

@@ -74,6 +74,15 @@ def test_malformed_header_closes_the_link(listener, caplog, header):
     assert caplog.records == []
 
 
+def test_changes_cannot_exceed_the_limit_of_neighbors(listener):
+    start_links(listener)
+    client = open_link(listener)
+    for first_index in range(0, 6000, 1000):
+        keys = tuple(index.to_bytes(32) for index in range(first_index, first_index + 1000))
+        client.sendall(encode_unit(encode_frame(Neighbors(keys, ()))))
+    assert listener.get_event() == CLOSED
+
+
 def test_packet_that_names_another_source_is_dropped(listener):
     start_links(listener)
     relayed_packet = encode_packet(PacketKind.MESSAGE, "relayed", source=b"m" * 32)

@@ -26,6 +26,9 @@ from swarmledger.replica.voter import Voter
 
 logger = logging.getLogger(__name__)
 
+# A reply that is arriving gets this much more time. If this peer's link is the limit, a duplicate would halve its rate.
+_ARRIVING_REPLY_FACTOR = 3
+
 
 class LedgerHead(NamedTuple):
     """What another peer claims about its ledger."""
@@ -204,8 +207,11 @@ class Replication:
     def _start_fetch(self, keys: list[Key], now: float) -> None:
         """Hedge the running fetches from `keys` with another of them. No fetch is cancelled."""
         start_times = [self._fetches[key].started_at for key in keys if key in self._fetches]
+        expected_seconds = self.estimate_fetch_seconds()
+        if any(key in self._fetches and self._environment.is_receiving_from(key) for key in keys):
+            expected_seconds *= _ARRIVING_REPLY_FACTOR
         keys = [key for key in keys if key not in self._fetches]
-        if keys and now > compute_hedge_time(start_times, self.estimate_fetch_seconds()):
+        if keys and now > compute_hedge_time(start_times, expected_seconds):
             linked_keys = [key for key in keys if key in self._environment.get_linked_keys()]
             source = self._environment.choose_random_key(linked_keys or keys)
             state = self._history.state

@@ -148,6 +148,9 @@ class Links:
         for link in list(self._all_links):
             self.close_link(link)
 
+    def is_receiving_from(self, key: Key) -> bool:
+        return key in self.by_key and self.by_key[key].connection.is_receiving_frame
+
     def refresh_authorization(self) -> None:
         self._record_change()
         for link in self._all_links:
