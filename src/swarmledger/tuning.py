@@ -132,6 +132,8 @@ RATE_SAMPLE_SECONDS = 0.15
 CAPACITY_DECAY = 0.95
 # An upload shares the link with the gather and waits for busy owners, so it may reach only this part of the rate.
 UPLOAD_LINK_FRACTION = 1 / 3
+# The download of a small update may reach only this part of the link's rate, because it is decoded meanwhile.
+SHORT_TRANSFER_LINK_FRACTION = 1 / 2
 # How long a peer takes to answer a request. Windows and the pacer keep about this much data queued.
 QUEUE_SECONDS = 0.02
 # The pace in link capacities. The probe may measure a fifth too little, and the first upload must fill the link.

@@ -51,3 +51,21 @@ def test_probes_are_answered_up_to_two_models_per_round():
             probe.open_round()
 
     asyncio.run(send_probes())
+
+
+@pytest.mark.parametrize(
+    ("download_rate", "expected_rate"),
+    [
+        pytest.param(60e6, 110e6, id="short transfer keeps the probed rate"),
+        pytest.param(40e6, 80e6, id="short transfer bounds it"),
+        pytest.param(10e6, 10e6, id="long transfer replaces it"),
+    ],
+)
+def test_link_rate_after_a_round_with_a_small_update(download_rate, expected_rate):
+    bandwidth = BandwidthEstimator(800_000_000)
+    bandwidth.update_bytes = 52_000_000
+    bandwidth.record_probe(110e6)
+    bandwidth.record_download(0, 0.0)
+    bandwidth.record_download(52_000_000, 52_000_000 / download_rate)
+    bandwidth.open_round()
+    assert bandwidth.link_rate == pytest.approx(expected_rate)

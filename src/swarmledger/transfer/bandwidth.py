@@ -37,6 +37,7 @@ class BandwidthEstimator:
         """The expected size of an encoded update."""
         self._is_upload_measurable = model_bytes >= tuning.MIN_MEASURABLE_MODEL_BYTES
         self._previous_peak = self._peak = self._capacity = 0.0
+        self._probed_rate = 0.0
         self._provisional_rate: float | None = None
         self._sample_start: tuple[float, int] | None = None
 
@@ -48,9 +49,12 @@ class BandwidthEstimator:
     @property
     def link_rate(self) -> float | None:
         """The rate of the slower direction."""
-        if self.download_rate is None or self.upload_rate is None or not self._is_upload_measurable:
-            return self.download_rate
-        return min(self.download_rate, self.upload_rate / tuning.UPLOAD_LINK_FRACTION)
+        if (rate := self.download_rate) is None or not self._is_upload_measurable:
+            return rate
+        if self.update_bytes < rate * tuning.PROBE_SECONDS:
+            # A transfer that is shorter than the probe may have been limited by the processors.
+            rate = max(rate, min(self._probed_rate, rate / tuning.SHORT_TRANSFER_LINK_FRACTION))
+        return rate if self.upload_rate is None else min(rate, self.upload_rate / tuning.UPLOAD_LINK_FRACTION)
 
     @property
     def capacity(self) -> float:
@@ -64,6 +68,7 @@ class BandwidthEstimator:
     def record_probe(self, rate: float) -> None:
         self.upload_rate, self._previous_peak = rate, max(self._previous_peak, rate)
         self._capacity = max(self._capacity, rate)
+        self._probed_rate = rate
 
     def record_download(self, total_byte_count: int, now: float) -> None:
         """Call repeatedly while requests are in flight, with the bytes received from other machines so far."""
