@@ -56,11 +56,31 @@ With `int8` on A the links carried only 75 MB/s, while a peer used 1.3 cores and
 
 Once the submission had its own threads (6054c88), the slowest took 2.0 s, but the commit of `int2` still 4.4 s. The median owner had reduced at 2.3 s and one at 4.2 s. A job of the reduce had one chunk, because its size was limited by the decoded inputs, and every job waited for a busy event loop.
 
-RESULTS
+| Change | `int2`: first commit; second; its last adoption | `int8`: the same |
+|---|---|---|
+| 6054c88 | 4.9; 4.4; 5.5 | 6.7; 5.2; 6.6 |
+| Alone: requests of 9 chunks instead of 4, and a whole window for the gather | 4.2; 3.4; 4.2 | |
+| Alone: up to three jobs of four chunks in the reduce | 3.6; 3.4; 5.6 | |
+| That, and no window for the gather while the scatter fills it | 3.8; 3.4; 4.7 | |
+| The jobs, and requests of at least a tenth of a round trip, up to 8 chunks (kept) | 3.3; 3.1; 4.7 | 6.0; 5.0; 6.9 |
+
+The last adopter is nearly always the slowest submitter or owner, and its gather takes 2 to 3 s after that work. Its processor is busy throughout, so no order of the work shortens it.
 
 ## The link's rate after a short round
 
 A rate sample spanned 64 MB, which is most of an `int2` round with its waits. Gigabit links then measured 21 to 35 MB/s, which halved the window and lowered owners' weights. A sample is now at most a quarter of an encoded update, and the median was 48 to 65 MB/s. An upload that has mostly kept up with its submission is no longer measured.
+
+That was not enough on workload E: in the third round, 13 sites at 100 Mbit/s had become owners, because the gigabit links seemed less than five times as fast. After a transfer that is shorter than the probe, a link now keeps its probed rate, up to twice the measured one.
+
+## A site at 30 Mbit/s
+
+`seconds_left` subtracted the submit call, 1.1 uploads and the margin one after another, although the upload overlaps the call. In a first round it allowed no time for the call. The first upload was also paced at 1.05 times the probe's rate, which is up to a fifth too low; the limit is now 1.25.
+
+| Workload E, `int2`, rounds of 45 s, f5a5ffb with the parallel reduce | Upload | Download after the deadline | Trainer idle | Commit after the deadline |
+|---|---|---|---|---|
+| First round | 17.9 | 14.0 | 34.5 | 0.6 |
+| Second round | 15.2 | 14.0 | 35.7 | 0.6 |
+| The leader pauses 1.7 s before the deadline | 20.1 | 16.9 | 35.7 | 3.5 |
 
 ## Faults
 
