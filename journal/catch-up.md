@@ -67,7 +67,7 @@ In the history check on 40 machines with `int8`, one of 683 recoveries took four
 
 ## One rule for unanswered requests
 
-Three reports had one cause. Isolating the holder that was asked for the manifest raised a catch-up from 0.06 to 2.3 s. A download of a model that the ledger had pruned waited a failure timeout. And on a 3 Mbit/s link, the backfill filled its window while the catch-up waited for a manifest. That probably also explains the miss on 40 machines, which has not been run again.
+Three reports had one cause. Isolating the holder that was asked for the manifest raised a catch-up from 0.06 to 2.3 s. A download of a model that the ledger had pruned waited a failure timeout. And on a 3 Mbit/s link, the backfill filled its window while the catch-up waited for a manifest. We guessed that this also explained the miss on 40 machines; [it did not](#what-fills-a-slow-link-after-a-partition).
 
 An audit of every step found four different rules for a missing reply. All now use `compute_hedge_time`, which is the rule that the entries had.
 
@@ -108,6 +108,25 @@ An earlier run of the old code on the idle machine had no miss in nine recoverie
 | Leave every outdated download that has no chunk | A peer whose round trip exceeds a round would never receive one |
 | Leave every pruned model at once | With `keep_last = 1`, a slow link would never finish a model. The holders keep a model while they serve it |
 | Drop the rule that only the first download may be an intermediate difference | A difference that takes nearly a round would be chased for many rounds. The rule is now one condition, in place of two that cleared a list |
+
+## What fills a slow link after a partition
+
+With every request hedged, the history check on 40 machines still missed promise 5 twice, both times at the site whose 10 Mbit/s carried five studies ([history-checker.md](history-checker.md#the-release-check-of-030)). The simulator cannot show this, because it limits each connection by itself.
+
+My first guess was duplicated chunks on the downlink. The interface's counters showed that the *uplink* was offered 1.6 to 2.6 MB/s for five seconds after each heal, twice what it carries, although a recovering peer has little to send. A temporary count of every packet by type explained under 0.35 MB/s of that. The rest was no packet: each change of a link sent the whole list of 39 neighbors to all 39 of them, 50 KB, and 30 links came back one after another. Requests for chunks queued behind those lists.
+
+| Change | Alone |
+|---|---|
+| `Neighbors` has only the change since the connection's last frame | The uplink's busiest second after a heal fell from 2.3 and 2.6 MB to 1.0 MB. The five studies' first model after a heal took 3 to 9 s before (15 recoveries, without other faults) and 3 to 7 s after (5, with local faults). |
+| Entries that are arriving get three times as long before a hedge | In the simulator, a reply that takes two heartbeats is requested once instead of twice. On separate machines it was not measured alone. |
+
+| Not changed | Why |
+|---|---|
+| A checkpoint for a wiped peer that lacks fewer than 100 rounds | It would remove about 2 MB from that recovery, but changes when `verify` works at such a site. It is the next step if this recovery misses again. |
+| Smaller replies of entries | They make a duplicate cheaper, but add a round trip per 256 KiB on a link that is queueing. |
+| A backfill that yields to other studies on the same link | A peer cannot tell them from any other traffic, and it already shrinks its window when replies queue. The backfills of the studies that were current first took half of the downlink while the others caught up. |
+
+The same count showed two costs that do not depend on the model's size. At 40 members, heartbeats take 35 to 40 KB/s in each direction, and a secure round's released seeds up to 500 KB per member.
 
 ## The gather's owner
 
