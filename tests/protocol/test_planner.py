@@ -275,3 +275,11 @@ def test_chunks_of_the_last_site_move_while_it_submits(
     leader.set_fields(submitting_indices, is_receiving_update=True, **RUNNING_UPLOAD)
     plan = leader.run_until(end_time)
     assert (plan.updates, plan.excluded_owners) == ((), expected_owners)
+
+
+@pytest.mark.parametrize(("link_rate", "expected_owners"), [(None, (2,)), (125e6, (2, 1))])
+def test_lagging_owner_keeps_its_chunks_among_many_peers_on_one_machine(link_rate, expected_owners):
+    members = Leader(130).state.members
+    sites = dict.fromkeys(range(130), SimpleNamespace(link_bytes_per_second=link_rate))
+    owners = Owners(members, bytes([4]) * 130).move_chunks({1: 5.0, 2: math.inf}, sites, 20_000_000)
+    assert owners.excluded == expected_owners

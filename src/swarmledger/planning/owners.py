@@ -13,6 +13,10 @@ from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import Progress, Status
 
+# Peers without link rates share one machine. More of them saturate it, so a lag says nothing about the owner, and the
+# members that inherit its chunks finish later. See journal/groups.md.
+_MAX_UNSATURATED_LOCAL_PEER_COUNT = 128
+
 
 def can_own_chunks(status: Status, committed_round: int) -> bool:
     """A member that is one model behind qualifies, because the slower half is still gathering when a round opens."""
@@ -88,6 +92,8 @@ class Owners:
         moved: list[int] = []
         rates = (progress.link_bytes_per_second for progress in sites.values() if progress)
         upload_seconds = update_bytes / min(filter(None, rates), default=math.inf)
+        if not upload_seconds and len(self._members) > _MAX_UNSATURATED_LOCAL_PEER_COUNT:
+            delays = {index: seconds for index, seconds in delays.items() if seconds == math.inf}
         groups = {index % group_count for index in sites}
         for index in sorted(delays.keys() & self.indices, key=lambda index: (-delays[index], index)):
             group = index % group_count
