@@ -7,9 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.members import MemberSet
 from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.owners import Owners
 from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
+from tests.ledger.builders import create_member
 from tests.protocol.leader import UPDATE_BYTES, Leader
 
 ALL = list(range(10))
@@ -279,7 +281,7 @@ def test_chunks_of_the_last_site_move_while_it_submits(
 
 @pytest.mark.parametrize(("link_rate", "expected_owners"), [(None, (2,)), (125e6, (2, 1))])
 def test_lagging_owner_keeps_its_chunks_among_many_peers_on_one_machine(link_rate, expected_owners):
-    members = Leader(130).state.members
+    members = MemberSet([create_member(index) for index in range(130)], max_group_size=64)
     sites = dict.fromkeys(range(130), SimpleNamespace(link_bytes_per_second=link_rate))
     owners = Owners(members, bytes([4]) * 130).move_chunks({1: 5.0, 2: math.inf}, sites, 20_000_000)
     assert owners.excluded == expected_owners
