@@ -11,7 +11,7 @@ CAPACITY_BYTES_PER_SECOND = 1_000_000
 
 
 def measure_pace(backlog_bytes, is_live):
-    """Return the pace as a fraction of the capacity, in virtual time. The path holds 100,000 bytes."""
+    """Return the pace as a fraction of the capacity, in virtual time. The path and a reply each have 100,000 bytes."""
     loop, times = VirtualLoop(), []
     link = SimpleNamespace(
         is_live=is_live, connection=SimpleNamespace(count_unacknowledged_bytes=lambda: backlog_bytes)
@@ -30,7 +30,7 @@ def measure_pace(backlog_bytes, is_live):
 
 @pytest.mark.parametrize(
     ("backlog_bytes", "is_live", "expected_pace"),
-    [(70_000, True, 1.25), (100_000, True, 1.0), (200_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.25)],
+    [(150_000, True, 1.25), (200_000, True, 1.0), (400_000, True, 0.5), (10**9, True, 0.25), (10**9, False, 1.25)],
 )
 def test_pace_falls_with_the_backlog_of_live_links(backlog_bytes, is_live, expected_pace):
     assert measure_pace(backlog_bytes, is_live) == pytest.approx(expected_pace, rel=0.01)

@@ -40,6 +40,7 @@ class Pacer:
         self._free_at = self._rate = self._rate_expires_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = 0.0
+        self._reply_bytes = 0
 
     async def acquire_send_budget(self, rank: int, byte_count: int) -> None:
         if self._bandwidth.capacity:
@@ -69,8 +70,9 @@ class Pacer:
             self._release_waiters()
 
     def _compute_rate(self) -> float:
+        """A reply is queued whole, so one reply beside the path's bytes is no sign of congestion."""
         capacity, links = self._bandwidth.capacity, self._links
-        path_bytes = capacity * (links.round_trip_seconds + tuning.PACER_QUEUE_SECONDS)
+        path_bytes = capacity * (links.round_trip_seconds + tuning.PACER_QUEUE_SECONDS) + self._reply_bytes
         backlog_bytes = sum(
             link.connection.count_unacknowledged_bytes() for link in links.by_key.values() if link.is_live
         )
@@ -86,6 +88,7 @@ class Pacer:
             _, _, byte_count, future = heapq.heappop(self._waiters)
             if not future.done():
                 future.set_result(None)
+                self._reply_bytes = byte_count
                 self._free_at += byte_count / self._rate
         if self._waiters:
             self._timer_at = self._free_at
