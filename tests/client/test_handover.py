@@ -189,6 +189,8 @@ def test_socket_serves_only_the_holder_of_the_channel_id(peer):
 
 def test_ring_is_private_and_cannot_be_truncated(peer):
     with open_channel(peer):
+        # The peer closes a second descriptor after sending it, and before it answers the next request.
+        peer.request("GET", "/v1/status")
         descriptors = Path(f"/proc/{peer.process.pid}/fd").iterdir()
         (ring_path,) = (path for path in descriptors if "swarmledger-ring" in os.path.realpath(path))
         assert ring_path.stat().st_mode & 0o077 == 0
@@ -358,3 +360,18 @@ def test_stalled_update_gets_the_code_that_the_client_retries(create_cluster):
     with open_channel(peer) as channel, pytest.raises(HttpStatusError) as error:
         put_update(peer, channel, lambda request: channel.send_update(header, 60, request))
     assert error.value.code == "upload_interrupted"
+
+
+@pytest.mark.parametrize("has_libc_function", [True, False])
+def test_peer_runs_on_a_python_without_memfd_create(create_cluster, bulk_requests, has_libc_function):
+    """The builds of conda-forge lack these names. Without the C library's function too, the client uses HTTP."""
+    peer = create_cluster(1, start=False, weights=create_weights(), min_updates=1, **MANUAL_ROUNDS)[0]
+    names = ["memfd_create", "MFD_CLOEXEC", "MFD_ALLOW_SEALING", "F_ADD_SEALS"]
+    names += ["F_SEAL_SEAL", "F_SEAL_SHRINK", "F_SEAL_GROW"]
+    patch = f"import fcntl, os; [vars(module).pop(name, None) for module in (fcntl, os) for name in {names}]"
+    if not has_libc_function:
+        patch += "; from swarmledger.api import handover; handover._LIBC = None"
+    start_with_patch(peer, patch)
+    peer.wait_for_state("ready")
+    complete_round(Client(peer.path))
+    assert bulk_requests == ([] if has_libc_function else ["download", "upload"])

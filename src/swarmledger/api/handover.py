@@ -6,6 +6,7 @@ site directory contains no special file. The peer reads a block of the ring once
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import hmac
 import mmap
@@ -32,6 +33,14 @@ BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
 # Each block costs several thread handovers.
 _MIN_SLOT_BYTES = 1024 * 1024
+# A Python that was built against glibc 2.17, as conda-forge's is, lacks `os.memfd_create` and these constants.
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_MFD_CLOEXEC = 1
+_MFD_ALLOW_SEALING = 2
+_F_ADD_SEALS = 1033
+_F_SEAL_SEAL = 1
+_F_SEAL_SHRINK = 2
+_F_SEAL_GROW = 4
 
 
 class Channel:
@@ -43,12 +52,11 @@ class Channel:
         self._stream = stream
         self._slot_index = 0
         weakref.finalize(self, stream.close)
-        flags = os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING
-        with open(os.memfd_create("swarmledger-ring", flags), "r+b", buffering=0) as file:
+        with open(_create_memory_file(), "r+b", buffering=0) as file:
             os.fchmod(file.fileno(), SECRET_MODE)
             os.posix_fallocate(file.fileno(), 0, channels.SLOT_COUNT * slot_bytes)
             # Reading a mapping of a truncated file would kill the peer with SIGBUS.
-            fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+            fcntl.fcntl(file, _F_ADD_SEALS, _F_SEAL_SHRINK | _F_SEAL_GROW | _F_SEAL_SEAL)
             ring = mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
             self._slots = np.frombuffer(ring, np.uint8).reshape(channels.SLOT_COUNT, slot_bytes)
             self._send_descriptor(file.fileno())
@@ -160,6 +168,15 @@ def _choose_slot_bytes(layout: ModelLayout) -> int:
     return max(choose_batch_bytes(layout), min(_MIN_SLOT_BYTES, file_bytes))
 
 
+def _create_memory_file() -> int:
+    """Return the descriptor of an empty file in memory that accepts seals."""
+    descriptor: int = _LIBC.memfd_create(b"swarmledger-ring", _MFD_CLOEXEC | _MFD_ALLOW_SEALING)
+    if descriptor < 0:
+        code = ctypes.get_errno()
+        raise OSError(code, os.strerror(code))
+    return descriptor
+
+
 def _create_listener(path: Path) -> socket.socket:
     """Any user who can reach `path` may connect, because the channel's ID authenticates the trainer."""
     path.parent.mkdir(mode=0o711, exist_ok=True)
@@ -184,8 +201,8 @@ async def _accept_trainer(listener: socket.socket, channel_id: str) -> socket.so
 
 
 async def create_channel(request: web.Request) -> web.Response:
-    if not channels.IS_SUPPORTED:
-        raise RequestError("no_channel", "shared memory needs a peer on Linux")
+    if not channels.IS_SUPPORTED or not hasattr(_LIBC, "memfd_create"):
+        raise RequestError("no_channel", "shared memory needs a peer on Linux with memfd_create (glibc 2.27 or later)")
     channel_id, path = await request.app[CHANNELS].offer_channel()
     return create_json_response({"channel": channel_id, "socket": os.fsencode(path).decode(errors="replace")}, 201)
 
