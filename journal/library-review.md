@@ -70,8 +70,49 @@ The declared lower bounds had not been tested, nor the Python version of the con
 | Python 3.13, and each dependency at its lower bound, except aiohttp 3.10.11 and NumPy 2.1.0 | `peer`, `transport`, `merge`, `ledger`, `site`, `api`, `storage`, and those of the records and the masks | 789 passed |
 | Lightning 2.4.0, Transformers 4.51.0, Accelerate 1.0.0 and PEFT 0.13.0, on PyTorch 2.13 | Those of the two callbacks | 33 passed |
 
+## The code added since c56d586
+
+A model that did not write it read the hand-over, the scratch, the vote on a difference, the masks and the trainer's lease. The sources were the man pages `unix(7)`, `tcp(7)`, `memfd_create(2)`, `madvise(2)` and `sync_file_range(2)`, the kernel's headers, and PyTorch's `DataLoader` worker.
+
+### A peer on conda's Python stopped when a trainer connected
+
+The code assumed that Python on Linux has `os.memfd_create`. It has it only if it was *built* against glibc 2.27 or later. conda-forge's 3.11.17 lacks it, with the `MFD_` and `F_SEAL_` constants, and so did builds that uv installs ([uv issue 15081](https://github.com/astral-sh/uv/issues/15081)). The first request for a channel raised `AttributeError` in a background task, which stops the peer.
+
+| Option | Result |
+|---|---|
+| Use HTTP if `os` lacks the function | Not built. Every conda user would lose the faster download. |
+| An unlinked file in `/dev/shm` | Not built. It cannot be sealed, so a truncation would kill the peer with SIGBUS. |
+| **The C library's function through `ctypes`** | The same system calls as before. If the C library lacks it too, the trainer uses HTTP. |
+
+The lesson is that a Python distribution is a dependency with its own lower bound. That build has the other optional names that the hand-over uses, such as `os.preadv`, `os.O_PATH`, `mmap.MAP_POPULATE` and `mmap.MADV_HUGEPAGE`.
+
+### Checked without a change
+
+| Subject | Result | How |
+|---|---|---|
+| Socket paths | `/proc/self/fd/N/` and a name of 37 bytes fit in `sun_path`. Connecting needs write permission on the socket, and the channel's ID authenticates the trainer. | Read; existing tests |
+| Descriptors | The model's is read-only and not inheritable. The ring cannot shrink or grow. Every accepted update is read to its end, and a refusal closes the channel, so no block is left for the next update. | Read; existing tests |
+| The spare model buffer | It is not reused while a slice, a view with another dtype, a `memoryview`, or a tensor from `from_numpy`, `frombuffer` or `from_dlpack` exists. It is reused afterwards. | Run |
+| Forked `DataLoader` workers | With two persistent workers, the third round's weights were correct. The workers inherit the lease, so the peer noticed a killed trainer after 5.0 s, which is PyTorch's `MP_STATUS_CHECK_INTERVAL`. | Run |
+| Scratch | A finalizer only appends to a deque, so it cannot deadlock inside the lock. Page touching and `MADV_DONTNEED` act under that lock, and only above every live extent. | Read |
+| Difference files | The order is write, `fsync`, rename, directory `fsync`. The difference is removed only after the full file is durable. `sync_file_range` is never relied on for durability, and its error is not discarded when it waits. Two merges share a file name, but the first one's writes have ended before the second starts. | Read |
+| Keystream | A payload is below 2^31 bytes, so the 32-bit block counter cannot wrap. The tile buffers have room for the unaligned start of the high lanes. | Read; existing comparison with OpenSSL |
+| Mask reuse | Each submission and scale has a new random self seed, and a return to an earlier scale serves the earlier object. The pair masks repeat within a round, but only one list's self seeds are released. | Read |
+| Keepalive | The options are seconds and a count, and apply once `SO_KEEPALIVE` is set. No connection was cut to observe the 100 s. | Read |
+| aarch64 | Every x86 intrinsic and `cpuid.h` is behind `__x86_64__`, and no kernel computes with a plain `char`. | Read, not compiled |
+
+| Environment | Tests | Result |
+|---|---|---|
+| Python 3.11.7, and setuptools and each required dependency exactly at its lower bound | Hand-over, lease, codecs, ring, keystream, scratch, model files, secure rounds | 367 passed, 1 skipped, 1 failed |
+| Installed without a C compiler | Scratch, ranges, difference files, secure rounds | 21 passed |
+| conda-forge's Python 3.11.17, with the fix | Hand-over, lease, difference files, secure rounds, scratch, marker, TLS | 72 passed, 1 failed |
+
+Both failures were one race in a test, which listed the peer's descriptors before the peer had closed the one that it sent. The test now waits for a request first.
+
 ## Not fixed
 
+- A forked child that outlives its trainer keeps the lease open, so rounds wait for that site until their deadline. Read, not reproduced.
+- `poll` is not atomic over its descriptors. If `send_update` saw the response but not the acknowledgement that precedes it, that byte would stay in the channel. The next download then discards the channel, but a next update would free a slot too early. The thread would have to stall between two descriptors for as long as the peer needs to finish the update. Read, not reproduced.
 - A proxy's interim 1xx response to `CONNECT` is treated as a failure.
 - A former member keeps the 128 MiB frame limit and the use of relays, so it can still consume memory and bandwidth.
 
