@@ -9,7 +9,7 @@ from typing import Any
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.peer.driver import Driver
-from swarmledger.planning.list_policy import PlainListPolicy
+from swarmledger.planning.prediction import ListPredictor
 from swarmledger.round import inputs
 from swarmledger.storage.extents import ExtentAllocator
 from swarmledger.storage.scratch import ChunkHandle, Scratch
@@ -68,7 +68,7 @@ def delete_buffer_reference_count() -> None:
 
 
 def delete_merge_before_the_seal() -> None:
-    _replace_attribute(PlainListPolicy, "can_predict_list", False)
+    _replace_attribute(ListPredictor, "update_prediction", lambda *arguments: None)
 
 
 def delete_pin_before_a_vote() -> None:

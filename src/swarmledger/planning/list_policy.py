@@ -25,10 +25,6 @@ class ListPolicy(Protocol):
     def update_bytes(self) -> int:
         """The size of one encoded update."""
 
-    @property
-    def can_predict_list(self) -> bool:
-        """Whether the members may merge a list before it is sealed."""
-
     def predict_scale(self) -> bytes:
         """Return the scale with which the sites start to encode."""
 
@@ -44,8 +40,6 @@ class ListPolicy(Protocol):
 
 class PlainListPolicy:
     """Each update has its own scale, and the list needs no decision."""
-
-    can_predict_list = True
 
     def __init__(self, update_bytes: int) -> None:
         self.update_bytes = update_bytes

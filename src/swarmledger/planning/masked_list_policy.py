@@ -23,9 +23,6 @@ from swarmledger.protocol.sum_holders import assign_sum_holders, compute_list_pl
 class MaskedListPolicy:
     """A decided list is merged whole, or not at all."""
 
-    can_predict_list = False
-    """Only a decided list is unmasked."""
-
     def __init__(self, state: StudyState, ring: RoundRing, detector: FailureDetector) -> None:
         self.update_bytes = ring.payload_bytes
         self._state = state

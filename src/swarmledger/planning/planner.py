@@ -114,7 +114,7 @@ class Planner:
             self._review_members()
         if self.phase is Phase.COLLECTING and not is_frozen and self._collector.collect_updates():
             self._slow_members.review_seal()
-        if self.phase is Phase.COLLECTING and self._policy.can_predict_list and self._state.is_training:
+        if self.phase is Phase.COLLECTING and self._state.is_training:
             self._predictor.update_prediction(self._collector.selection, self._detector.tick_seconds)
         self._report_stall()
         draft.propose_masked_list(self._build_masked_list())

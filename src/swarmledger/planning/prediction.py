@@ -24,7 +24,7 @@ _MAX_PREDICTION_COUNT = 2
 
 
 class ListPredictor:
-    """Serves one planner of a round without secure aggregation."""
+    """Serves one planner. With secure aggregation, the members only add, copy and save the masked sums of its list."""
 
     def __init__(self, draft: PlanDraft, table: MemberTable) -> None:
         self._draft = draft
@@ -42,7 +42,9 @@ class ListPredictor:
         draft = self._draft
         table = self._table
         is_in_margin = draft.now >= draft.deadline - get_margin_seconds(self._state.settings)
-        if not (is_in_margin or table.streaming.keys() >= table.training):
+        # An earlier prediction did not shorten secure rounds (journal/secure-aggregation.md).
+        is_masked = self._state.settings.secure_aggregation
+        if not (is_in_margin or (not is_masked and table.streaming.keys() >= table.training)):
             return
         if selection is not self._selection or table.streaming_version != self._streaming_version:
             self._selection = selection

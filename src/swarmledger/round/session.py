@@ -120,6 +120,7 @@ class RoundSession:
         directive = self._aggregation.apply_directive(directive)
         if self._aggregation.scale != previous_scale:
             self._replace_reducer(None)
+            self._predicted_updates = ()
             self.own_update.restart_upload()
         return directive
 

@@ -86,12 +86,12 @@ class MaskedAggregation:
         if (decided := self._get_decided_list()) is not None:
             if has_format_2_scale(decided):
                 # No member stores a sum for this list, so the leader finds it unrecoverable.
-                return msgspec.structs.replace(directive, updates=(), scale=self.scale)
+                return msgspec.structs.replace(directive, updates=(), predicted_updates=(), scale=self.scale)
             directive = msgspec.structs.replace(directive, updates=decided.updates, scale=decided.scale)
         if directive.scale and directive.scale != self.scale:
             self.scale = directive.scale
             self._reducer = None
-        return directive
+        return directive if self.scale else msgspec.structs.replace(directive, predicted_updates=())
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         return StagedSubmission(

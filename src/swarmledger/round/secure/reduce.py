@@ -90,6 +90,8 @@ class MaskedReducer:
         if (decided := masked_round.get_decided_list()) is None:
             return False
         if self._decided_holders is None:
+            if not self.merge.has_updates(decided.updates):
+                return False
             members = masked_round.state.members
             plan_inputs = decided.owner_weights, decided.excluded_owners
             assignment = Assignment(members, masked_round.key, masked_round.ring.chunk_count, *plan_inputs)
