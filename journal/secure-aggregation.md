@@ -64,6 +64,43 @@ Forward secrecy was left out. It needs a fresh key of every member in the ledger
 
 The first round has no scale until an update is complete, and usually replaces it when the last one arrives. With 20 peers, 40 MB and links of 30 to 1,000 Mbit/s, it committed 8.7 s after the deadline, and a round that kept its scale after 1.2 s. At 800 MB and 30 Mbit/s, a second upload takes 80 s.
 
+## What a round waits for
+
+`close_round --parameters 200000000 --secure-aggregation --rounds 3` on 8 virtual machines with 4 cores, 1 Gbit/s and 50 ms, with sampled traffic. With 8 owners, the copies add 25% to the scatter, against 5% with 40. The second round of f5a5ffb:
+
+| Seconds | Phase | Median MB/s sent | Limit |
+|---|---|---|---|
+| 0 to 2.1 | The median submission | 25 to 38 | Probably the GIL: the peer uses under 2 of 4 cores, and a chunk takes about eight native calls |
+| 2.1 to 6.3 | The rest of the scatter, and the copies | 94 to 107, then falling | The link, then the slowest machine |
+| 6.3 to 7.0 | The last fsync, and the decision's votes | 6 | |
+| 7.0 to 9.5 | Release, unmasking, gather and commit | 56 to 85 | The link needs 1.4 s |
+
+A first round sends 850 MB at 60 to 85 MB/s, and the link is then idle for about 1.5 s before the decision. In the rounds marked "moved", the leader moved a slow owner's chunks late, which repeats that share's upload and the copies.
+
+| Variant; one run each | First round | Later rounds | Slowest submission of the later rounds |
+|---|---|---|---|
+| Unchanged: a640abb | 18.4 | 11.0, 10.5 | 3.6, 3.9 |
+| Unchanged: f5a5ffb | 15.6 | 9.5, 10.0 | 2.7, 3.0 |
+| Unchanged: 02dd1ed | 17.8, moved | Not run | |
+| Cache and streamed file | 20.1, moved | 13.9, 14.9 | 7.1, 7.9 |
+| Cache, streamed file and early prediction | 19.9, moved | 10.9, 9.3 | 3.8, 4.0 |
+| Streamed file and early prediction | 18.3, moved | 15.2, moved; 11.0 | 4.0, 4.0 |
+| Early prediction | 19.0 | 12.2, 10.5 | 6.7, 3.7 |
+
+**None gained more than the machines' noise, so none was kept,** and the targets of 7 and 8 s are still missed.
+
+- **The cache** (`experiments/masked_chunk_cache.patch`) masks and hashes chunks in worker threads, ahead of the requests. **A wrong guess** was that masking on the event loop limits the upload. In a first round the loop's load fell from about 87% to 55 to 80%, but the rate did not rise, and during a submission it stayed at 30 MB/s.
+- **The streamed file** (`experiments/streamed_masked_sums.patch`) writes the masked sums as they arrive. It was not measured on slow disks, where it should gain most.
+- **Early prediction** adds the masked chunks once every site has announced an update. The link is the limit until the seal anyway.
+
+**Kept: a predicted list in the margin before a deadline.** The members add, copy and save its masked sums, so the decision can be proposed with the seal. Nothing is released before that decision, and the sums of a wrong prediction stay under their self masks, like those of a replaced list. With `--stragglers 0.13 --seed 3 --rounds 2`, in seconds after the deadline:
+
+| `--interval` | Variant; one run each | Second round: first vote for the decision; commit | First round's commit |
+|---|---|---|---|
+| 24 | No prediction (f5a5ffb) | 2.0; 4.9 | 10.5, with an inclusion of 48% |
+| 24 | Prediction and streamed file | 0.6; 3.6 | 7.8, with 34% |
+| 24 | Prediction; one submission ended 1.0 s after the deadline | 3.9; 7.0 | 15.8, with 48% |
+
 ## Beside Flower's SecAgg+
 
 Seconds until the last of 40 sites holds a merged model of 20 MB, on the same 7 cores of a busy machine. Each cell is one run, because Flower's took too long to repeat. Tests shared the cores during both runs at 100 Mbit/s.
