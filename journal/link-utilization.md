@@ -82,6 +82,16 @@ That was not enough on workload E: in the third round, 13 sites at 100 Mbit/s ha
 | Second round | 15.2 | 14.0 | 35.7 | 0.6 |
 | The leader pauses 1.7 s before the deadline | 20.1 | 16.9 | 35.7 | 3.5 |
 
+**Wrong guess: the pace's limit.** With 1.25 the first upload still took 19.2 s. One reply is larger than such a link's path, so the pacer took every reply for congestion. It now allows one reply beside the path's bytes, and `seconds_left` takes the larger of the margin and a tenth of the upload instead of both.
+
+| Workload E on 6d138a8 | Upload | Download after the deadline | Trainer idle | Commit after the deadline |
+|---|---|---|---|---|
+| `int2`, three rounds of 40 s | 15.3, 14.7, 14.2 | 14.6, 14.5, 14.1 | 35.6, 31.8, 30.9 | 0.5, 1.5, 0.8 |
+| `int8`, first round | 57.1 | 59.2 | 128 | 2.3 |
+| The same on f5a5ffb, before both changes | 69.7 | 59.5 | 134 | 4.5 |
+
+An idle time of 30.9 s leaves 94.9% of a 600 s round for training. The link needs 29 s for these bytes, and the download cannot start before the fast sites have stopped training.
+
 ## Faults
 
 Workload A on 13fbbbf, one round per fault. A cut drops all packets between the victim and the other peers.
