@@ -100,6 +100,10 @@ A first round sends 850 MB at 60 to 85 MB/s, and the link is then idle for about
 | 24 | No prediction (f5a5ffb) | 2.0; 4.9 | 10.5, with an inclusion of 48% |
 | 24 | Prediction and streamed file | 0.6; 3.6 | 7.8, with 34% |
 | 24 | Prediction; one submission ended 1.0 s after the deadline | 3.9; 7.0 | 15.8, with 48% |
+| 36 | No prediction (02dd1ed) | 4.0; 8.1 | 9.5 |
+| 36 | Prediction, as kept | 1.5; 4.3 | 10.5, moved |
+
+The gain is at most the margin of 2 s, so part of the last difference is noise. Workloads E and H were not run.
 
 ## Beside Flower's SecAgg+
 
