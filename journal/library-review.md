@@ -112,7 +112,7 @@ Both failures were one race in a test, which listed the peer's descriptors befor
 ## Not fixed
 
 - A forked child that outlives its trainer keeps the lease open, so rounds wait for that site until their deadline. Read, not reproduced.
-- `poll` is not atomic over its descriptors. If `send_update` saw the response but not the acknowledgement that precedes it, that byte would stay in the channel. The next download then discards the channel, but a next update would free a slot too early. The thread would have to stall between two descriptors for as long as the peer needs to finish the update. Read, not reproduced.
+- `poll` is not atomic over its descriptors. If `send_update` saw the response but not the acknowledgement that precedes it, that byte would stay in the channel. The next download then discards the channel, but a next update would free a slot too early. The thread would have to stall between two descriptors for as long as the peer needs to finish the update. It was not reproduced. A channel with unacknowledged blocks is now closed.
 - A proxy's interim 1xx response to `CONNECT` is treated as a failure.
 - A former member keeps the 128 MiB frame limit and the use of relays, so it can still consume memory and bandwidth.
 

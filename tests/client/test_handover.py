@@ -375,3 +375,13 @@ def test_peer_runs_on_a_python_without_memfd_create(create_cluster, bulk_request
     peer.wait_for_state("ready")
     complete_round(Client(peer.path))
     assert bulk_requests == ([] if has_libc_function else ["download", "upload"])
+
+
+def test_channel_with_unacknowledged_blocks_is_not_reused(peer):
+    offer = peer.request("POST", "/v1/trainer/channels")
+    channel = handover.Channel(offer["channel"], Path(offer["socket"]))
+    request, server = socket.socketpair()
+    with request, server:
+        server.send(b"HTTP/1.1 202")
+        channel.send_update([memoryview(b"header"), memoryview(b"data")], 60, request)
+    assert not channel.is_usable

@@ -62,7 +62,11 @@ class Channel:
         def wait_for_slot() -> bool:
             if not (events := dict(poller.poll(1000 * timeout_seconds))):
                 raise TimeoutError(f"the peer read nothing for {timeout_seconds:g} s")
-            return self._stream.fileno() in events and bool(self._stream.recv(len(channels.ACKNOWLEDGEMENT)))
+            if self._stream.fileno() in events and self._stream.recv(len(channels.ACKNOWLEDGEMENT)):
+                return True
+            # The next update would take a late acknowledgement for its own, and overwrite a slot that is in use.
+            self.close()
+            return False
 
         filled_slot_count = 0
         for section in (parts[:1], parts[1:]):
