@@ -16,6 +16,7 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.transport.frames import Neighbors, decode_frame
 from swarmledger.transport.rpc import Rpc
+from swarmledger.tuning import MIN_BACKFILL_WINDOW_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_latest_round import request_latest_round
 
@@ -158,6 +159,23 @@ def test_unresponsive_peers_do_not_stop_the_backfill_of_entries():
         await wait_until(study, lambda: site.peer and not site.peer.history.is_complete, "the checkpoint")
         await wait_until(study, lambda: site.peer.history.is_complete, "the old entries", timeout_seconds=19)
         assert unresponsive_keys
+
+    assert_scenario_passes(run_scenario, 5, checkpoint_round_count=2, round_interval_seconds=20.0)
+
+
+def test_old_entries_wait_for_the_newest_model_and_start_with_a_small_batch():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 3, is_wiped=True)
+        requests = []
+
+        async def record_request(destination, request):
+            if isinstance(request, EntriesRequest) and request.first_round < site.peer.history.first_round:
+                requests.append((has_newest_model(study, site), request.max_bytes))
+
+        intercept_requests(study, site, record_request)
+        study.start_site(site)
+        await wait_until(study, lambda: requests and site.peer.history.is_complete, "the old entries")
+        assert requests[0] == (True, MIN_BACKFILL_WINDOW_BYTES)
 
     assert_scenario_passes(run_scenario, 5, checkpoint_round_count=2, round_interval_seconds=20.0)
 

@@ -94,7 +94,7 @@ class Driver:
         replica = self._replica
         match request:
             case EntriesRequest():
-                return await self._serve_entries(source, request.first_round)
+                return await self._serve_entries(source, request.first_round, request.max_bytes)
             case CheckpointRequest():
                 return await serve_checkpoint(
                     replica.history, self._database, self._context.runtime, request.first_round
@@ -113,18 +113,21 @@ class Driver:
                     raise RpcError("no majority confirmed the latest round")
                 return poll.latest_round
 
-    async def read_entries(self, first_round: int, last_round: int) -> list[CommittedEntry]:
+    async def read_entries(
+        self, first_round: int, last_round: int, max_bytes: int | None = None
+    ) -> list[CommittedEntry]:
         """Return the stored entries of the inclusive range, or as many of the first ones as fit in a reply."""
         latest = self._replica.replication.latest
         if latest is not None and first_round == last_round == latest.entry.round:
             return [latest]
         if first_round > last_round:
             return []
+        byte_limit = min(max_bytes or tuning.MAX_ENTRY_REPLY_BYTES, tuning.MAX_ENTRY_REPLY_BYTES)
         return await self._context.runtime.run_blocking(
-            lambda: self._database.read_entries(first_round, last_round, tuning.MAX_ENTRY_REPLY_BYTES)
+            lambda: self._database.read_entries(first_round, last_round, byte_limit)
         )
 
-    async def _serve_entries(self, source: Key, first_round: int) -> EntriesReply:
+    async def _serve_entries(self, source: Key, first_round: int, max_bytes: int | None) -> EntriesReply:
         """A former member gets nothing after its last round."""
         history, replication = self._replica.history, self._replica.replication
         last_round, decisions, fork = history.state.round, replication.decisions, replication.fork
@@ -135,7 +138,7 @@ class Driver:
             if first_round > stored_round:
                 raise RpcError(f"the entries from round {stored_round + 1} to {gap_end - 1} are not fetched yet")
             last_round, decisions = min(last_round, stored_round), ()
-        entries = await self.read_entries(max(first_round, 1), last_round)
+        entries = await self.read_entries(max(first_round, 1), last_round, max_bytes)
         is_complete = not entries or entries[-1].entry.round == last_round
         return EntriesReply(Segment(tuple(entries), decisions if is_complete else ()), fork.evidence if fork else None)
 

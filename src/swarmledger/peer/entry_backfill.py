@@ -26,6 +26,7 @@ from swarmledger.storage.history import (
     store_snapshot,
 )
 from swarmledger.transfer.hedging import call_any_source
+from swarmledger.transfer.windows import BackfillWindow
 from swarmledger.transport.rpc import Rpc, RpcError
 
 logger = logging.getLogger(__name__)
@@ -41,7 +42,8 @@ class EntryBackfill:
     """Builds a second history from the genesis, and replaces the peer's with it once both end with the same entry.
 
     It checks every certificate and rule, as a catch-up without a checkpoint does. A restart resumes after the last
-    stored entry. A fetch waits for up to one failure timeout while `is_busy` returns True.
+    stored entry. A fetch waits for up to one failure timeout while `is_busy` returns True. A requested batch cannot
+    yield to a round's transfers, so its size follows the latency of the replies.
     """
 
     def __init__(
@@ -66,6 +68,7 @@ class EntryBackfill:
         self._on_complete = on_complete
         self._job = context.create_job()
         self._prefix: History | None = None
+        self._window = BackfillWindow()
 
     def start_job(self) -> None:
         if not self._history.is_complete and self._job.is_idle and self._replica.replication.fork is None:
@@ -109,7 +112,10 @@ class EntryBackfill:
         if next_round == first_round:
             entries = await self._driver.read_entries(first_round, first_round)
         else:
-            reply, _ = await self._rpc.call(source, EntriesRequest(next_round), EntriesReply)
+            max_bytes = int(self._window.byte_count)
+            reply, _ = await self._rpc.call(source, EntriesRequest(next_round, max_bytes), EntriesReply)
+            queue_seconds = self._context.get_time() - started_at - self._replica.detector.round_trip_seconds
+            self._window.record_reply(max_bytes, queue_seconds, tuning.MAX_ENTRY_REPLY_BYTES)
             entries = list(reply.segment.entries[: first_round - next_round])
         if not entries:
             raise RpcError(f"the source lacks entry {next_round}")

@@ -175,7 +175,7 @@ class Peer:
             rpc,
             context,
             self.stepper,
-            lambda: self.data.is_busy or self.data.catch_up.is_progressing,
+            lambda: self.data.is_busy or history.state.model_hash not in self.store.held,
             self._index_history,
         )
         self._disk_watchdog = DiskWatchdog(disk, context)

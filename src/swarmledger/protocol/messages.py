@@ -273,7 +273,10 @@ class LeaverNotice(Record, frozen=True, tag=3):
 
 
 class EntriesRequest(Record, frozen=True, tag=10):
+    """`max_bytes` lowers the size limit of the reply, which always has at least one entry."""
+
     first_round: int
+    max_bytes: int | None = None
 
 
 class EntriesReply(Record, frozen=True):
