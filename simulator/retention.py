@@ -46,9 +46,17 @@ def _check_pruned_model(
 
 
 def _collect_values(checker: Checker, metric: str, model_hash: bytes, last_round: int) -> _Values:
+    """If several merges produced the model, a site's score of the last one counts."""
     entries = [checker.entries[number] for number in range(1, last_round + 1)]
+    origin_rounds = [0]
+    for entry in entries:
+        targets = [item.change.round for item in entry.proposals if isinstance(item.change, Revert)]
+        origin_rounds.append(entry.round if entry.updates else origin_rounds[targets[0] if targets else -1])
     values = {
-        update.signer: (update.evaluation_sample_count or update.sample_count, update.base_model_metrics[metric])
+        (origin_rounds[entry.round - 1], update.signer): (
+            update.evaluation_sample_count or update.sample_count,
+            update.base_model_metrics[metric],
+        )
         for entry in entries
         for update in entry.updates
         if update.base_model_hash == model_hash and metric in update.base_model_metrics
@@ -56,8 +64,8 @@ def _collect_values(checker: Checker, metric: str, model_hash: bytes, last_round
     evaluations = [item for entry in entries for item in entry.evaluations if item.model_hash == model_hash]
     for item in sorted(evaluations, key=lambda item: (item.sequence, item.signature)):
         if metric in item.metrics:
-            values[item.signer] = item.sample_count, item.metrics[metric]
-    return values
+            values[origin_rounds[item.round], item.signer] = item.sample_count, item.metrics[metric]
+    return {key: value for (_, key), value in sorted(values.items())}
 
 
 def _is_at_least_as_good(first: _Values, second: _Values, mode: str) -> bool:
