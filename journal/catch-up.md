@@ -119,6 +119,7 @@ My first guess was duplicated chunks on the downlink. The interface's counters s
 |---|---|
 | `Neighbors` has only the change since the connection's last frame | The uplink's busiest second after a heal fell from 2.3 and 2.6 MB to 1.0 MB. The five studies' first model after a heal took 3 to 9 s before (15 recoveries, without other faults) and 3 to 7 s after (5, with local faults). |
 | Entries that are arriving get three times as long before a hedge | In the simulator, a reply that takes two heartbeats is requested once instead of twice. On separate machines it was not measured alone. |
+| The entries before a checkpoint wait while the newest model is missing, and their batches start at 64 KiB and follow the backfill's window | With only the first change, the site missed four times, three of them after a wipe. It received 1 to 2 MB of old entries between two of its models: the first batch left before the download had started, and a batch of 1 MiB cannot yield. This change and the previous one ran together in the [last check](history-checker.md#the-release-check-of-030). |
 
 | Not changed | Why |
 |---|---|
