@@ -304,6 +304,10 @@ class Checker:
             return
         previous = self._directives.get((prepare.position, prepare.ballot))
         self._directives[prepare.position, prepare.ballot] = directive
+        # One directive seals a predicted masked list and proposes its decision.
+        if previous is not None and directive.updates and directive.updates != previous.updates:
+            self.counters["reseals"] += bool(previous.updates)
+            self.on_phase("sealed", site)
         if previous is None:
             self.counters["ballots after the first"] += prepare.ballot.number > 1
             self.counters["all-member ballots"] += bool(prepare.named_incarnations)
@@ -312,9 +316,6 @@ class Checker:
                 other is not directive and other.value == directive.value for other in self._directives.values()
             )
             self.on_phase("proposed", site)
-        elif directive.updates and directive.updates != previous.updates:
-            self.counters["reseals"] += bool(previous.updates)
-            self.on_phase("sealed", site)
         if previous is not None and len(directive.excluded_owners) > len(previous.excluded_owners):
             self.counters["owner exclusions"] += 1
 
