@@ -82,4 +82,4 @@ A silent failure needs two heartbeats, 5 s, and the new merge 3 to 5 s. So 10 s 
 
 With 1,000 peers on one machine, a second round on ce9a27c took 51 s: the last sum came 33 s after the seal, and the median peer sent 1.69 M instead of 1.33. With 100 peers on 2 cores, the leader moved lagging owners' chunks 3.2 s after the seal in both rounds, and the last sums came 8 and 14 s after that. Peers on one machine have no link rates, so a move appeared to cost nothing. A predicted merge probably makes such lags more frequent, because the gather competes with the last submissions.
 
-Above 128 such peers, only an owner that has failed or lacks the base model now loses its chunks. Whether that removes the slow round at 1,000 peers was not measured. The first suspect, the rule for slow machines, does not apply without link rates.
+Above 128 such peers, only an owner that has failed or lacks the base model now loses its chunks. That removes the late sums with 250 peers on 8 cores ([slow-second-round.md](slow-second-round.md)). The first suspect, the rule for slow machines, does not apply without link rates.

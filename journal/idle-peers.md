@@ -55,7 +55,7 @@ In schedules with an odd seed, the simulator forces ticks on sleeping peers and 
 | ce9a27c, `lossless` | 42 | 33, 51 | 0.91, 1.00 | 72, 75 |
 | 549ac1c, `int2`, no debug logs | | 34, unfinished | | |
 
-The targets of 25 s, 0.5 CPU seconds and 65 MB are missed. The cores are saturated until the seal after 9 s. During the gather the kernel took up to half of the time and read about 600 MB/s back, because the peers and two models each exceed the memory. In the round of 51 s the last sum came 33 s after the seal, and the median peer sent 1.69 model sizes instead of 1.33; the cause was not found. That run followed an `int2` run that was killed at its timeout without a result. The next `int2` run had not finished its second round 185 s after its start, so its models were not checked. Whether that round was slow or stalled is unknown.
+The targets of 25 s, 0.5 CPU seconds and 65 MB are missed. The cores are saturated until the seal after 9 s. During the gather the kernel took up to half of the time and read about 600 MB/s back, because the peers and two models each exceed the memory. In the round of 51 s the last sum came 33 s after the seal, and the median peer sent 1.69 model sizes instead of 1.33. That run followed an `int2` run that was killed at its timeout without a result. The next `int2` run had not finished its second round 185 s after its start, so its models were not checked. Both rounds are analyzed in [slow-second-round.md](slow-second-round.md).
 
 | Tried | Result |
 |---|---|
