@@ -44,7 +44,7 @@ The benchmark prints a round only after it has checked the model. Its NumPy refe
 |---|---|---|---|
 | Unlimited (112f3d0) | 21, 16, 13, 16 s | All | 0 |
 | 250 MiB/s | 39, 35, 34 s | All | 52 |
-| 125 MiB/s | 69, 125, 121 s | 250, 133, 82 | About 2,900 |
+| 125 MiB/s | 69, 125, 121 s | 250, 133, 82 | 2,738 |
 
 The probe of a hung disk ([hung-disks.md](hung-disks.md)) allows for the peer's own writes at 50 MiB/s, but here each peer gets 0.5 MiB/s. While fewer than half of the members report a stall, the leader counts them as offline and drops their updates as `upload_incomplete`. Each new list restarts the gather, which writes the model files again: round 2 had ten lists. Every peer committed all three rounds, but the run was ended before its last check.
 
