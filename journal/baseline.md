@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 871517a24e292a6cb1262c905f9fb321433a7bc8, the first on which the main job ran from start to finish and could be measured. Later versions are compared with it in docs/performance.md.
+The tag `baseline` is commit 871517a24e292a6cb1262c905f9fb321433a7bc8, the first on which the main job ran from start to finish and could be measured. Later versions are compared with it in [comparisons.md](comparisons.md).
 
 | First measurement of it | Result |
 |---|---|

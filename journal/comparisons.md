@@ -1,8 +1,78 @@
 # Comparisons with earlier versions and other systems
 
+## Release 0.3.0
+
+### Workloads C and D
+
+f663d68 alternated with c56d586, 805bf59 and 871517a on one idle virtual machine with 32 AMD EPYC cores. All ran under the benchmark of f663d68 with `--rounds 3`, the old ones through `--program` with their own `Client`. 871517a lacks modules that the benchmark imports, so it had the client of c56d586.
+
+**Only `lossless` on C has the three alternating runs that a comparison should have.** The seven spread cases ran once, at the same time in separate namespaces and 7 s apart, so one could close a round while another checked its models. The host was busy during the second runs on C, most visibly for `int8` and secure aggregation. Inclusion was 100%, and every run passed its checks. A pair is the median and the worst round.
+
+| Workload | Encoding | Version | Runs | Last adoption | Commit | CPU seconds per peer | First round's last adoption |
+|---|---|---|---|---|---|---|---|
+| C, at once | `lossless` | 871517a | 2 | 3.63, 3.80 | 3.41, 3.53 | 1.19, 1.41 | 3.36, 3.38 |
+| C, at once | `lossless` | 805bf59 | 2 | 2.85, 3.44 | 2.46, 3.01 | 1.34, 1.48 | 2.93, 3.15 |
+| C, at once | `lossless` | c56d586 | 3 | 3.03, 3.27 | 2.65, 2.71 | 0.70, 0.74 | 2.99, 3.29 |
+| C, at once | `lossless` | f663d68 | 3 | 2.58, 2.98 | 2.41, 2.83 | 1.00, 1.05 | 2.76, 2.78 |
+| C, at once | `int8` | c56d586 | 2 | 1.80, 2.17 | 1.48, 1.71 | 0.56, 0.88 | 1.89, 2.11 |
+| C, at once | `int8` | f663d68 | 2 | 1.37, 1.63 | 1.18, 1.26 | 0.83, 0.97 | 1.53, 1.70 |
+| C, at once | `int2` | f663d68 | 2 | 0.70, 0.78 | 0.58, 0.64 | 0.46, 0.48 | 0.68, 0.70 |
+| C, at once | Secure | c56d586 | 2 | 3.24, 3.48 | 2.69, 2.98 | 1.07, 1.91 | 3.06, 3.75 |
+| C, at once | Secure | f663d68 | 2 | 2.45, 3.16 | 2.22, 3.00 | 1.16, 1.32 | 3.00, 3.17 |
+| C, spread | `lossless` | c56d586 | 1 | 2.06, 2.06 | 1.75, 1.76 | 2.14, 2.14 | 1.92, 1.92 |
+| C, spread | `lossless` | f663d68 | 1 | 1.90, 2.01 | 1.71, 1.83 | 2.00, 2.00 | 1.76, 1.76 |
+| C, spread | `int8` | c56d586 | 1 | 1.29, 1.31 | 0.99, 1.02 | 1.90, 1.95 | 1.61, 1.61 |
+| C, spread | `int8` | f663d68 | 1 | 0.97, 1.02 | 0.77, 0.80 | 1.71, 1.73 | 1.09, 1.09 |
+| C, spread | `int2` | f663d68 | 1 | 0.68, 0.69 | 0.51, 0.52 | 1.32, 1.40 | 0.76, 0.76 |
+| C, spread | Secure | c56d586 | 1 | 1.98, 2.06 | 1.55, 1.65 | 2.42, 2.48 | 1.99, 1.99 |
+| C, spread | Secure | f663d68 | 1 | 1.99, 1.99 | 1.69, 1.69 | 2.30, 2.31 | 2.77, 2.77 |
+| D | `lossless` | 871517a | 2 | 1.22, 1.26 | 1.06, 1.10 | 0.61, 0.61 | 1.30, 1.36 |
+| D | `lossless` | 805bf59 | 2 | 1.01, 1.04 | 0.83, 0.86 | 0.57, 0.59 | 1.04, 1.04 |
+| D | `lossless` | c56d586 | 2 | 0.89, 0.89 | 0.66, 0.68 | 0.48, 0.48 | 0.94, 0.95 |
+| D | `lossless` | f663d68 | 2 | 0.76, 0.79 | 0.63, 0.66 | 0.43, 0.45 | 0.85, 0.89 |
+| D | `int8` | c56d586 | 2 | 0.83, 0.84 | 0.59, 0.60 | 0.41, 0.42 | 0.82, 0.85 |
+| D | `int8` | f663d68 | 2 | 0.55, 0.56 | 0.44, 0.46 | 0.35, 0.37 | 0.56, 0.58 |
+| D | `int2` | f663d68 | 2 | 0.53, 0.57 | 0.42, 0.43 | 0.34, 0.35 | 0.54, 0.56 |
+| D | Secure | c56d586 | 2 | 1.26, 1.30 | 0.92, 0.96 | 0.74, 0.74 | 1.72, 1.79 |
+| D | Secure | f663d68 | 2 | 0.91, 0.96 | 0.76, 0.79 | 0.62, 0.66 | 1.08, 1.10 |
+
+- On D, every steady round of f663d68 was faster than every one of the older commits with the same encoding.
+- On C, `lossless` is no longer slower than 805bf59 in the median, but the ranges overlap. 805bf59 did not run the spread case.
+- **The gain on C costs CPU time:** at once, 40 to 50% more than c56d586 with `lossless` and `int8`. Smaller requests explain a part ([link-utilization.md](link-utilization.md)).
+- **Secure aggregation on C has no clear gain.** At once the ranges overlap. Spread, the steady rounds are equal, and the first round is 0.8 s slower.
+- All twelve targets for C and D are missed.
+
+### hivemind
+
+hivemind 1.1.12 with `Uniform8BitQuantization`, parts of 128 KiB and NumPy 2.2.6 alternated with 6488f1f on another such machine. The method is that of [the earlier comparison](#hivemind-1), with a timeout of 60 s per run.
+
+| Last adoption: median, worst (runs) | C, at once | D |
+|---|---|---|
+| hivemind | 3.35, 4.05 (2; a third timed out in its first round) | 2.32, 2.58 (2) |
+| Its rounds with a wrong result, first rounds included | 8 of 8, at 2 to 7 sites | 1 of 8, at 1 site |
+| `int8` | 1.25, 1.61 (3) | 0.64, 0.83 (2) |
+| `int2` | 0.77, 0.81 (2) | 0.59, 0.67 (2) |
+
+Both encodings take less than half of hivemind's time, also against its faster medians of the earlier comparison.
+
+### Workload A
+
+Three alternating runs of two rounds on 40 machines, each version with its own client. Cells are ranges over the runs.
+
+| Encoding | Version | First commit | Commit | Last adoption | CPU seconds per peer |
+|---|---|---|---|---|---|
+| `lossless` | c56d586 | 11.2 to 11.8 | 10.8 to 11.5 | 15.7 to 20.9 | 13.2 to 13.4 |
+| `lossless` | f663d68 | 11.7 to 12.6 | 10.4 to 11.1 | 12.3 to 14.3 | 11.6 to 12.0 |
+| `int8` | c56d586 | 6.1 to 6.4 | 5.3 to 5.6 | 9.3 to 10.3 | 9.0 to 9.3 |
+| `int8` | f663d68 | 6.3 to 6.5 | 5.2 to 5.5 | 6.6 to 7.3 | 8.0 to 8.3 |
+
+The gain is in the adoption. The commit has not moved beyond the noise, and the first one of `lossless` is 0.5 to 0.9 s slower. Secure aggregation committed after 12.6 s in one run, against 9.8 s for 183de2f on other machines; it now sends 0.80 model sizes instead of 0.67.
+
+## Release 0.2.0
+
 Commit 183de2f was timed against the release 805bf59, the first complete version 871517a, gloo (torch 2.13.0) and hivemind 1.1.12. Each run has 40 sites and a model of 20 MB.
 
-## Method
+### Method
 
 There were two series, each on a fresh, otherwise idle virtual machine with 32 AMD EPYC cores, 128 GB and Python 3.11. Within a series the systems alternated, three times each. Compare rows of one series only: the same commit took 0.87 s on D in the first and 0.95 s in the second.
 
@@ -22,7 +92,7 @@ The old commits' own benchmarks use a model of 12 vectors, and the current one u
 
 A pair is the median and the worst round over all runs, in seconds. CPU seconds are those of each round's median peer. Inclusion was 100% in every round of every swarmledger run, and every run passed its checks.
 
-## First series: against the release and gloo
+### First series: against the release and gloo
 
 | Workload | System | Steady rounds | Last adoption | Commit | CPU seconds per peer | First round's last adoption |
 |---|---|---|---|---|---|---|
@@ -41,7 +111,7 @@ A pair is the median and the worst round over all runs, in seconds. CPU seconds 
 | | Secure aggregation | 12 | 1.18, 1.26 | 0.88, 0.96 | 0.70, 0.77 | 1.55, 1.73 |
 | | gloo | 12 | 0.15, 0.17 | | | 0.15, 0.16 |
 
-## Second series: against the first complete version
+### Second series: against the first complete version
 
 | Workload | System | Steady rounds | Last adoption | Commit | CPU seconds per peer | First round's last adoption |
 |---|---|---|---|---|---|---|
@@ -50,7 +120,7 @@ A pair is the median and the worst round over all runs, in seconds. CPU seconds 
 | D | 871517a | 12 | 1.29, 1.44 | 1.17, 1.30 | 0.68, 0.73 | 1.35, 1.39 |
 | | `lossless` | 12 | 0.95, 1.06 | 0.75, 0.86 | 0.54, 0.56 | 1.01, 1.01 |
 
-## hivemind
+### hivemind
 
 One `DecentralizedAverager` per site, all in one group, with TLS and the same links. Rounds run back to back, and a round ends when the last site's `step` returns, so it includes matchmaking. Site i contributes i + 1 times one Gaussian vector. A site's result counts as wrong above a relative L2 error of 1e-5, or of 4% with `Uniform8BitQuantization`, whose runs without a wrong result had up to 2.4%. A run timed out after 25 s without a completed round.
 
@@ -71,7 +141,7 @@ Three mistakes in the setup:
 - The measuring script's own limit of 55 GB, on the sum of all processes' anonymous RSS, ended every 8-bit run of the first series after 2 to 4 rounds. These are no failures of hivemind. The second series allowed 90 GB.
 - `part_size_bytes` counts compressed bytes, so the default divides the 8-bit model into only 10 parts. 128 KiB gives the 39 parts that float32 has, and is much faster on C. The comparisons below use hivemind's faster setting.
 
-## Results
+### Results
 
 | Last adoption, median | `lossless`: target, measured | `int8`: target, measured |
 |---|---|---|
@@ -85,9 +155,9 @@ Three mistakes in the setup:
 - `int8` should take at most half the time of hivemind's 8-bit averaging. On D it takes 42%. On C it takes 57%, which **misses** that target; this ratio is across the two series.
 - Flower's SecAgg+ was not run.
 
-## Workloads A, E and F
+### Workloads A, E and F
 
-[performance.md](../docs/performance.md#closing-a-round) has the machines and the current figures. On A, 805bf59 alternated with 183de2f three times. One machine was lost after the third run of 805bf59, and its replacement took part in the third runs of 183de2f. 871517a, gloo, E and F ran once each on the same machines, because they take minutes.
+These ran on 40 virtual machines with 4 cores. On A, 805bf59 alternated with 183de2f three times. One machine was lost after the third run of 805bf59, and its replacement took part in the third runs of 183de2f. 871517a, gloo, E and F ran once each on the same machines, because they take minutes.
 
 | Median, worst | 871517a | 805bf59 | `lossless` | `int8` | Secure |
 |---|---|---|---|---|---|

@@ -171,7 +171,7 @@ Freeing all scratch at the commit would meet the target at the instant of the me
 
 ## 1,000 peers on 20 machines
 
-docs/performance.md has the results. With 64 KiB chunks and 50 peers behind one uplink, the measured link rate allowed one chunk per request. Requests of up to 256 KiB on a long path cut the time from the seal to the certificate from 3.7 and 4.0 s to 3.1 to 3.4 s in three of four quiet rounds; the fourth took 4.4 s. The runs did not alternate. `int8` is no faster, so bytes are not the limit. Of 3.2 s, 1.0 pass until the slowest machine has its sums, 1.9 until the median peer has the model, and 0.3 until the certificate.
+[earlier-measurements.md](earlier-measurements.md#many-peers) has the results. With 64 KiB chunks and 50 peers behind one uplink, the measured link rate allowed one chunk per request. Requests of up to 256 KiB on a long path cut the time from the seal to the certificate from 3.7 and 4.0 s to 3.1 to 3.4 s in three of four quiet rounds; the fourth took 4.4 s. The runs did not alternate. `int8` is no faster, so bytes are not the limit. Of 3.2 s, 1.0 pass until the slowest machine has its sums, 1.9 until the median peer has the model, and 0.3 until the certificate.
 
 The run with churn was repeated on dbaa8e1, on another set of machines, and was about 1 s slower: quiet commits took 4.2 to 5.0 s, the joins 5.8 s and the removals 5.5 s. Its first round took 8.0 s and dropped one update as too slow. Whether the machines or the code caused the difference was not determined. The run with faults was not repeated: started directly after the other run, three hosts reached the rendezvous of that one and failed.
 
