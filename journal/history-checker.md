@@ -313,3 +313,86 @@ These scripts first ran on earlier commits. All passed on e9b1d34, and the first
 | 0.1.0, started on an upgraded directory, took the ledger for corrupt, moved it aside and lost its votes. The manual promises a refusal. | 76f72bd raises the data directory's format to 2. |
 | A peer whose `data/` was deleted while it ran stayed `catching_up`, counted as a voter and blamed its link. | acb019e makes it exit with the cause. |
 | In a finished study a new disk never votes, so the documented wait never ended. Nothing was lost. | The manual gives another condition. |
+
+## The release check of 0.3.0
+
+A model that had written none of the product listed the promises again, extended the checker, and ran it three times on 40 machines and twice with 1,000 peers. It then also wrote the three fixes for promise 5, so those had no independent reader. No run found a fork, a lost entry, model or evaluation, or a wrong merge. **On the last commit, one of 1,491 recoveries still missed promise 5, and that is not fixed.**
+
+### What the checker lacked
+
+The promises of [0.2.0](#the-promises) remain. These were new or unchecked:
+
+| Promise | Check |
+|---|---|
+| `Client` hands over the same bytes through shared memory, also while its peer fails | New: half of each site's rounds use `poll_task` and `Task.submit`, including stale, conflicting and non-finite updates. `vacuous` requires a transfer through a channel. |
+| A task's weights are private, and their buffer is reused only after they are freed | New: they are hashed again after the next download, and then overwritten. Only a model of 4 MiB or more has such a buffer: one run of 5 peers with 24 MB and `int2` passed (043913c, seed 130820, 36 rounds). |
+| A sum has no contributor or enough | New: idle trainers and `contribution`. It catches the planted `statistics_counted`. |
+| A weight is the reported sample count, except after repeated updates | `listed_update` had come to accept any weight beside `reported_sample_count`. Restored. |
+| A vote on a difference is durable | `model_durability` trusts `inspect`. New: after a power loss, `export` must give the entry's bytes. With 200 KB the full file follows at once, so hardly any round on separate machines depended on a difference; the `audit` scenario and the simulator cover that. |
+| `int2` is the documented merge; each metric survives; `keep_best` keeps the best | `merge`, `lost_evaluation`, `pruned` and `final_copies`, for the first time on separate machines |
+| An operator deletes `data/models/*` or the write-ahead log | New: `delete_models`, `delete_log` |
+
+Not checked here: repeated updates and outliers by sample count; `require_*`; trainers' leases; `median` and `clipped_mean`; secure aggregation with several groups; wrong clocks; and what the check of 0.2.0 left out.
+
+### 40 peers on 40 machines
+
+Five studies ran at once on VMs of 4 cores, with 50,000 parameters, 3 s rounds, 10% stragglers and three outbound-only founders. The seeds were 130810 to 130813, and 92411, which had missed promise 5 in 0.2.0. Fourteen machines were 70 to 110 ms from the others, with 0.2% loss and 30 Mbit/s. One had 10 Mbit/s for all five of its peers, against three in 0.2.0; without a fault they used about two thirds of it. All three runs had the same seeds, limits and schedule of 590 s:
+
+- all fourteen local scenarios, four joins and four leaves;
+- partitions of 10, 16 and 10 machines, each with the slow one;
+- power losses of 14 and of 26 machines, and of all 40 with an emulated reboot;
+- a pause with a revert, two changes of retention, a change of the encoding and back, and four full disks;
+- the replacement of all founders' disks, 14 at a time, which wipes the slow machine's five peers within seconds.
+
+| Commit | Rounds; merges recomputed | Disk losses | Recoveries judged | Violations |
+|---|---|---|---|---|
+| 043913c | 695; 662 | 833 | 1,346 | `slow_recovery` twice; `vacuous` twice; `unrecorded_voter` once |
+| 54bc500 with 136de90, and a count of packets at the slow site | 715; 683 | 846 | 1,432 | `slow_recovery` four times |
+| 32b10f5 | 746; 714 | 839 | 1,491 | `slow_recovery` once |
+
+| Violation | Cause |
+|---|---|
+| `slow_recovery`, always at the 10 Mbit/s site: after a partition (5, 4 and 5 rounds in the three runs), and after a wipe (4 in the first run; 4, 4 and 5 in the second) | The product; see [catch-up.md](catch-up.md#what-fills-a-slow-link-after-a-partition). |
+| `vacuous`: not every founder was wiped | The checker. A machine that reached the replacement late waited for records that were already in the ledger. All machines now count from the same entry. |
+| `unrecorded_voter` after a rollback | The checker. The site was cut off from the snapshot until 0.5 s before the rollback, was in no certificate meanwhile, and had only fetched entries. Its log was lost in a power loss, so this is an inference. The scenario now needs the site to be ready and voting in each of those rounds. |
+
+| 32b10f5 | `lossless` | `int8` | `int2` | Secure aggregation | `int8`, seed 92411 |
+|---|---|---|---|---|---|
+| Rounds; merges recomputed | 150; 143 | 156; 152 | 144; 136 | 138; 135 | 158; 148 |
+| Updates merged; of them without a changed matrix | 3,952; 553 | 4,257; 570 | 3,780; 427 | 3,681; 447 | 4,161; 524 |
+| Updates through shared memory; bad ones refused | 2,750; 2,744 | 2,824; 3,230 | 2,613; 2,733 | 2,559; 2,659 | 3,015; 2,902 |
+| Disk losses; reboots | 173; 61 | 169; 63 | 159; 63 | 167; 60 | 171; 59 |
+| Metrics read back | 4,464 | 4,550 | 3,980 | 5,528 | 4,857 |
+| Recoveries judged; most rounds until current | 292; 1 | 306; 2 | 290; 2 | 297; 1 | 306; **5** |
+| Inclusion without; with a fault | 100.0%; 99.6% | 100.0%; 99.2% | 100.0%; 99.1% | 100.0%; 99.6% | 100.0%; 99.3% |
+| Last answer without a majority (limit 16 s) | 3.4 s | 8.2 s | 3.5 s | 3.9 s | 3.9 s |
+| Longest wait with a majority (limit 35 s) | 12.6 s | 12.7 s | 23.6 s | 10.2 s | 11.6 s |
+| Commit gap: median; worst | 3.2 s; 40 s | 3.1 s; 35 s | 3.2 s; 24 s | 3.5 s; 37 s | 3.1 s; 37 s |
+| Result | passed | passed | passed | passed | failed: `slow_recovery` |
+
+In the remaining miss, the site had the entries after 1 s, but its first model only after 8 s and the next two after 14 and 15.5 s. Twice it became `ready` within 0.3 s after the others had committed the next round. Four other members were killed or paused during the first download, and the site's other four peers were current after 4 to 5 s and then fetched older models over the same link. The cause was not isolated. Two things to try: hedging a transfer's last requests sooner while the link queues, and a pause of a few rounds between a catch-up and the backfill.
+
+### 1,000 peers with churn
+
+40 VMs of 4 cores, 50 ms between 14 of them and the others, seed 130814, 1M parameters and 15 s rounds. Each run had 50 joins, 50 leaves, kills, pauses, wipes, reboots, rollbacks and a stop of 10% of the peers, but no partition or power loss. Every merge was recomputed.
+
+| Commit | Encoding | Rounds | Kills and pauses; disk losses and reboots | Recoveries judged; most rounds until current | Inclusion | Commit gap: median; worst | Result |
+|---|---|---|---|---|---|---|---|
+| 043913c | `lossless` | 17 | 99; 30 | 146; 1 | 100% | 15 s; 41 s | passed |
+| 32b10f5 | `int8` | 20 | 97; 29 | 145; 1 | 100% | 16 s; 19 s | passed |
+
+### The tests that changed since 0.2.0
+
+Every changed or removed test, simulator schedule, planted bug and checker rule was compared with c56d586. No planted bug of that commit is gone, and the schedules only gained faults and trainers.
+
+| Had become weaker | Now |
+|---|---|
+| The checker accepted any weight beside `reported_sample_count` | Only a factor up to 12, after `repeated_update` |
+| `test_damaged_files_lose_the_round_and_give_no_wrong_model` had four timeouts of 60 s instead of one | One |
+| `test_framework_example` hashed its outputs with the product's reader | With `safetensors` |
+| The naive model of retention, and two cases of `keep_best`, ran only in format 2 or earlier | Format 3 too; the naive model without `keep_best` |
+| The ring had lost the first round's error with 64 and 160 sites, and the proof that replacements of a scale end | Both are back, for the new fitter |
+
+`test_differences.py` now expects a difference at two of three peers instead of all three, which is what a commit guarantees. The planted bugs moved from `make test` to the slow tests.
+
+Seed 13206 of the simulator failed `retention`. Two merges had produced the same bytes, and one site gave them two scores; the product took that of the later merge, and the invariant the evaluation of the earlier. The manual said neither. It now states the product's rule, which the invariant follows, and both planted bugs of `keep_best` are still caught. That change had no second reader.
