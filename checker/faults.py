@@ -360,14 +360,14 @@ class FaultInjector:
         await self.replace_disks(await self.choose_disk_losses(sites), "original")
 
     async def inject_restore(self) -> None:
-        sites = await self.create_outdated_backups(self.random.randint(1, 4))
+        sites = await self.create_outdated_backups(self.random.randint(1, 4), needs_lost_vote=False)
         await self.replace_disks(sites, "restore", *self.random.choice(([], ["--restored"])))
 
     async def inject_snapshot(self) -> None:
-        sites = await self.create_outdated_backups(self.random.randint(3, 4))
+        sites = await self.create_outdated_backups(self.random.randint(3, 4), needs_lost_vote=True)
         await self.replace_disks(sites, self.random.choice(("rollback", "rollback_reboot")))
 
-    async def create_outdated_backups(self, round_count: int) -> list[Site]:
+    async def create_outdated_backups(self, round_count: int, *, needs_lost_vote: bool) -> list[Site]:
         """Back up a minority, wait for `round_count` rounds, and return those of its sites that may lose a disk.
 
         The rounds count at each site, because a peer that only catches up on them has no vote to lose.
@@ -378,12 +378,14 @@ class FaultInjector:
         await self.back_up_disks(sites)
         backup_round = max([self.machine.latest_round, *(site.status.get("committed_round", 0) for site in sites)])
 
+        def is_outdated(site: Site) -> bool:
+            if not site.status.get("voting") or site.status["committed_round"] < backup_round + round_count:
+                return False
+            later_rounds = range(backup_round + 1, site.status["committed_round"] + 1)
+            return not needs_lost_vote or not site.voting_rounds.isdisjoint(later_rounds)
+
         def list_outdated_sites() -> list[Site]:
-            voters = [site for site in sites if site.status.get("voting")]
-            # The newest of a site's voting rounds may still be open.
-            return [
-                site for site in voters if sum(number > backup_round for number in site.voting_rounds) > round_count
-            ]
+            return list(filter(is_outdated, sites))
 
         await self.machine.wait_for_rounds(round_count)
         await poll_until(lambda: list_outdated_sites() == sites, timeout_seconds)

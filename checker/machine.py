@@ -113,7 +113,9 @@ class Machine:
                 self.replacement_fingerprints[change["member"]] = change["fingerprint"]
         self.model_hashes[entry["round"]] = entry["model_hash"]
         if entry["round"] > 0:
-            self.proposal_times[entry["round"]] = datetime.fromisoformat(entry["proposed_at"]).timestamp()
+            # A leader's clock may run ahead, but no proposal is later than its first report.
+            leader_time = datetime.fromisoformat(entry["proposed_at"]).timestamp()
+            self.proposal_times.setdefault(entry["round"], min(leader_time, get_time()))
         digest = digest_entry(entry)
         if digest not in self.entry_digests and self.host_index < ENTRY_RECORDING_HOST_COUNT:
             self.entry_digests.add(digest)

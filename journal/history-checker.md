@@ -396,3 +396,7 @@ Every changed or removed test, simulator schedule, planted bug and checker rule 
 `test_differences.py` now expects a difference at two of three peers instead of all three, which is what a commit guarantees. The planted bugs moved from `make test` to the slow tests.
 
 Seed 13206 of the simulator failed `retention`. Two merges had produced the same bytes, and one site gave them two scores; the product took that of the later merge, and the invariant the evaluation of the earlier. The manual said neither. It now states the product's rule, which the invariant follows, and both planted bugs of `keep_best` are still caught. That change had no second reader.
+
+## Review of the scenarios
+
+A model that had not written be041f1 found two weaknesses in it. The rollback scenario skipped sites that had lost only one or two votes, and the restore scenario shared that condition without need. Now a rollback needs one committed round in which the site voted, and a restore has its earlier condition again. The disk replacement also trusted a leader's clock that ran ahead, and now takes the earlier of that time and the entry's first report. Three local runs of 60 s with rollbacks and restores passed afterwards; the 40-machine runs predate both changes.
