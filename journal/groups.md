@@ -83,3 +83,7 @@ A silent failure needs two heartbeats, 5 s, and the new merge 3 to 5 s. So 10 s 
 With 1,000 peers on one machine, a second round on ce9a27c took 51 s: the last sum came 33 s after the seal, and the median peer sent 1.69 M instead of 1.33. With 100 peers on 2 cores, the leader moved lagging owners' chunks 3.2 s after the seal in both rounds, and the last sums came 8 and 14 s after that. Peers on one machine have no link rates, so a move appeared to cost nothing. A predicted merge probably makes such lags more frequent, because the gather competes with the last submissions.
 
 Above 128 such peers, only an owner that has failed or lacks the base model now loses its chunks. That removes the late sums with 250 peers on 8 cores ([slow-second-round.md](slow-second-round.md)). The first suspect, the rule for slow machines, does not apply without link rates.
+
+## 1,000 peers with the later fixes
+
+One run of 32b10f5's source on 20 other machines, with the command in docs/performance.md; all checks passed. Against 27acaf6, ten kills took 5.1 instead of 7.1 s, and 30% paused 14.5 instead of 16.0 s, which still misses 10. After that pause the busiest peer sent at most 3.1 model sizes instead of 7.5. The quiet round took 2.7 instead of 2.2 s, and the first 6.1 instead of 4.1. The machines differ, so a difference of this size may be noise.
