@@ -22,7 +22,7 @@ After any change a peer keeps ticking until the retry delay has passed, so a job
 
 | Members | Before | After | Target |
 |---|---|---|---|
-| 60; three alternating runs on 32 shared cores at a load of 20 to 30 (357d2a6, 85477d4) | 23.6, 26.7, 27.1 | 7.4, 9.1, 7.8 | 5 |
+| 60; three alternating runs on 32 shared cores at a load of 20 to 30 (357d2a6, 562d9c5) | 23.6, 26.7, 27.1 | 7.4, 9.1, 7.8 | 5 |
 | 1,000; one run with `--parameters 100000` on 32 idle cores (ce9a27c) | 10 (c56d586, another method) | 4.5 | 2 |
 
 Both targets are missed. At 40 members, 40% of the event loop's time receives messages, 20% sends them, and 25% is the rest of the tick. Only fewer messages would reach the targets.
@@ -51,7 +51,7 @@ In schedules with an odd seed, the simulator forces ticks on sleeping peers and 
 
 | Commit | Start-up | Last adoption | CPU seconds | MB |
 |---|---|---|---|---|
-| 85477d4, `lossless` | 61 | 39, 43 | 1.15, 1.17 | 75, 75 |
+| 562d9c5, `lossless` | 61 | 39, 43 | 1.15, 1.17 | 75, 75 |
 | ce9a27c, `lossless` | 42 | 33, 51 | 0.91, 1.00 | 72, 75 |
 | 549ac1c, `int2`, no debug logs | | 34, unfinished | | |
 
@@ -73,3 +73,5 @@ The targets of 25 s, 0.5 CPU seconds and 65 MB are missed. The cores are saturat
 | c56d586, `lossless` | 0.46, 0.46, 0.43 | 68 |
 | ce9a27c, `lossless` | 0.45, 0.46, 0.39 | 57 |
 | ce9a27c, `int2` | 0.41, 0.41, 0.35 | 37 |
+
+The figures of 562d9c5 were taken before that commit was rebased onto other changes.

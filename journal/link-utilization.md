@@ -54,11 +54,11 @@ With `int8` on A the links carried only 75 MB/s, while a peer used 1.3 cores and
 
 **Wrong guess: fewer, faster owners.** A site without chunks submitted in 1.1 to 2.2 s, whichever machine it had, and an owner in up to 4.6 s. So most of the difference was the owner's work and not the machine, and each relieved owner made the others slower. A planner that chose the number of owners from a cost model was drafted and not built.
 
-Once the submission had its own threads (6054c88), the slowest took 2.0 s, but the commit of `int2` still 4.4 s. The median owner had reduced at 2.3 s and one at 4.2 s. A job of the reduce had one chunk, because its size was limited by the decoded inputs, and every job waited for a busy event loop.
+Once the submission had its own threads (72bda09), the slowest took 2.0 s, but the commit of `int2` still 4.4 s. The median owner had reduced at 2.3 s and one at 4.2 s. A job of the reduce had one chunk, because its size was limited by the decoded inputs, and every job waited for a busy event loop.
 
 | Change | `int2`: first commit; second; its last adoption | `int8`: the same |
 |---|---|---|
-| 6054c88 | 4.9; 4.4; 5.5 | 6.7; 5.2; 6.6 |
+| 72bda09 | 4.9; 4.4; 5.5 | 6.7; 5.2; 6.6 |
 | Alone: requests of 9 chunks instead of 4, and a whole window for the gather | 4.2; 3.4; 4.2 | |
 | Alone: up to three jobs of four chunks in the reduce | 3.6; 3.4; 5.6 | |
 | That, and no window for the gather while the scatter fills it | 3.8; 3.4; 4.7 | |
@@ -105,3 +105,5 @@ Workload A on 13fbbbf, one round per fault. A cut drops all packets between the 
 | | | Leader paused | 5.0 | 7.4 |
 
 A fault costs 1.9 to 2.5 s of detection. If the victim's update is incomplete, the whole reduce and gather then run again. The nearer the fault is to the commit, the less of that overlaps the round, so `int2` misses the 3 s by up to 0.5 s. A shorter silence than 2 s would take busy TCP connections for failures ([failure-detector.md](failure-detector.md)).
+
+The figures of 72bda09 were taken before that commit was rebased onto other changes.
