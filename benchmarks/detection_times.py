@@ -15,7 +15,7 @@ import statistics
 
 from benchmarks.report import print_json
 from simulator.runner import run_simulations
-from simulator.schedule import Schedule
+from simulator.schedule import Schedule, create_scripted_schedule
 from simulator.simulation import run_scenario
 from simulator.site import Site
 from simulator.study import Study
@@ -67,21 +67,7 @@ async def measure_detection(study: Study, fault: str, role: str, has_synchronize
 
 
 def create_idle_schedule(seed: int, member_count: int, **settings: object) -> Schedule:
-    return Schedule(
-        seed=seed,
-        founder_count=member_count,
-        site_count=member_count,
-        outbound_only_indices=(),
-        settings={"name": "idle", "round_interval_seconds": 600.0, "close_early": False, "min_updates": 1} | settings,
-        parameter_count=500,
-        latency_seconds=0.002,
-        job_seconds=0.0005,
-        is_compute_inline=True,
-        is_loopback=False,
-        changes=(),
-        faults=(),
-        should_finish=False,
-    )
+    return create_scripted_schedule(seed, member_count, {"name": "idle", "round_interval_seconds": 600.0} | settings)
 
 
 def _run_measurement(schedule: Schedule, fault: str, role: str, has_synchronized_clocks: bool) -> object:

@@ -266,3 +266,32 @@ def _draw_fault(generator: random.Random, kinds: Sequence[str], window_seconds: 
         duration_seconds=generator.choice((0.05, 0.5, 3, 3, 8, 8, 20)) * generator.uniform(0.3, 1),
         seed=generator.getrandbits(32),
     )
+
+
+def create_scripted_schedule(
+    seed: int,
+    founder_count: int,
+    settings: dict[str, Any],
+    *,
+    joiner_count: int = 0,
+    parameter_count: int = 500,
+    outbound_only_indices: tuple[int, ...] = (),
+    checkpoint_round_count: int | None = None,
+) -> Schedule:
+    """Return a schedule without faults or changes, for a script that injects its own."""
+    return Schedule(
+        seed=seed,
+        founder_count=founder_count,
+        site_count=founder_count + joiner_count,
+        outbound_only_indices=outbound_only_indices,
+        settings={"close_early": False, "min_updates": 1} | settings,
+        parameter_count=parameter_count,
+        latency_seconds=0.002,
+        job_seconds=0.0005,
+        is_compute_inline=True,
+        is_loopback=False,
+        changes=(),
+        faults=(),
+        should_finish=False,
+        checkpoint_round_count=checkpoint_round_count,
+    )

@@ -4,7 +4,7 @@ import asyncio
 import os
 
 from simulator.runner import run_simulations
-from simulator.schedule import Schedule
+from simulator.schedule import create_scripted_schedule
 from simulator.simulation import run_scenario
 
 
@@ -19,20 +19,13 @@ def assert_scenario_passes(
     **settings,
 ):
     """Set SIMULATOR_LOG=1 and pass `-s` to pytest to see the peers' logs."""
-    schedule = Schedule(
-        seed=seed,
-        founder_count=founder_count,
-        site_count=founder_count + joiner_count,
-        outbound_only_indices=outbound_only_indices,
-        settings={"name": "scenario", "round_interval_seconds": 4.0, "close_early": False, "min_updates": 1} | settings,
+    schedule = create_scripted_schedule(
+        seed,
+        founder_count,
+        {"name": "scenario", "round_interval_seconds": 4.0} | settings,
+        joiner_count=joiner_count,
         parameter_count=parameter_count,
-        latency_seconds=0.002,
-        job_seconds=0.0005,
-        is_compute_inline=True,
-        is_loopback=False,
-        changes=(),
-        faults=(),
-        should_finish=False,
+        outbound_only_indices=outbound_only_indices,
         checkpoint_round_count=checkpoint_round_count,
     )
     (result,) = run_simulations([lambda: run_scenario(schedule, scenario, "SIMULATOR_LOG" in os.environ)])
