@@ -151,6 +151,8 @@ class SimulatedDisk:
         self.is_capacity_a_quota = False
         """A quota does not show in the free space, and SQLite reports it as an I/O error."""
         self.write_error_probability = 0.0
+        self.foreign_write_count = 0
+        """The writes of other processes to the same device, which show that it is slow and not hung."""
         self.on_operation: Callable[[], None] = lambda: None
         self._generator = generator
 
@@ -197,6 +199,9 @@ class SimulatedDisk:
 
     def get_dirty_pages(self) -> DirtyPages:
         return DirtyPages(0, self.dirty_limit_bytes)
+
+    def get_device_write_count(self) -> int:
+        return self.foreign_write_count
 
     def get_allocatable_bytes(self) -> int:
         if self.capacity_bytes == math.inf:

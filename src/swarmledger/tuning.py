@@ -25,6 +25,10 @@ DISK_PROBE_DELAY_TIMEOUTS = 1 / 4
 DISK_PROBE_TIMEOUTS = 1 - DISK_PROBE_DELAY_TIMEOUTS
 # The probe may queue behind a model's writes, and gets the time that they take at this rate. See journal/hung-disks.md.
 MIN_DISK_BYTES_PER_SECOND = 50 * MIB
+# A stalled member counts as offline once its probe has waited this many times as long as the median member's.
+STALLED_DISK_DELAY_FACTOR = 4
+# A disk's delay is that of the slowest of this many probes, because one may end with other processes' long fsync.
+DISK_DELAY_PROBE_COUNT = 3
 
 # Bounds the processor time for approvals and evaluations to about 3% of a core, however many sites send them.
 GOSSIP_RECORDS_PER_SECOND = 200

@@ -18,6 +18,15 @@ def resize_file(self, byte_count, resize=disk.LocalFile.resize):
     resize(self, byte_count)
 disk.LocalDisk.get_free_bytes, disk.LocalFile.resize = get_free_bytes, resize_file
 """
+HUNG_DISK_PATCH = """
+import pathlib, time, swarmledger.storage.disk as disk
+def sync_file(self, sync=disk.LocalFile.sync):
+    while pathlib.Path({path!r}).exists():
+        time.sleep(0.05)
+    sync(self)
+disk.LocalFile.sync = sync_file
+disk.LocalDisk.get_device_write_count = lambda self: 0
+"""
 
 
 def found_study(cluster, names=("a", "b", "c"), **settings):
@@ -44,6 +53,25 @@ def test_stopped_trainer_is_reported_at_every_site_and_logged(cluster):
     assert run_command("status", observer.path, "--check", check=False).returncode == 1
     wait_until(lambda: f"WARNING the trainer of {silent.name} has" in silent.log_path.read_text(encoding="utf-8"))
     cluster.start_trainers([silent])
+    wait_until_healthy(cluster)
+
+
+def test_hung_disk_is_reported_at_every_site_and_logged(cluster):
+    found_study(cluster)
+    observer, hung = cluster[0], cluster[2]
+    flag_path = cluster.directory / "hung"
+    cluster.start(cluster[:2])
+    hung.start(command=create_patched_command(HUNG_DISK_PATCH.format(path=str(flag_path))))
+    cluster.start_trainers()
+    cluster.wait_for_round(2)
+    flag_path.touch()
+    for peer in (hung, observer):
+        wait_for_warning(peer, "disk_stalled", "no writes at c,", "frozen")
+        result = run_command("status", peer.path, "--check", check=False)
+        assert result.returncode == 1
+        assert "no writes at c," in result.stdout
+    wait_until(lambda: "WARNING the disk completes no writes at c," in hung.log_path.read_text(encoding="utf-8"))
+    flag_path.unlink()
     wait_until_healthy(cluster)
 
 

@@ -36,6 +36,7 @@ PROGRESS = {
     "processed_chunk_count": 0,
     "catch_up_seconds_left": None,
     "model_download_seconds": None,
+    "disk_delay_seconds": 0.0,
     "link_bytes_per_second": 125e6,
     "merge": None,
 }

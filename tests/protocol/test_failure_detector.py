@@ -121,3 +121,14 @@ def test_minority_with_stalled_disks_is_offline_until_they_respond(leader, stall
     leader.set_fields(stalled_indices, is_disk_stalled=False)
     leader.run_until(4)
     assert set(leader.online_indices) == set(range(5))
+
+
+@pytest.mark.parametrize(("slow_indices", "offline_indices"), [([3], {4}), ([2, 3], set())])
+def test_stalled_disk_is_offline_only_once_it_is_far_slower_than_most(leader, slow_indices, offline_indices):
+    leader.set_fields(slow_indices, disk_delay_seconds=3.0)
+    leader.set_fields([4], is_disk_stalled=True, disk_delay_seconds=11.0)
+    leader.run_until(2)
+    assert set(range(5)) - set(leader.online_indices) == offline_indices
+    leader.set_fields([4], disk_delay_seconds=13.0)
+    leader.run_until(4)
+    assert leader.online_indices == [0, 1, 2, 3]

@@ -69,3 +69,46 @@ def test_study_continues_after_all_disks_have_hung():
         await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, 5, secure_aggregation=True)
+
+
+async def delay_disk_writes(site, delay_seconds, has_device_counter):
+    """Complete the site's writes once per `delay_seconds`, as an overloaded device does, until cancelled."""
+    try:
+        while True:
+            site.hardware.is_disk_hung = True
+            for _ in range(2 * delay_seconds):
+                await asyncio.sleep(0.5)
+                site.disk.foreign_write_count += has_device_counter
+            site.hardware.is_disk_hung = False
+            await asyncio.sleep(0.15)
+    finally:
+        site.hardware.is_disk_hung = False
+
+
+@pytest.mark.parametrize(
+    ("delays", "has_device_counter"),
+    [((0, 0, 0, 12, 12), True), ((6, 6, 6, 12, 12), True), ((5, 5, 5, 9, 9), False)],
+    ids=["minority", "all", "all_without_counter"],
+)
+def test_slow_disks_make_nobody_offline(delays, has_device_counter):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        slow_sites = [(site, seconds) for site, seconds in zip(study.sites, delays, strict=True) if seconds]
+        tasks = [asyncio.create_task(delay_disk_writes(*slow_site, has_device_counter)) for slow_site in slow_sites]
+        has_stall_report = False
+        for _ in range(400):
+            await asyncio.sleep(0.25)
+            has_stall_report |= any(site.peer.create_status().is_disk_stalled for site in study.sites)
+            assert not any(site.peer.replica.detector.suspected_keys for site in study.sites)
+        assert has_stall_report != has_device_counter
+        for task in tasks:
+            task.cancel()
+        await wait_for_full_round(study)
+        # The earlier delays must not hide a later hang.
+        study.sites[0].hardware.is_disk_hung = True
+        detector = study.sites[1].peer.replica.detector
+        await asyncio.sleep(INTERVAL_SECONDS + 2 * TIMEOUT_SECONDS)
+        assert detector.suspected_keys == {study.sites[0].key}
+        study.sites[0].hardware.is_disk_hung = False
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=4000)

@@ -1,11 +1,14 @@
 """Where a site directory may be."""
 
 import ctypes
+import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from swarmledger.storage.disk import LocalDisk
 from tests.support.cluster import run_command
 
 _PR_CAPBSET_DROP, _CAP_DAC_OVERRIDE, _CAP_DAC_READ_SEARCH = 24, 1, 2
@@ -55,3 +58,14 @@ def test_only_the_data_directory_must_be_local(create_cluster, tmp_path):
     (peer.path / "data").symlink_to((peer.path / "data").rename(tmp_path / "local"))
     peer.start(command=(sys.executable, "-c", _MOUNT_TABLE_WRAPPER, cluster.directory, "cifs"))
     peer.wait_for_state("ready")
+
+
+def test_device_write_count_grows_with_a_synced_write(tmp_path):
+    if os.major(tmp_path.stat().st_dev) == 0 or not Path("/sys/dev/block").is_dir():
+        pytest.skip("tmp_path is not on a Linux block device")
+    disk = LocalDisk(tmp_path / "data")
+    write_count = disk.get_device_write_count()
+    file = disk.open_file("scratch/file", create=True)
+    file.write(0, b"data")
+    file.sync()
+    assert disk.get_device_write_count() > write_count > 0

@@ -18,6 +18,7 @@ from swarmledger.text import format_bytes, format_duration, format_rate
 Outcome = Literal["ok", "unknown", "warning", "failed"]
 
 _CHECK_BY_WARNING_CODE = {
+    "disk_stalled": "disk",
     "disk_full": "disk",
     "disk_filling": "disk",
     "slow_link": "link",

@@ -3,14 +3,20 @@
 The process of such a peer keeps sending heartbeats, so the others would wait for it as a leader, an owner or a holder
 of masked sums. Its status reports the stall instead, and their failure detectors treat it as offline.
 
-A long job alone is no evidence, because it may hash a model. It starts a probe, a small write with an fsync, and the
-disk is stalled while that probe is overdue.
+A long job alone is no evidence, because it may hash a model. It starts a probe, a small write with an fsync. A pending
+probe is no evidence either, because it may queue behind other processes' writes. The disk is stalled once neither the
+probe nor any other write to its device has completed for a timeout.
+
+Some file systems have no counter of their device's writes. So each peer also reports how long its probes wait, and
+probes when another's wait grows: a delay that most members share makes nobody offline. See journal/hung-disks.md.
 """
 
+import collections
 import logging
 import math
 
 from swarmledger import tuning
+from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.disk import Disk
@@ -21,34 +27,60 @@ _PROBE_NAME = "scratch/probe"
 
 
 class DiskWatchdog:
-    def __init__(self, disk: Disk, context: TaskContext) -> None:
+    def __init__(self, disk: Disk, detector: FailureDetector, context: TaskContext) -> None:
         self.is_stalled = False
         self._disk = disk
+        self._detector = detector
         self._context = context
         self._probe_job = Job(context.tasks)
         self._probe_started_at: float | None = None
+        self._device_write_count = 0
+        self._last_write_at = -math.inf
+        self._probe_durations: collections.deque[float] = collections.deque(maxlen=tuning.DISK_DELAY_PROBE_COUNT)
 
-    def get_deadline(self, timeout_seconds: float) -> float:
+    @property
+    def delay_seconds(self) -> float:
+        """The longest wait for one of the last probes, the pending one included. Less than a tick counts as 0."""
+        return max(self._probe_durations, default=0.0)
+
+    def get_deadline(self) -> float:
         """A job that starts later needs no deadline, because the next heartbeat's tick precedes its probe."""
         if self._probe_started_at is not None:
             return -math.inf
         started_at = min(self._context.runtime.blocking_jobs.start_times, default=math.inf)
-        return started_at + tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds
+        return started_at + self._probe_interval_seconds
 
-    def check_disk(self, timeout_seconds: float, queued_bytes: int) -> None:
+    def check_disk(self, queued_bytes: int) -> None:
         """Call once per tick. `queued_bytes` bounds the peer's own writes that the probe may have to wait for."""
         now = self._context.get_time()
-        job_seconds = now - min(self._context.runtime.blocking_jobs.start_times, default=now)
-        if self._probe_job.is_idle and job_seconds > tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds:
-            self._probe_started_at = now
-            self._probe_job.start(self._probe_disk(tuning.DISK_PROBE_DELAY_TIMEOUTS * timeout_seconds))
-        max_seconds = tuning.DISK_PROBE_TIMEOUTS * timeout_seconds + queued_bytes / tuning.MIN_DISK_BYTES_PER_SECOND
-        if not self.is_stalled and self._probe_started_at is not None and now - self._probe_started_at > max_seconds:
+        if self._probe_started_at is None:
+            self._start_probe(now)
+            return
+        self._probe_durations[-1] = now - self._probe_started_at
+        if (write_count := self._disk.get_device_write_count()) != self._device_write_count:
+            self._device_write_count = write_count
+            self._last_write_at = now
+        queue_seconds = queued_bytes / tuning.MIN_DISK_BYTES_PER_SECOND
+        max_seconds = tuning.DISK_PROBE_TIMEOUTS * self._detector.timeout_seconds + queue_seconds
+        if not self.is_stalled and now - self._last_write_at > max_seconds:
             self.is_stalled = True
-            logger.warning(
-                "the data directory has completed no write for %.1f s; the other members continue without this peer",
-                now - self._probe_started_at,
-            )
+            logger.warning("the data directory has completed no write for %.1f s", now - self._last_write_at)
+
+    @property
+    def _probe_interval_seconds(self) -> float:
+        return tuning.DISK_PROBE_DELAY_TIMEOUTS * self._detector.timeout_seconds
+
+    def _start_probe(self, now: float) -> None:
+        """Start a probe if a job of this peer, or the probe of another peer, takes long."""
+        interval_seconds = self._probe_interval_seconds
+        job_seconds = now - min(self._context.runtime.blocking_jobs.start_times, default=now)
+        is_other_disk_slow = now - self._detector.slow_disk_reported_at < interval_seconds
+        if self._probe_job.is_idle and (job_seconds > interval_seconds or is_other_disk_slow):
+            self._probe_started_at = now
+            self._probe_durations.append(0.0)
+            self._last_write_at = now
+            self._device_write_count = self._disk.get_device_write_count()
+            self._probe_job.start(self._probe_disk(interval_seconds))
 
     async def _probe_disk(self, interval_seconds: float) -> None:
         """A write that fails has completed too, and the peer handles such errors where they occur."""

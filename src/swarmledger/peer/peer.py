@@ -178,7 +178,7 @@ class Peer:
             lambda: self.data.is_busy or history.state.model_hash not in self.store.held,
             self._index_history,
         )
-        self._disk_watchdog = DiskWatchdog(disk, context)
+        self._disk_watchdog = DiskWatchdog(disk, detector, context)
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
 
@@ -268,7 +268,7 @@ class Peer:
             self.dialer.next_dial_at,
             self.rpc.get_deadline(timeout_seconds),
             self.gossip.get_deadline(),
-            self._disk_watchdog.get_deadline(timeout_seconds),
+            self._disk_watchdog.get_deadline(),
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
         )
 
@@ -290,7 +290,7 @@ class Peer:
     def _check_disk(self) -> None:
         is_writing_model = self.data.is_busy or self.data.catch_up.is_progressing
         queued_bytes = self.layout.data_size if is_writing_model else 0
-        self._disk_watchdog.check_disk(self.replica.detector.timeout_seconds, queued_bytes)
+        self._disk_watchdog.check_disk(queued_bytes)
 
     def _start_background_jobs(self) -> None:
         state, detector, quorum = self.history.state, self.replica.detector, self.replica.quorum
@@ -338,6 +338,7 @@ class Peer:
             replica_count=self.model_replicas.count,
             merge=data.session.describe_progress(),
             model_download_seconds=data.catch_up.download_seconds,
+            disk_delay_seconds=self._disk_watchdog.delay_seconds,
         )
 
     async def _serve_request(self, source: Key, request: Request) -> object:

@@ -40,6 +40,8 @@ class PeerView:
     fork: Fork | None
     # The quorum and the open round.
     online: Mapping[Key, Observation]
+    observations: Mapping[Key, Observation]
+    """`online` and the suspected peers."""
     timeout_seconds: float
     is_starting: bool
     is_voting: bool
@@ -116,6 +118,7 @@ def create_view(peer: Peer) -> PeerView:
         pending=peer.gossip.pending,
         fork=fork,
         online=replica.detector.online,
+        observations=replica.detector.observations,
         timeout_seconds=replica.detector.timeout_seconds,
         is_starting=_is_starting(peer),
         is_voting=replica.voter.is_trusted and quorum.is_recovered and fork is None,

@@ -8,7 +8,7 @@ A peer is offline while one of these holds:
 | Silent | No byte arrives from the member, here and at as many peers as a majority of a group | About two heartbeats |
 | Disconnected | With several groups: most of its group reports a closed link to it | About one tick |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
-| Stalled | Its status says that its disk completes no write (`peer/disk_watchdog.py`) | The failure timeout |
+| Stalled | Its disk completes no write (`peer/disk_watchdog.py`), and most disks are far faster | The failure timeout |
 
 These are the other terms for a slow peer, here and in `planning/`:
 
@@ -88,6 +88,16 @@ def _find_majority_keys(members: MemberSet, report_counts: Mapping[int, int]) ->
     return {members.keys[index] for index, count in report_counts.items() if 2 * count > group_size}
 
 
+def _find_stalled_keys(observed: Mapping[Key, Observation]) -> set[Key]:
+    """Return the members with a stalled disk, except those whose delay most members share."""
+    keys = {key for key, seen in observed.items() if seen.status.is_disk_stalled}
+    if not keys:
+        return keys
+    median_seconds = statistics.median_low(seen.progress.disk_delay_seconds for seen in observed.values())
+    min_seconds = tuning.STALLED_DISK_DELAY_FACTOR * median_seconds
+    return {key for key in keys if observed[key].progress.disk_delay_seconds >= min_seconds}
+
+
 class FailureDetector:
     """`online` is `observations` without `suspected_keys`. Both include this peer, learners and leavers."""
 
@@ -123,6 +133,8 @@ class FailureDetector:
         self.round_trip_seconds = 0.0
         self.lag_seconds = 0.0
         """The recent lag of the event loop. If this machine is overloaded, its neighbors may be too."""
+        self.slow_disk_reported_at = -math.inf
+        """When an online peer last reported a stalled disk, or a longer wait for its disk than before."""
         self._has_quorum = has_quorum
         self._senders: dict[Key, _Sender] = {}
         self._change_versions: dict[Key, int] = {}
@@ -183,6 +195,8 @@ class FailureDetector:
         self.online[key] = observation
         if heartbeat.link_delay_seconds > _MIN_CONGESTION_SECONDS:
             self.next_review_at = -math.inf
+        if status.is_disk_stalled or (previous and progress.disk_delay_seconds > previous.progress.disk_delay_seconds):
+            self.slow_disk_reported_at = now
         if previous is not None and previous.status == status:
             if previous.progress != progress:
                 self._record_report_change()
@@ -379,7 +393,7 @@ class FailureDetector:
     def _find_suspected_keys(self, members: MemberSet, confirmed_keys: set[Key]) -> set[Key]:
         observed = {key: observation for key, observation in self.observations.items() if key in members}
         keys = {key for key in observed if self._senders[key].is_late} | confirmed_keys
-        keys |= {key for key, seen in observed.items() if seen.status.is_disk_stalled and key != self.key}
+        keys |= _find_stalled_keys(observed) - {self.key}
         if keys and not self._can_suspect(members, observed, keys):
             keys = set()
         return keys | {key for key in self.suspected_keys - observed.keys() if self._senders[key].is_late}

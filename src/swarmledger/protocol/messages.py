@@ -180,6 +180,8 @@ class DataProgress(Record, frozen=True):
     merge: MergeProgress | None = None
     model_download_seconds: float | None = None
     """How long one model takes at the rate of the last catch-up."""
+    disk_delay_seconds: float = 0.0
+    """See `DiskWatchdog.delay_seconds`."""
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):

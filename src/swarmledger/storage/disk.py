@@ -29,6 +29,7 @@ _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _LOG_INDEX_STRIDE_BYTES = 4096
 # The index takes 32 KiB, and the file system needs blocks to describe its extents.
 _LOG_INDEX_SPACE_BYTES = 64 * 1024
+_COMPLETED_WRITES_FIELD_INDEX = 4
 _DIRECTORIES = ("masked", "models", "partial", "scratch")
 
 
@@ -77,6 +78,8 @@ class Disk(Protocol):
         """Return the space for new files, which is 0 without a free inode. A quota may allow less."""
 
     def get_dirty_pages(self) -> DirtyPages: ...
+    def get_device_write_count(self) -> int:
+        """Return how many writes of any process the block device has completed, or 0. This never waits for the disk."""
 
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
@@ -151,6 +154,7 @@ class LocalDisk:
     def __init__(self, root: Path, *, read_only: bool = False) -> None:
         self._root = root.absolute()
         self._read_only = read_only
+        self._device_number = 0
         if not read_only:
             check_local_file_system(root)
             root.mkdir(mode=0o700, exist_ok=True)
@@ -158,6 +162,7 @@ class LocalDisk:
                 (root / directory).mkdir(exist_ok=True)
             self.sync_directory(".")
             self.sync_directory("..")
+            self._device_number = root.stat().st_dev
 
     def read_inodes(self) -> list[int]:
         """Return the inode numbers of the database and the subdirectories, or [] if one of them is missing."""
@@ -215,6 +220,14 @@ class LocalDisk:
             container_bytes = int(Path("/sys/fs/cgroup/memory.max").read_text())
             page_bytes = min(page_bytes, container_bytes / os.sysconf("SC_PHYS_PAGES"))
         return DirtyPages(dirty_count * page_bytes, limit_count * page_bytes)
+
+    def get_device_write_count(self) -> int:
+        """Only Linux has the counter, and only for a file system on one block device: not Btrfs, ZFS or an overlay."""
+        device_name = f"{os.major(self._device_number)}:{os.minor(self._device_number)}"
+        try:
+            return int(Path(f"/sys/dev/block/{device_name}/stat").read_text().split()[_COMPLETED_WRITES_FIELD_INDEX])
+        except OSError:
+            return 0
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME

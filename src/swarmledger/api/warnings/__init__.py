@@ -26,6 +26,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
     unreachable = members.find_unreachable_neighbors(view)
     return [
         *members.check_quorum(view, unreachable),
+        *members.check_stalled_disks(view),
         *ledger.check_unconfirmed_disks(view),
         *no_merge.check_merges(view),
         *models.check_replicas(view),

@@ -20,6 +20,7 @@ AlertCode = Literal[
     "not_approved",
     "trainer_stopped",
     "requirement_unmet",
+    "disk_stalled",
     "disk_full",
     "disk_filling",
     "slow_link",

@@ -57,6 +57,18 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
         )
 
 
+def check_stalled_disks(view: PeerView) -> Iterator[Alert]:
+    """This site is included. The others count a stalled member as offline, but still get its heartbeats."""
+    keys = [key for key, seen in view.observations.items() if seen.status.is_disk_stalled]
+    if names := view.list_names(keys):
+        yield Alert(
+            "disk_stalled",
+            f"the disk completes no writes at {format_list(names)}, so rounds exclude or await the site; check "
+            "whether the volume of its data directory is frozen, detached or failing; the peer resumes by itself",
+            names,
+        )
+
+
 def check_best_metric(view: PeerView) -> Iterator[Alert]:
     history, keep_best = view.history, view.state.settings.retention.keep_best
     has_merges = history.is_complete and history.last_merged_rounds
