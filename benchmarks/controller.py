@@ -11,7 +11,7 @@ from concurrent.futures import Future
 
 import psutil
 
-from benchmarks.churn import start_changes
+from benchmarks.churn import ChurnOperator
 from benchmarks.cluster import LocalCluster
 from benchmarks.pool import DriverPool
 from benchmarks.resources import ConnectionCounter, MemorySampler, read_cpu_seconds
@@ -35,6 +35,7 @@ class Controller:
         self._scheduled_faults: list[dict] = []
         self._active_faults: list[dict] = []
         self._recovering_sites: set[int] = set()
+        self._churn_operator = ChurnOperator(scenario, cluster, rendezvous) if scenario.churn else None
         self._approvals: list[Future[dict]] = []
         self._counters: dict[int, dict] = {}
         self._driver_cpu_seconds = 0.0
@@ -47,8 +48,8 @@ class Controller:
             self._round += 1
             if self._scenario.is_synchronized or self._round == 1:
                 self._measure_usage()
-            if self._scenario.churn and (kind := self._scenario.churn.kinds.get(self._round)):
-                self._approvals.append(start_changes(kind, self._round, self._cluster, self._rendezvous))
+            if self._churn_operator and (approval := self._churn_operator.start_changes(self._round)):
+                self._approvals.append(approval)
             if self._scenario.is_synchronized:
                 time.sleep(self._scenario.training_seconds)
                 start_time = self._rendezvous.agree_on_start_time(_START_MARGIN_SECONDS)

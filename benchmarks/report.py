@@ -12,12 +12,13 @@ import sys
 from collections.abc import Iterable
 from typing import TextIO
 
-from benchmarks.scenario import Scenario
+from benchmarks.scenario import MAX_CHANGE_ROUND_COUNT, Scenario
 from benchmarks.slowest_link import describe_slowest_link
 from harness.site import format_site_name
 from swarmledger.text import format_list
 
 _MAX_LISTED_FAILURES = 10
+_OVERALL_FIGURES = ("commit_seconds", "last_adoption_seconds", "inclusion", "max_sent_models", "max_received_models")
 _CHANGE_TYPES = {"join": "add", "removal": "remove"}
 
 
@@ -68,7 +69,8 @@ class Report:
         collection_end_time = self._find_collection_end(round_number, absent_sites)
         fault = self._scenario.get_fault(round_number)
         kind = "first" if round_number == 1 else "recovery" if absent_sites else "steady"
-        kind = self._find_open_change(round_number) or kind
+        if (churn := self._scenario.churn) and not churn.is_continuous:
+            kind = self._find_open_change(round_number, round_number - 1) or kind
         kind = kind if summary["merged"] else "empty"
         return {
             "round": round_number,
@@ -87,6 +89,8 @@ class Report:
     def summarize_run(self) -> dict:
         """Return [median, worst] over the rounds of each kind, or the value itself if there is one such round."""
         rounds, summary = self.describe_rounds(), {}
+        if self._scenario.churn and self._scenario.churn.is_continuous:
+            summary["all"] = {name: _summarize_column(rounds, name) for name in _OVERALL_FIGURES}
         for kind in sorted({description["kind"] for description in rounds}, key=lambda kind: kind == "steady"):
             selected = [description for description in rounds if description["kind"] == kind]
             names = ["commit_seconds", "median_adoption_seconds", "last_adoption_seconds", "inclusion"]
@@ -103,8 +107,11 @@ class Report:
 
     def check_results(self) -> dict:
         failures = [failure for round_number in self._rounds for failure in self._find_failures(round_number)]
-        if kind := self._find_open_change(self._scenario.rounds + 1):
-            failures.append(f"the last round has not applied every {kind}")
+        if churn := self._scenario.churn:
+            last_round = self._scenario.rounds
+            due_round = last_round - (MAX_CHANGE_ROUND_COUNT - 1) * churn.is_continuous
+            if kind := self._find_open_change(due_round, last_round):
+                failures.append(f"round {last_round} has not applied every {kind} that was due in round {due_round}")
         verified = [self._events["verified", round_number] for round_number in self._rounds]
         block_counts = [len({index for event in events for index in event["blocks"]}) for events in verified]
         return {
@@ -136,13 +143,12 @@ class Report:
         if self._scenario.get_fault(round_number) and not self._events["fault", round_number]:
             yield f"{prefix} the fault was not injected, because its victim did not take part in the round"
 
-    def _find_open_change(self, round_number: int) -> str | None:
-        """Return the kind of a batch that was proposed by this round, and not wholly applied by an earlier one."""
-        churn = self._scenario.churn
-        for first_round, kind in churn.kinds.items() if churn else ():
-            summaries = map(self._get_entry_summary, range(first_round, round_number))
-            applied_count = sum(summary["changes"].count(_CHANGE_TYPES[kind]) for summary in summaries)
-            if first_round <= round_number and applied_count < churn.site_count:
+    def _find_open_change(self, due_round: int, applied_round: int) -> str | None:
+        """Return the kind of a change that was due by `due_round`, and was not applied by `applied_round`."""
+        summaries = [self._get_entry_summary(round_number) for round_number in range(1, applied_round + 1)]
+        for kind, change_type in _CHANGE_TYPES.items():
+            applied_count = sum(summary["changes"].count(change_type) for summary in summaries)
+            if applied_count < self._scenario.churn.count_due_changes(kind, due_round):
                 return kind
         return None
 

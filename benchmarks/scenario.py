@@ -5,6 +5,7 @@ import functools
 import math
 import random
 import re
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +14,8 @@ from benchmarks.workload import Workload
 DEFAULT_INTERVAL_SECONDS = 600
 # A peer's limit for owning chunks. It is not imported, because the drivers also run on earlier releases.
 MIN_WEIGHT_RATE_RATIO = 0.2
+# With continuous churn, a change must be applied within this many rounds, including that of its proposal.
+MAX_CHANGE_ROUND_COUNT = 2
 _LARGEST_SITE_SHARE = 0.52
 _SAMPLE_COUNT_SPAN = 94
 _MAX_SITES_WITH_OWN_BUFFERS = 64
@@ -39,14 +42,23 @@ class Fault:
 
 @dataclass(frozen=True)
 class Churn:
+    """In each of `join_rounds`, `site_count` spares are proposed. Their removal is due `member_round_count` later."""
+
     site_count: int
-    join_round: int
-    removal_round: int
+    join_rounds: range
+    member_round_count: int
 
     @property
-    def kinds(self) -> dict[int, str]:
-        """The kind of change that is proposed in each round."""
-        return {self.join_round: "join", self.removal_round: "removal"}
+    def is_continuous(self) -> bool:
+        return len(self.join_rounds) > 1
+
+    def get_due_round(self, kind: str, spare_index: int) -> int:
+        """Return the round in which the "join" or "removal" of a spare is due. `spare_index` counts from 0."""
+        return self.join_rounds.start + spare_index // self.site_count + self.member_round_count * (kind == "removal")
+
+    def count_due_changes(self, kind: str, last_round: int) -> int:
+        delay = self.member_round_count * (kind == "removal")
+        return self.site_count * len(self.join_rounds[: max(0, last_round - delay - self.join_rounds.start + 1)])
 
 
 @dataclass(frozen=True)
@@ -87,7 +99,7 @@ class Scenario:
 
     @property
     def local_spares(self) -> range:
-        spare_count = self.churn.site_count if self.churn else 0
+        spare_count = self.churn.count_due_changes("join", self.rounds) if self.churn else 0
         return range(self.peers + self.host_index, self.peers + spare_count, len(self.hosts))
 
     @property
@@ -185,9 +197,12 @@ def parse_fault(text: str) -> Fault:
 
 
 def parse_churn(text: str) -> Churn:
-    if len(fields := text.split(":")) != 3:
-        raise argparse.ArgumentTypeError(f"expected SITES:JOIN_ROUND:REMOVAL_ROUND, got {text!r}")
-    return Churn(*map(parse_positive_integer, fields))
+    match [parse_positive_integer(field) for field in text.split(":")]:
+        case [site_count]:
+            return Churn(site_count, range(1, sys.maxsize), MAX_CHANGE_ROUND_COUNT)
+        case [site_count, join_round, removal_round] if join_round < removal_round:
+            return Churn(site_count, range(join_round, join_round + 1), removal_round - join_round)
+    raise argparse.ArgumentTypeError(f"expected SITES or SITES:JOIN_ROUND:LATER_REMOVAL_ROUND, got {text!r}")
 
 
 def add_shared_options(parser: argparse.ArgumentParser) -> None:
@@ -259,8 +274,9 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
     add(
         "--churn",
         type=parse_churn,
-        metavar="SITES:JOIN_ROUND:REMOVAL_ROUND",
-        help="sites without trainers join and are removed; every founder approves one by one; requires --interval",
+        metavar="SITES[:JOIN_ROUND:REMOVAL_ROUND]",
+        help="sites without trainers join and are removed; without the rounds, SITES join in every round and are "
+        f"removed {MAX_CHANGE_ROUND_COUNT} rounds later; every founder approves one by one; requires --interval",
     )
     add("--fault-delay-seconds", type=float, default=0.1, help="after the last submission starts; default: %(default)s")
     add("--keep-last", type=parse_positive_integer, default=1, help="models that a peer retains; default: %(default)s")
@@ -284,8 +300,8 @@ def _find_problem(scenario: Scenario) -> str | None:
     if churn := scenario.churn:
         if scenario.is_synchronized or scenario.link_mbit:
             return "--churn requires --interval, and does not support --link-mbit"
-        if not churn.join_round < churn.removal_round <= scenario.rounds:
-            return f"--churn needs JOIN_ROUND < REMOVAL_ROUND <= {scenario.rounds}, got {churn}"
+        if (removal_round := churn.get_due_round("removal", 0)) > scenario.rounds:
+            return f"--churn removes sites in round {removal_round}, but --rounds is {scenario.rounds}"
     if len(set(fault_rounds)) < len(fault_rounds) or max(fault_rounds, default=0) > scenario.rounds:
         return f"--fault rounds must be distinct and at most {scenario.rounds}, got {fault_rounds}"
     if scenario.faults and scenario.peers < 3:

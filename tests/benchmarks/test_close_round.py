@@ -18,6 +18,18 @@ def test_scenario_has_the_limit_of_the_peers():
     assert scenario.MIN_WEIGHT_RATE_RATIO == tuning.MIN_WEIGHT_RATE_RATIO
 
 
+@pytest.mark.parametrize(
+    ("text", "expected_joins", "expected_removals"),
+    [("2", [2, 4, 6, 8], [0, 0, 2, 4]), ("2:2:3", [0, 2, 2, 2], [0, 0, 2, 2])],
+)
+def test_churn_counts_the_changes_that_are_due(text, expected_joins, expected_removals):
+    churn = scenario.parse_churn(text)
+    for kind, expected_counts in (("join", expected_joins), ("removal", expected_removals)):
+        due_rounds = [churn.get_due_round(kind, index) for index in range(expected_joins[-1])]
+        assert [churn.count_due_changes(kind, last_round) for last_round in range(1, 5)] == expected_counts
+        assert [sum(due <= last_round for due in due_rounds) for last_round in range(1, 5)] == expected_counts
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="the benchmark reads /proc")
 @pytest.mark.parametrize(("host_count", "compression"), [(1, "lossless"), (3, "int4"), (2, "int2")])
 def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request, host_count, compression):
