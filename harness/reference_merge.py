@@ -1,4 +1,4 @@
-"""The merge of docs/merge-rules.md in NumPy. It imports nothing from swarmledger, so it can check a peer.
+"""The merge of spec/merge.md in NumPy. It imports nothing from swarmledger, so it can check a peer.
 
 `entry` is an entry as the HTTP API returns it, and `updates` has one item for each of its `updates`, in that order.
 """

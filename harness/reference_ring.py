@@ -1,4 +1,4 @@
-"""Secure aggregation's arithmetic from docs/merge-rules.md, in NumPy. It imports nothing from swarmledger.
+"""Secure aggregation's arithmetic from spec/merge.md, in NumPy. It imports nothing from swarmledger.
 
 A site computes its codes from its own update. The codes of all listed sites, or only their sum, give the model.
 `entry` is an entry as the HTTP API returns it. Codes map each tensor's name to a flat array of integers.

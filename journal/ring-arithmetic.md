@@ -1,6 +1,6 @@
 # The arithmetic of secure aggregation
 
-`merge/ring/` is the arithmetic, and [merge-rules.md](../docs/merge-rules.md#definitions) defines it. [secure-aggregation.md](secure-aggregation.md) has the protocol.
+`merge/ring/` is the arithmetic, and [spec/merge.md](../spec/merge.md) defines it. [secure-aggregation.md](secure-aggregation.md) has the protocol.
 
 ## Problem
 

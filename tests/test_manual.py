@@ -220,13 +220,17 @@ def test_two_ddp_ranks_train_with_real_peers(create_cluster, tmp_path):
 
 def list_anchors(path):
     headings = re.findall(r"^#+ (.+)", path.read_text(), re.MULTILINE)
-    return [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+    anchors = [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+    # GitHub appends -1, -2 and so on to a repeated anchor.
+    return [*anchors, *(f"{anchor}-{anchors[:index].count(anchor)}" for index, anchor in enumerate(anchors))]
 
 
 @pytest.mark.parametrize(
-    "page", [ROOT_DIRECTORY / "README.md", *sorted(ROOT_DIRECTORY.glob("docs/*.md"))], ids=lambda page: page.name
+    "page",
+    sorted([*ROOT_DIRECTORY.glob("*.md"), *ROOT_DIRECTORY.glob("[a-z]*/*.md")]),
+    ids=lambda page: str(page.relative_to(ROOT_DIRECTORY)),
 )
-def test_links_of_the_manual_resolve(page):
+def test_links_resolve(page):
     for file_name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / file_name if file_name else page
         assert target.exists(), file_name

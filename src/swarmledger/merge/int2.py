@@ -1,4 +1,4 @@
-"""The records of int2 blocks in NumPy. csrc/int2.c gives the same bytes, and docs/merge-rules.md defines the values.
+"""The records of int2 blocks in NumPy. csrc/int2.c gives the same bytes, and spec/merge.md defines the values.
 
 A record has these parts, all little-endian:
 

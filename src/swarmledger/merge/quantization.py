@@ -1,6 +1,6 @@
 """The int8, int4 and int2 kernels in NumPy. csrc/quantize.c has the same functions, and gives the same bytes.
 
-docs/merge-rules.md defines the values. A block is the elements of one run with the same `position // block size`.
+spec/merge.md defines the values. A block is the elements of one run with the same `position // block size`.
 The encoding of a chunk's runs is a little-endian bitmap of the changed blocks, with int2 the 8-byte seed, and then a
 record for each changed block. int2.py describes its records. The others are 2 bytes with bits 47 to 62 of the block's
 float64 step, and its two's complement codes, the lower half of a byte first.

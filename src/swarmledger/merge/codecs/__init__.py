@@ -1,4 +1,4 @@
-"""Update encodings, each combined with a merge rule. docs/merge-rules.md defines their results bit for bit."""
+"""Update encodings, each combined with a merge rule. spec/merge.md defines their results bit for bit."""
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.codecs.interface import Codec
