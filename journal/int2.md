@@ -52,6 +52,43 @@ A record may therefore end with a mask: one bit for "all zeros of the base are u
 
 Secure aggregation had the same fault, because a masked sum has rounding noise everywhere: 85.6% of zeros were left with the `int8` download, and 0.01% with `int2`. A threshold on the sum would have weakened the accuracy bound. Instead each matrix run has one masked lane that counts the sites which changed one of its zeros. If none did, the owner clears the noise there. Both downloads now keep 90.0%. Unused rows cannot be kept without revealing them, and their noise changed the loss on private tokens by -0.01 ± 0.25%.
 
+## Model quality
+
+[docs/performance.md](../docs/performance.md#model-quality) has the method, and every encoding's results on `fashion-mnist` and `demo`. A seed fixes the data, the initial model and the batches. Cells are the mean ± the standard deviation over ten seeds, or the count in brackets, in points of accuracy or in percent of the test loss.
+
+The other workloads look for a failure of `int2`. `int8` has an error of about 1%, so its column shows how much any small perturbation changes a run.
+
+| Workload | `lossless` accuracy, % | `int2`: accuracy | `int2`: loss | `int2`: median error | `int8`: accuracy |
+|---|---|---|---|---|---|
+| `pretrained` | 74.9 ± 5.9 | +0.08 ± 0.90 | +0.5 ± 3.9% | 51% | -0.13 ± 0.24 [5] |
+| `pretrained-lora` | 72.7 ± 6.7 | -0.13 ± 0.28 | -0.1 ± 1.1% | 51% | 0.00 ± 0.02 [6] |
+| `many-steps` | 83.1 ± 2.2 | -0.15 ± 0.38 | +0.6 ± 1.0% | 55% | -0.08 ± 0.38 |
+| `convergence` | 84.9 ± 1.5 | +0.06 ± 0.26 | -0.1 ± 1.8% | 56% | +0.17 ± 0.19 [8] |
+| `dominant-site` | 63.5 ± 6.5 | -0.23 ± 1.29 | -0.5 ± 2.5% | 53% | +0.05 ± 0.48 |
+| `embedding` | 41.4 ± 0.2 | +0.26 ± 0.13 | -0.2 ± 0.1% | 40% | +0.03 ± 0.08 |
+| `pruned` | 79.2 ± 3.4 | 0.00 ± 0.63 | +0.2 ± 1.5% | 18% | |
+| `bfloat16` | 81.9 ± 2.5 | -0.37 ± 0.56 | +0.5 ± 2.1% | 58% | |
+| `bfloat16-small-steps` | 65.7 ± 7.0 | +0.22 ± 0.16 | -0.5 ± 0.2% | 75% | +0.02 ± 0.04 |
+
+- **Two results may be small real costs:** the accuracy of `bfloat16` and the loss of `many-steps` are each worse by about two standard errors.
+- **One run is less repeatable.** `int2` moves the accuracy of a single `pretrained` or `dominant-site` run by about one point, in either direction.
+- **The pruned model keeps its 90.0% of zeros,** also with secure aggregation.
+- **In `embedding`,** 0.01% of the elements that no site changed moved, and 98% with secure aggregation and `int2`. The loss on tokens that only one site has changed by 0.0 ± 0.4% and 0.0 ± 0.3%.
+- **16-bit weights have an error under `lossless` too,** from the rounding to the dtype: 3.6% in `bfloat16`, and 35% with small steps.
+- Quality above 22M parameters is not measured.
+
+| Workload | Training |
+|---|---|
+| `fashion-mnist` | A BatchNorm network of 110,000 parameters. 40 sites with 5 to 50,000 samples and Dirichlet(0.3) labels; 30 rounds of 10 SGD steps; the 10,000 test images |
+| `demo` | `swarmledger demo`: 5M parameters, 5 sites, 10 rounds |
+| `pretrained`, `pretrained-lora` | Meta's DINOv2-small, 22M parameters, in full or with adapters of rank 8, on Fashion-MNIST at 56 pixels. 5 sites; 10 rounds of 15 AdamW steps |
+| `many-steps`; `convergence` | The first network on 8 sites: 15 rounds of 300 steps; 200 rounds of 50 steps, with a learning rate that decays to zero |
+| `dominant-site` | The first network on 6 sites, of which one has 95% of the samples; 30 rounds of 50 steps |
+| `pruned`; `bfloat16`; `bfloat16-small-steps` | The first network on 8 sites, 30 rounds of 50 steps: with 90% of each matrix pruned; with bfloat16 matrices; with those and a tenth of the learning rate, without momentum |
+| `embedding` | Next-token prediction with 8,000 rows of 50 values. Each of 8 sites has one package of Python's standard library; 40 rounds of 50 Adam steps |
+
+Fashion-MNIST is by Han Xiao, Kashif Rasul and Roland Vollgraf of Zalando Research (MIT license), from Debian's package `dataset-fashion-mnist`. With four runs on 8 virtual x86 cores, one takes up to 6 minutes, or 13 with the pretrained model.
+
 ## Speed
 
 CPU seconds for 200M float32 values, from a C loop over the kernels: the best of 25 passes on one core of a shared AMD EPYC with AVX-512. A peer encodes, sums and decodes that many values in a round.
