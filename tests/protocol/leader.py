@@ -21,6 +21,7 @@ STATUS = {
     "stored_plan_id": b"",
     "silent_members": (),
     "disconnected_members": (),
+    "leader_failure": None,
     "announcement": None,
     "model_round": 0,
     "can_store_model": True,

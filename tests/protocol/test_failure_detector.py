@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmledger.protocol.failure_detector import LinkActivity
+from swarmledger.protocol.pings import LinkActivity
 from tests.protocol.leader import Leader
 
 

@@ -23,7 +23,7 @@ def use_heartbeat_interval_of_1000_members(monkeypatch):
     monkeypatch.setattr(tuning, "LEADER_HEARTBEATS_PER_SECOND", MEMBER_COUNT / 2.5)
 
 
-@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 3)])
+@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 1.5)])
 @pytest.mark.parametrize("victim_count", [1, 6])
 def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbeat_count):
     async def run_scenario(study):
@@ -45,6 +45,39 @@ def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbe
             await asyncio.sleep(0.01)
         assert list_sizes == {MEMBER_COUNT, MEMBER_COUNT - victim_count}
         assert study.loop.now - failed_at < max_heartbeat_count * detector.heartbeat_seconds
+
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+
+
+@pytest.mark.parametrize(("loses_power", "max_heartbeat_count"), [(False, 1), (True, 1.5)])
+@pytest.mark.parametrize("victim_count", [1, 6])
+def test_members_without_a_link_to_the_failed_leader_replace_it_soon(victim_count, loses_power, max_heartbeat_count):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_phase(study, "sealed")
+        failed_at = study.loop.now
+        heartbeat_seconds = leader.peer.replica.detector.heartbeat_seconds
+        successor = leader.peer.replica.election.directive.successor
+        others = [site for site in study.sites if site is not leader and site.key != successor]
+        for site in [leader, *others][:victim_count]:
+            site.stop_process(loses_power=loses_power)
+        await wait_for_more_rounds(study, 1)
+        assert len(get_latest_entry(study).updates) == MEMBER_COUNT - victim_count
+        assert study.loop.now - failed_at < max_heartbeat_count * heartbeat_seconds
+
+    assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
+
+
+def test_member_that_stalls_briefly_keeps_its_update():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_phase(study, "sealed")
+        site = next(site for site in study.sites if site is not leader)
+        site.process.is_paused = True
+        await asyncio.sleep(1.2)
+        study.loop.resume_process(site.process)
+        await wait_for_more_rounds(study, 1)
+        assert len(get_latest_entry(study).updates) == MEMBER_COUNT
 
     assert_scenario_passes(run_scenario, MEMBER_COUNT, **STUDY)
 

@@ -25,7 +25,6 @@ from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.gossip import Gossip
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
-from swarmledger.protocol.failure_detector import LinkActivity
 from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
@@ -36,6 +35,7 @@ from swarmledger.protocol.messages import (
     Request,
     TrainerState,
 )
+from swarmledger.protocol.pings import LinkActivity
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
@@ -279,10 +279,14 @@ class Peer:
         links.announce_neighbors()
         self.rpc.check_calls(detector.timeout_seconds)
         activities = {
-            key: LinkActivity(link.connection.last_received_at, link.connection.is_receiving_frame, link.neighbors)
+            key: LinkActivity(
+                link.connection.last_received_at, link.connection.is_receiving_frame, link.neighbors, link.round_trips
+            )
             for key, link in links.by_key.items()
         }
         self.replica.handle_tick(activities, self.now)
+        for key in detector.pings.due_keys:
+            links.send_ping(links.by_key[key])
         links.set_late_keys(detector.suspected_keys, detector.delayed_keys)
         seeds = () if quorum.has_quorum and quorum.is_recovered else self.config.seeds
         self.dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)

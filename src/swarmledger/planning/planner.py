@@ -66,7 +66,9 @@ class Planner:
         self._next_report_at = -math.inf
         self._frozen_until = -math.inf
         """Until then the list stays as it is."""
-        self._failure_reported_at = math.inf
+        self._reviewed_candidate_count = 0
+        self._first_failure_at = math.inf
+        """When the first member failed that no review has seen."""
 
     @property
     def plan(self) -> RoundPlan:
@@ -158,15 +160,16 @@ class Planner:
         return models[0] if len(models) >= min(_MIN_RESULT_COUNT, self._state.members.majority) else None
 
     def _is_awaiting_confirmations(self) -> bool:
-        """Wait for the other reported failures, for one heartbeat interval at most, so that one new plan covers all."""
+        """After a failure, wait up to a heartbeat interval for other reported ones, so that one plan covers all."""
         now = self._draft.now
-        if not self._detector.is_failure_unconfirmed:
-            self._failure_reported_at = math.inf
+        if self._reviewed_candidate_count <= len(self._table.candidates):
+            self._first_failure_at = math.inf
             return False
-        self._failure_reported_at = min(self._failure_reported_at, now)
-        return now < self._failure_reported_at + self._detector.heartbeat_seconds
+        self._first_failure_at = min(self._first_failure_at, now)
+        return self._detector.is_failure_unconfirmed and now < self._first_failure_at + self._detector.heartbeat_seconds
 
     def _review_members(self) -> None:
+        self._reviewed_candidate_count = len(self._table.candidates)
         if self.phase is not Phase.DECIDED:
             self._collector.select_mergeable_updates()
         self._stalls.check_own_link()
@@ -180,7 +183,6 @@ class Planner:
         if self.plan.updates != sealed:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
             self._frozen_until = self._draft.now + min(self._detector.heartbeat_seconds, tuning.MAX_HEARTBEAT_SECONDS)
-            self._failure_reported_at = math.inf
         self._stalls.check_merge(sum(progress.processed_chunk_count for progress in progresses.values()))
 
     def _report_stall(self) -> None:

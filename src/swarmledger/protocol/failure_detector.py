@@ -5,7 +5,7 @@ A peer is offline while one of these holds:
 | State | Evidence | Delay |
 |---|---|---|
 | Expired | No heartbeat and no route, or a closed link that stays closed | The failure timeout, or a third of it |
-| Silent | No byte arrives from the member, here and at as many peers as a majority of a group | About two heartbeats |
+| Silent | No byte arrives from it at most of its group | Two heartbeats, or 2 s while a round closes (`pings.py`) |
 | Disconnected | With several groups: most of its group reports a closed link to it | About one tick |
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 | Stalled | Its disk completes no write (`peer/disk_watchdog.py`), and most disks are far faster | The failure timeout |
@@ -23,7 +23,6 @@ These are the other terms for a slow peer, here and in `planning/`:
 | Bottleneck | Lagging in the first stage of the merge in which any member lags | Its chunks move |
 """
 
-import collections
 import dataclasses
 import itertools
 import math
@@ -35,7 +34,9 @@ from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.messages import Heartbeat, Progress, Status
+from swarmledger.protocol.failure_reports import FailureReports
+from swarmledger.protocol.messages import Heartbeat, LeaderFailure, Progress, Status
+from swarmledger.protocol.pings import LinkActivity, PingMonitor
 
 # Linux changes a clock's rate by at most 500 ppm to follow NTP, and two clocks may do so in opposite directions.
 _MAX_CLOCK_DRIFT = 0.001
@@ -59,14 +60,6 @@ class Observation(NamedTuple):
         return self.heartbeat.process_id
 
 
-class LinkActivity(NamedTuple):
-    """What a direct link has received. `neighbors` are the peers to which its other end has a live link."""
-
-    last_received_at: float
-    is_receiving_frame: bool
-    neighbors: Collection[Key]
-
-
 @dataclasses.dataclass(slots=True)
 class _Sender:
     """The arrival history of one process. It outlives the observation, so that a late member stays late."""
@@ -80,12 +73,6 @@ class _Sender:
     link_closed_at: float = math.inf
     probed_at: float = -math.inf
     is_late: bool = False
-
-
-def _find_majority_keys(members: MemberSet, report_counts: Mapping[int, int]) -> set[Key]:
-    """Return the members that have as many reports as a majority of a group has members."""
-    group_size = max(2, len(members) // members.group_count)
-    return {members.keys[index] for index, count in report_counts.items() if 2 * count > group_size}
 
 
 def _find_stalled_keys(observed: Mapping[Key, Observation]) -> set[Key]:
@@ -116,6 +103,9 @@ class FailureDetector:
         """The member indices that this peer reports: its silent neighbors, and a silent or delayed leader."""
         self.disconnected_members: tuple[int, ...] = ()
         """With several groups, the members of this peer's group whose links have closed. The leader has few links."""
+        self.leader_failure: LeaderFailure | None = None
+        """With several groups, set while this peer suspects the leader. Most members have no link to it."""
+        self.pings = PingMonitor()
         self.is_failure_unconfirmed = False
         """With several groups, whether several peers report a member that is still online."""
         self.reported_keys: set[Key] = set()
@@ -156,7 +146,8 @@ class FailureDetector:
 
     def encode_heard_columns(self, members: MemberSet) -> bytes:
         keys = members.get_group(members.get_group_index(self.key)) if members.group_count > 1 else ()
-        return bytes([key in self.online and members.indices[key] not in self.silent_members for key in keys])
+        failed_indices = {*self.silent_members, *self.disconnected_members}
+        return bytes([key in self.online and members.indices[key] not in failed_indices for key in keys])
 
     def is_heard_by_group(self, members: MemberSet, key: Key) -> bool:
         """Return whether most online members of the group of `key` hear it, which needs no route from here."""
@@ -204,7 +195,9 @@ class FailureDetector:
         if previous is not None:
             awaits_reports = self.silent_members or self.is_failure_unconfirmed
             is_silence_reported = awaits_reports and previous.status.silent_members != status.silent_members
-            if is_silence_reported or previous.status.disconnected_members != status.disconnected_members:
+            has_leader_failed = status.leader_failure not in (None, previous.status.leader_failure, self.leader_failure)
+            is_closure_reported = previous.status.disconnected_members != status.disconnected_members
+            if is_silence_reported or has_leader_failed or is_closure_reported:
                 self._schedule_silence_review(now)
         self._record_change(key)
         return True
@@ -252,9 +245,12 @@ class FailureDetector:
         self.timeout_seconds = base_seconds + self._slack_seconds
         for key in self.observations:
             self._senders[key].heard_at += lag_seconds
+        self.pings.postpone_expiries(lag_seconds)
 
-    def update_peers(self, state: StudyState, links: Mapping[Key, LinkActivity], now: float) -> None:
-        """Expire, suspect and readmit peers. Call once per tick."""
+    def update_peers(
+        self, state: StudyState, links: Mapping[Key, LinkActivity], now: float, *, is_round_closing: bool = False
+    ) -> None:
+        """Expire, suspect and readmit peers. Call once per tick, and then ping `pings.due_keys`."""
         members, silent_keys = state.members, set()
         self._reviewed_at = now
         self.next_silence_at = math.inf
@@ -274,6 +270,7 @@ class FailureDetector:
                     silent_keys.add(key)
                 else:
                     self._schedule_silence_review(silent_at)
+        silent_keys |= self._update_pings(members, links, now, is_round_closing=is_round_closing)
         max_delay_seconds = self._update_congested_keys(members, links)
         self._update_delayed_keys(self.observations.keys() & overdue_keys, links, now)
         own_group, late_keys = members.get_group_index(self.key), silent_keys | self.delayed_keys
@@ -284,22 +281,10 @@ class FailureDetector:
             # A delayed peer is dialed directly, and a handshake with every member would overload the leader further.
             self.delayed_keys -= leader_keys - links.keys()
         self._update_disconnected_members(members, links, now)
-        report_counts = self._count_reports(state, silent_keys, lambda status: status.silent_members)
-        disconnection_counts = self._count_reports(state, silent_keys, lambda status: status.disconnected_members)
-        disconnection_counts.update(self.disconnected_members)
-        all_counts = report_counts + disconnection_counts
-        self.reported_keys = neighbor_keys | {members.keys[index] for index in all_counts}
+        confirmed_keys = self._evaluate_reports(state, silent_keys, overdue_keys, links)
+        self.reported_keys |= neighbor_keys
         # A column may have too few live members to confirm a silence, so the silence alone stops the relaying.
         self.delayed_keys |= {key for key in neighbor_keys if members.get_group_index(key) != own_group}
-        # A majority of a group must confirm a silence, because one stalled link makes a member silent at one peer.
-        group_size = max(2, len(members) // members.group_count)
-        confirmed_keys = {key for key in silent_keys if 2 * (1 + report_counts[members.indices[key]]) > group_size}
-        confirmed_keys |= _find_majority_keys(members, disconnection_counts) & self.observations.keys() - {self.key}
-        if members.group_count > 1:
-            # Relayed heartbeats have long gaps, and the leader has the most lag, so its own silence would come last.
-            confirmed_keys |= _find_majority_keys(members, report_counts) & set(overdue_keys) - links.keys()
-        unconfirmed_keys = {members.keys[index] for index, count in all_counts.items() if count > 1} - confirmed_keys
-        self.is_failure_unconfirmed = members.group_count > 1 and not unconfirmed_keys.isdisjoint(self.online)
         # A lag that exceeds a tick is sampled in every tick, so that the timeouts follow it.
         # A long delay can turn into congestion when the other members' delays fall.
         is_timely = self.lag_seconds < self.tick_seconds and max_delay_seconds <= _MIN_CONGESTION_SECONDS
@@ -311,6 +296,45 @@ class FailureDetector:
         changed_keys, self.suspected_keys = suspected_keys ^ self.suspected_keys, suspected_keys
         for key in sorted(changed_keys):
             self._update_online(key)
+
+    def _update_pings(
+        self, members: MemberSet, links: Mapping[Key, LinkActivity], now: float, *, is_round_closing: bool
+    ) -> set[Key]:
+        """Return the members that have not answered. An overloaded peer sends no pings, which would gain little."""
+        is_active = is_round_closing and self.heartbeat_seconds > max(tuning.MAX_HEARTBEAT_SECONDS, self.lag_seconds)
+        keys = self.pings.update_pings(links, self._slack_seconds, now, is_active=is_active)
+        self._schedule_silence_review(self.pings.next_review_at)
+        # A heartbeat through a relay shows that only the link has stalled.
+        heard_before = now - tuning.MIN_FAILURE_TIMEOUT_SECONDS
+        observed_keys = (key for key in keys if key in members and key in self.observations)
+        return {key for key in observed_keys if self.observations[key].received_at < heard_before}
+
+    def _evaluate_reports(
+        self, state: StudyState, silent_keys: set[Key], overdue_keys: Collection[Key], links: Collection[Key]
+    ) -> set[Key]:
+        """Return the members whose failure a majority of a group confirms."""
+        others = {key: seen for key, seen in self.observations.items() if key != self.key}
+        statuses = (seen.status for key, seen in others.items() if key not in silent_keys)
+        reports = FailureReports(state, statuses, self.disconnected_members)
+        self.reported_keys = reports.find_reported_keys(1)
+        keys = (silent_keys & reports.find_silent_keys(own_count=1)) | reports.find_disconnected_keys()
+        self.leader_failure = None
+        if state.members.group_count == 1:
+            self.is_failure_unconfirmed = False
+            return keys & others.keys()
+        # Relayed heartbeats have long gaps, so this peer does not wait for a silence of its own. A leader is an
+        # exception, because members also report one that is only delayed.
+        for key in reports.find_silent_keys(own_count=0) & others.keys():
+            if not others[key].status.led_ballot or (key in overdue_keys and key not in links):
+                keys.add(key)
+        for key, seen in others.items():
+            if (ballot := seen.status.led_ballot) is not None:
+                last_heard = LeaderFailure(ballot, seen.heartbeat.counter)
+                if failure := reports.find_leader_failure(last_heard) or (last_heard if key in keys else None):
+                    self.leader_failure = failure
+                    keys.add(key)
+        self.is_failure_unconfirmed = not (reports.find_reported_keys(2) - keys).isdisjoint(self.online)
+        return keys & others.keys()
 
     def _update_disconnected_members(self, members: MemberSet, links: Collection[Key], now: float) -> None:
         """A member first gets the time to reconnect. Its next heartbeat, over any route, ends the report."""
@@ -397,18 +421,6 @@ class FailureDetector:
         if keys and not self._can_suspect(members, observed, keys):
             keys = set()
         return keys | {key for key in self.suspected_keys - observed.keys() if self._senders[key].is_late}
-
-    def _count_reports(
-        self, state: StudyState, silent_keys: set[Key], get_indices: Callable[[Status], tuple[int, ...]]
-    ) -> collections.Counter[int]:
-        """Return how many other peers have each member index in the field that `get_indices` reads."""
-        return collections.Counter(
-            index
-            for key, observation in self.observations.items()
-            for index in get_indices(observation.status)
-            if key != self.key and key not in silent_keys and observation.status.committed_round == state.round
-            if 0 <= index < len(state.members)
-        )
 
     def _can_suspect(self, members: MemberSet, observed: Mapping[Key, Observation], keys: set[Key]) -> bool:
         """If half of the members look faulty, the cause is probably this peer's own link or machine."""

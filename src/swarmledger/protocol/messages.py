@@ -89,6 +89,13 @@ class DataStatus(Record, frozen=True):
     trainer_state: TrainerState = TrainerState.TRAINING
 
 
+class LeaderFailure(Record, frozen=True):
+    """A majority of a group has confirmed that the leader of `ballot` failed. A later heartbeat refutes that."""
+
+    ballot: Ballot
+    heartbeat_counter: int
+
+
 class Status(DataStatus, frozen=True, kw_only=True):
     """A peer's state in the round after `committed_round`. A change is sent to the leader at once.
 
@@ -110,6 +117,7 @@ class Status(DataStatus, frozen=True, kw_only=True):
     software_version: str
     is_history_complete: bool = True
     disconnected_members: tuple[int, ...] = ()
+    leader_failure: LeaderFailure | None = None
 
     @property
     def is_coordinator(self) -> bool:

@@ -70,16 +70,22 @@ class EntryBuilder:
         return capable_count >= members.majority and any(model_hash in status.model_hashes for status in statuses)
 
     def choose_successor(self) -> Key:
-        """With several groups, only the leader knows which members can vote."""
-        own_key, trusted_keys, pending = (
-            self._detector.key,
-            self._table.counter.trusted_keys,
-            self._environment.get_pending(),
-        )
+        """With several groups, only the leader knows which members can vote. Those on its host may fail with it."""
+        own_key = self._detector.key
+        pending = self._environment.get_pending()
+
+        def is_dialable_voter(key: Key) -> bool:
+            return key != own_key and key in self._table.counter.trusted_keys and pending.has_address(key)
+
+        def get_host(key: Key) -> str:
+            return (pending.get_address(key) or "").rpartition(":")[0]
+
+        own_host = get_host(own_key)
         return choose_next_leader(
             self._history.state.members,
             own_key,
-            lambda key: key != own_key and key in trusted_keys and pending.has_address(key),
+            lambda key: get_host(key) != own_host and is_dialable_voter(key),
+            is_dialable_voter,
         )
 
     def _build_decision(self, is_all_member: bool, now: float) -> Decision | None:

@@ -161,4 +161,5 @@ def _get_role(status: Status) -> object:
 
 def _get_advertised_data(status: Status) -> object:
     """Return the part of a status whose change the group needs at once."""
-    return status.announcement, status.model_round, status.merge_result, status.silent_members
+    failure_reports = status.silent_members, status.disconnected_members
+    return status.announcement, status.model_round, status.merge_result, failure_reports

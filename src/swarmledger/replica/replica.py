@@ -36,7 +36,8 @@ from swarmledger.masking.ring import RoundRing
 from swarmledger.planning.list_policy import ListPolicy, PlainListPolicy
 from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.planner import Planner
-from swarmledger.protocol.failure_detector import FailureDetector, LinkActivity, Observation
+from swarmledger.protocol.deadlines import get_margin_seconds
+from swarmledger.protocol.failure_detector import FailureDetector, Observation
 from swarmledger.protocol.messages import (
     AcceptedValueRequest,
     Commit,
@@ -54,6 +55,7 @@ from swarmledger.protocol.messages import (
     get_head_prefix,
 )
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.pings import LinkActivity
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.replica.actions import (
@@ -153,7 +155,10 @@ class Replica:
     def handle_tick(self, links: Mapping[Key, LinkActivity], now: float) -> None:
         detector, self._has_ticked = self.detector, True
         avoided_keys = detector.suspected_keys | detector.delayed_keys
-        detector.update_peers(self.history.state, links, now)
+        previous_failure = detector.leader_failure
+        detector.update_peers(self.history.state, links, now, is_round_closing=self._is_round_closing(now))
+        if detector.leader_failure not in (None, previous_failure):
+            self._heartbeats.next_broadcast_at = now
         if not (detector.suspected_keys | detector.delayed_keys).intersection(links) <= avoided_keys:
             # That neighbor may have been the relay of the last heartbeats.
             self._heartbeats.next_broadcast_at = now
@@ -237,6 +242,7 @@ class Replica:
             followed_leader=election.leader,
             silent_members=self.detector.silent_members,
             disconnected_members=self.detector.disconnected_members,
+            leader_failure=self.detector.leader_failure,
             software_version=SOFTWARE_VERSION,
             is_history_complete=self.history.is_complete,
             **asdict(data_status),
@@ -287,6 +293,15 @@ class Replica:
             math.inf if has_ended else self.election.get_deadline(),
             *(component.get_deadline() for component in components),
         )
+
+    def _is_round_closing(self, now: float) -> bool:
+        """Return whether the members merge, or are about to. A follower may sleep for a heartbeat interval."""
+        directive = self.election.directive
+        if directive is not None and (directive.sealed_updates or directive.predicted_updates):
+            return True
+        lead_seconds = get_margin_seconds(self.history.state.settings) + self.detector.heartbeat_seconds
+        is_near_deadline = -lead_seconds < now - self.clock.deadline < self.detector.timeout_seconds
+        return is_near_deadline and self.history.state.is_training
 
     def _handle_heartbeat(self, source: Key, heartbeat: Heartbeat, now: float) -> bool:
         if (report := self.detector.find_report(source, heartbeat)) is None:

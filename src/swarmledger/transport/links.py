@@ -184,9 +184,13 @@ class Links:
                 ping_interval_timeouts = _KEEPALIVE_TIMEOUTS if is_silent else tuning.STALL_TIMEOUTS
                 if now - link.pinged_at > ping_interval_timeouts * failure_timeout_seconds:
                     if self.by_key.get(link.connection.remote_key) is link or not link.is_idle:
-                        self._send_ping(link)
+                        self.send_ping(link)
         round_trips = [min(link.round_trips) for link in self.by_key.values() if link.round_trips]
         self.round_trip_seconds = statistics.median(round_trips) if round_trips else 0.0
+
+    def send_ping(self, link: Link) -> None:
+        link.pinged_at = self._get_time()
+        link.connection.send_frame(encode_frame(Ping(link.pinged_at)))
 
     def announce_neighbors(self) -> None:
         """Tell each neighbor which links are live, so that it also learns when its own frames do not arrive.
@@ -220,10 +224,6 @@ class Links:
             self._record_change()
             if not is_live:
                 self.on_link_lost(link)
-
-    def _send_ping(self, link: Link) -> None:
-        link.pinged_at = self._get_time()
-        link.connection.send_frame(encode_frame(Ping(link.pinged_at)))
 
     def _authorize_link(self, link: Link) -> None:
         link.is_authorized = self.delegate.is_authorized(link.connection.remote_key)
@@ -275,7 +275,7 @@ class Links:
         self.by_key[key] = link
         self._record_change()
         self._authorize_link(link)
-        self._send_ping(link)
+        self.send_ping(link)
         self.delegate.handle_link_opened(key, hello.handshake_payload)
 
     def _is_preferred(self, existing: Link, link: Link) -> bool:

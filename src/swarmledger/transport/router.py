@@ -67,6 +67,9 @@ class Router:
                 link.connection.send_frame(direct_header)
             else:
                 relayed.setdefault(link, []).append(key)
+                if link.is_late:
+                    # Every relay is late, and may have failed.
+                    self.request_link(key, False)
         for relay, keys in relayed.items():
             relay.connection.send_frame(encode_frame(replace(packet, destinations=tuple(keys))))
 
