@@ -6,10 +6,18 @@ import pytest
 
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge import native
+from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.lanes import LANE_BYTES
 from swarmledger.round.secure.masks import apply_masks
 
 pytestmark = pytest.mark.skipif(not native.HAS_BATCH_KERNELS, reason="needs the native module and AVX-512 with VAES")
+
+
+def test_digests_equal_those_of_the_library_for_every_tree_shape():
+    data = memoryview(random.Random(0).randbytes(2**20 + 2))
+    leaf_boundaries = [1024 * count + extra for count in (*range(3, 70), 511, 512, 1024) for extra in (-1, 0, 1)]
+    chunks = [data[1 : 1 + size] for size in (*range(2100), *leaf_boundaries)]
+    assert hash_chunks(chunks) == [hash_chunk(chunk) for chunk in chunks]
 
 
 @pytest.mark.parametrize("lane_count", [0, 1, 3, 127, 4095, 4096, 4097, 43_692])
@@ -35,6 +43,6 @@ def test_wrong_sizes_are_refused(payload_size, seed_size):
 def test_item_that_is_no_buffer_is_refused_and_earlier_buffers_are_released():
     data = bytearray(8)
     with pytest.raises(TypeError):
-        native.batch.write_ranges(-1, ((data, 0), ("text", 8)))
+        hash_chunks([data, "text"])
     data.append(0)
     assert len(data) == 9

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from blake3 import blake3
 
+from swarmledger.merge import native
 from swarmledger.merge.schema import Buffer, SchemaError
 
 DIGEST_SIZE = 16
@@ -15,7 +16,14 @@ def hash_chunk(data: Buffer) -> bytes:
 
 
 def hash_chunks(chunks: Sequence[Buffer]) -> list[bytes]:
-    return [hash_chunk(data) for data in chunks]
+    """Return the `hash_chunk` of each. One native call releases the GIL once, instead of once for each chunk."""
+    if not (chunks and native.HAS_BATCH_DIGESTS):
+        return [hash_chunk(data) for data in chunks]
+    return split_digests(native.batch.hash_buffers(tuple(chunks))[1])
+
+
+def split_digests(digests: bytes) -> list[bytes]:
+    return [digests[offset : offset + DIGEST_SIZE] for offset in range(0, len(digests), DIGEST_SIZE)]
 
 
 def get_digest(manifest: Buffer, index: int) -> bytes:

@@ -13,10 +13,20 @@ HAS_BATCH_IO = importlib.util.find_spec("swarmledger.merge._batch") is not None
 if HAS_BATCH_IO:
     from swarmledger.merge import _batch as batch
 
-# The keystreams of `batch` need AVX-512 with VAES.
+# The digests of `batch` need AVX-512, and its keystreams also VAES.
+HAS_BATCH_DIGESTS = HAS_BATCH_IO and hasattr(batch, "hash_buffers")
 HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "add_keystreams")
 
-__all__ = ["HAS_BATCH_IO", "HAS_BATCH_KERNELS", "IS_AVAILABLE", "KERNEL_TYPES", "KernelInputs", "batch", "kernels"]
+__all__ = [
+    "HAS_BATCH_DIGESTS",
+    "HAS_BATCH_IO",
+    "HAS_BATCH_KERNELS",
+    "IS_AVAILABLE",
+    "KERNEL_TYPES",
+    "KernelInputs",
+    "batch",
+    "kernels",
+]
 
 # A kernel's element type is an index into this tuple.
 KERNEL_TYPES = ("F64", "F32", "BF16", "F16", "I32", "I16", "I8")

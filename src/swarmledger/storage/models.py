@@ -18,7 +18,7 @@ from swarmledger.merge.manifest import get_digest, hash_chunk, hash_chunks
 from swarmledger.merge.schema import Buffer, TensorSpec
 from swarmledger.storage.differences import DifferenceView, DifferenceWriter, read_base_hash
 from swarmledger.storage.disk import DirtyPages, Disk, File
-from swarmledger.storage.ranges import HashedRanges, read_and_hash_ranges, read_ranges, write_ranges
+from swarmledger.storage.ranges import ReadRanges, read_ranges, write_ranges
 
 LOST_MODELS_NAME = "lost_models"
 """The database value that lists the retained models that no member holds."""
@@ -81,11 +81,8 @@ class ChunkFile:
     def write_chunk(self, index: int, data: Buffer) -> None:
         self.file.write(self._get_file_range(index)[0], data)
 
-    def read_chunk_list(self, indices: Iterable[int]) -> list[Buffer]:
-        return read_ranges(self.file, [*map(self._get_file_range, indices)])
-
-    def read_and_hash_chunks(self, indices: Iterable[int]) -> HashedRanges:
-        return read_and_hash_ranges(self.file, [*map(self._get_file_range, indices)])
+    def read_chunk_list(self, indices: Iterable[int], *, with_digests: bool = False) -> ReadRanges:
+        return read_ranges(self.file, [*map(self._get_file_range, indices)], with_digests=with_digests)
 
     def write_chunks(self, chunks: Mapping[int, Buffer]) -> None:
         write_ranges(self.file, [(self._get_file_range(index)[0], data) for index, data in chunks.items()])
@@ -143,7 +140,7 @@ class StoredModel(NamedTuple):
         """Return verified chunks by their index, or raise CorruptModelError."""
         sorted_indices = sorted(set(indices))
         with _detect_unreadable_file(self.model_hash):
-            chunks, digests, _ = self.content.read_and_hash_chunks(sorted_indices)
+            chunks, digests, _ = self.content.read_chunk_list(sorted_indices, with_digests=True)
         for index, digest in zip(sorted_indices, digests, strict=True):
             if digest != get_digest(self.manifest, index):
                 raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {index}")

@@ -1,5 +1,6 @@
 """Reads and writes of many ranges of a file, which take one native call on a real file."""
 
+import itertools
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -8,44 +9,36 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmledger.merge import native
-from swarmledger.merge.manifest import hash_chunks
+from swarmledger.merge.manifest import hash_chunks, split_digests
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 
-class HashedRanges(NamedTuple):
-    """Use a buffer only if its digest is the expected one. `blocks` has the same bytes in fewer buffers."""
+class ReadRanges(NamedTuple):
+    """`blocks` has the bytes of `buffers` in fewer parts, unless a range passes the end of the file."""
 
     buffers: Sequence[Buffer]
     digests: list[bytes]
     blocks: Sequence[Buffer]
 
 
-def read_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> list[Buffer]:
-    """Return the bytes of each (offset, byte count). A range that passes the end of the file is shorter."""
-    if not (native.HAS_BATCH_IO and isinstance(file, LocalFile)):
-        return [file.read(offset, byte_count) for offset, byte_count in ranges]
-    # Unlike a bytearray, these buffers are not zeroed first.
-    targets = tuple((np.empty(byte_count, np.uint8).data, offset) for offset, byte_count in ranges)
-    byte_counts = native.batch.read_ranges(file.descriptor, targets)
-    return [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
-
-
-def read_and_hash_ranges(file: File, ranges: Sequence[tuple[int, int]]) -> HashedRanges:
-    """Read each (offset, byte count). The digest of a range that passes the end of the file covers only what exists."""
-    if not (native.HAS_BATCH_IO and isinstance(file, LocalFile)):
-        buffers = read_ranges(file, ranges)
-        return HashedRanges(buffers, hash_chunks(buffers), buffers)
-    block = np.empty(sum(byte_count for _, byte_count in ranges), np.uint8).data
-    targets = []
-    block_offset = 0
-    for offset, byte_count in ranges:
-        targets.append((block[block_offset : block_offset + byte_count], offset))
-        block_offset += byte_count
-    byte_counts = native.batch.read_ranges(file.descriptor, tuple(targets))
-    buffers = [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
-    return HashedRanges(buffers, hash_chunks(buffers), [block])
+def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:
+    """Read each (offset, byte count). A range that passes the end of the file is shorter."""
+    digests = b""
+    buffers: Sequence[Buffer]
+    if native.HAS_BATCH_IO and isinstance(file, LocalFile):
+        bounds = [0, *itertools.accumulate(byte_count for _, byte_count in ranges)]
+        # Unlike a bytearray, this buffer is not zeroed first.
+        block = np.empty(bounds[-1], np.uint8).data
+        targets = tuple((block[bounds[index] : bounds[index + 1]], offset) for index, (offset, _) in enumerate(ranges))
+        read = native.batch.read_and_hash if with_digests and native.HAS_BATCH_DIGESTS else native.batch.read_ranges
+        byte_counts, digests = read(file.descriptor, targets)
+        buffers = [buffer[:byte_count] for (buffer, _), byte_count in zip(targets, byte_counts, strict=True)]
+        blocks: Sequence[Buffer] = [block]
+    else:
+        buffers = blocks = [file.read(offset, byte_count) for offset, byte_count in ranges]
+    return ReadRanges(buffers, hash_chunks(buffers) if with_digests and not digests else split_digests(digests), blocks)
 
 
 def write_ranges(file: File, ranges: Sequence[tuple[int, Buffer]]) -> None:

@@ -24,7 +24,7 @@ from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.extents import ExtentAllocator
-from swarmledger.storage.ranges import load_page_cache, read_and_hash_ranges, write_ranges
+from swarmledger.storage.ranges import load_page_cache, read_ranges, write_ranges
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _ALIGNMENT_BYTES = 8
@@ -225,7 +225,8 @@ def read_stored_chunks(chunks: Sequence[StoredChunk]) -> list[Buffer | None]:
             by_file.setdefault(chunk.file, []).append(chunk)
     intact: dict[FileChunk, Buffer] = {}
     for file, file_chunks in by_file.items():
-        buffers, digests, _ = read_and_hash_ranges(file, [(chunk.offset, chunk.byte_count) for chunk in file_chunks])
+        ranges = [(chunk.offset, chunk.byte_count) for chunk in file_chunks]
+        buffers, digests, _ = read_ranges(file, ranges, with_digests=True)
         for chunk, data, digest in zip(file_chunks, buffers, digests, strict=True):
             if digest == chunk.digest:
                 intact[chunk] = data

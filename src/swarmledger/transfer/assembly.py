@@ -100,7 +100,7 @@ class ModelAssembly:
         return all(map(self.digests.__contains__, indices))
 
     def _read_chunks(self, indices: range) -> Buffer:
-        _, digests, blocks = self._content.read_and_hash_chunks(indices)
+        _, digests, blocks = self._content.read_chunk_list(indices, with_digests=True)
         if digests != [self.digests[index] for index in indices]:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)

@@ -40,7 +40,7 @@ class ChunkDecoder:
         chunks = dict(zip(batch.indices, batch.chunks, strict=True))
         buffers = {index: chunk.data for index, chunk in chunks.items()}
         if batch.base is not None and (indices := [index for index, chunk in chunks.items() if chunk.encoding]):
-            for index, base_data in zip(indices, batch.base.content.read_chunk_list(indices), strict=True):
+            for index, base_data in zip(indices, batch.base.content.read_chunk_list(indices).buffers, strict=True):
                 codec = self._get_codec(chunks[index].encoding)
                 with contextlib.suppress(SchemaError):
                     buffers[index] = codec.decode_merged(index, buffers[index], base_data)

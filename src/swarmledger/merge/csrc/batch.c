@@ -1,6 +1,6 @@
 /* The Python module `_batch`: each function processes many buffers and releases the GIL once.
  *
- * Taking the GIL back often makes two threads sleep, which costs as much as reading a chunk.
+ * Taking the GIL back often makes two threads sleep, which on a busy host takes longer than processing a chunk.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -13,7 +13,9 @@
 #include <cpuid.h>
 #endif
 
-/* A buffer and its position in the file. */
+typedef enum { NO_TRANSFER, READ, WRITE } Direction;
+
+/* A buffer, and for I/O its position in the file. */
 typedef struct {
     Py_buffer buffer;
     long long offset;
@@ -30,7 +32,9 @@ static void release_ranges(RangeList *list) {
     PyMem_Free(list->ranges);
 }
 
-/* Parses each item of `tuple` with `format`, which has a buffer and an offset. The caller always releases `list`. */
+/* Parses each item of `tuple` with `format`, which has a buffer and optionally an offset. The caller releases `list`
+ * even after a failure.
+ */
 static int parse_ranges(RangeList *list, PyObject *tuple, const char *format) {
     list->ranges = PyMem_Calloc(PyTuple_GET_SIZE(tuple), sizeof(Range));
     if (!list->ranges) return !!PyErr_NoMemory();
@@ -55,32 +59,64 @@ static int transfer_range(int descriptor, Range *range, int is_write) {
     return 0;
 }
 
-/* Takes a descriptor and a tuple of (buffer, offset). Returns the list of the transferred sizes. */
-static PyObject *transfer_ranges(PyObject *arguments, int is_write) {
-    PyObject *tuple, *sizes = NULL;
-    RangeList list = {0};
-    int descriptor, error = 0;
-    if (!PyArg_ParseTuple(arguments, "iO!", &descriptor, &PyTuple_Type, &tuple)) return NULL;
-    if (parse_ranges(&list, tuple, is_write ? "(y*L)" : "(w*L)")) {
-        Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t i = 0; i < list.count && !error; i++)
-            error = transfer_range(descriptor, &list.ranges[i], is_write);
-        Py_END_ALLOW_THREADS
-        errno = error;
-        sizes = error ? PyErr_SetFromErrno(PyExc_OSError) : PyList_New(list.count);
-    }
+static PyObject *list_sizes(RangeList list) {
+    PyObject *sizes = PyList_New(list.count);
     for (Py_ssize_t i = 0; sizes && i < list.count; i++) {
         PyObject *size = PyLong_FromSize_t(list.ranges[i].transferred_size);
         if (size) PyList_SET_ITEM(sizes, i, size);
         else Py_CLEAR(sizes);
     }
-    release_ranges(&list);
     return sizes;
 }
 
-static PyObject *call_read_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, 0); }
+/* Returns the list of the transferred sizes, and the concatenated digests if `is_hashed`. Each buffer is hashed directly
+ * after its transfer, while the processor's cache holds it.
+ */
+static PyObject *process_ranges(PyObject *tuple, Direction direction, int descriptor, int is_hashed) {
+    PyObject *digests = NULL, *result = NULL;
+    RangeList list = {0};
+    uint8_t *work_space = NULL;
+    int error = 0;
+    if (parse_ranges(&list, tuple, direction == READ ? "(w*L)" : direction == WRITE ? "(y*L)" : "y*")) {
+        Py_ssize_t max_size = 0;
+        for (Py_ssize_t i = 0; is_hashed && i < list.count; i++) max_size = Py_MAX(max_size, list.ranges[i].buffer.len);
+        work_space = PyMem_Malloc(get_digest_work_size(max_size));
+        digests = work_space ? PyBytes_FromStringAndSize(NULL, is_hashed * DIGEST_BYTES * list.count) : PyErr_NoMemory();
+    }
+    if (digests) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t i = 0; i < list.count && !error; i++) {
+            Range *range = &list.ranges[i];
+            if (direction == NO_TRANSFER) range->transferred_size = range->buffer.len;
+            else error = transfer_range(descriptor, range, direction == WRITE);
+#ifdef HAS_VECTOR_KERNELS
+            uint8_t *digest = (uint8_t *)PyBytes_AS_STRING(digests) + is_hashed * DIGEST_BYTES * i;
+            if (is_hashed) compute_digest(digest, range->buffer.buf, range->transferred_size, work_space);
+#endif
+        }
+        Py_END_ALLOW_THREADS
+        errno = error;
+        result = error ? PyErr_SetFromErrno(PyExc_OSError) : Py_BuildValue("NO", list_sizes(list), digests);
+    }
+    Py_XDECREF(digests);
+    PyMem_Free(work_space);
+    release_ranges(&list);
+    return result;
+}
 
-static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, 1); }
+/* Takes a descriptor and a tuple of (buffer, offset). */
+static PyObject *transfer_ranges(PyObject *arguments, Direction direction, int is_hashed) {
+    PyObject *tuple;
+    int descriptor;
+    if (!PyArg_ParseTuple(arguments, "iO!", &descriptor, &PyTuple_Type, &tuple)) return NULL;
+    return process_ranges(tuple, direction, descriptor, is_hashed);
+}
+
+static PyObject *call_read_ranges(PyObject *module, PyObject *arguments) { return transfer_ranges(arguments, READ, 0); }
+
+static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) {
+    return transfer_ranges(arguments, WRITE, 0);
+}
 
 static PyMethodDef methods[] = {
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
@@ -89,6 +125,22 @@ static PyMethodDef methods[] = {
 };
 
 #ifdef HAS_VECTOR_KERNELS
+/* Takes a tuple of buffers. */
+static PyObject *call_hash_buffers(PyObject *module, PyObject *arguments) {
+    PyObject *tuple;
+    return PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) ? process_ranges(tuple, NO_TRANSFER, -1, 1) : NULL;
+}
+
+static PyObject *call_read_and_hash(PyObject *module, PyObject *arguments) {
+    return transfer_ranges(arguments, READ, 1);
+}
+
+static PyMethodDef digest_methods[] = {
+    {"hash_buffers", call_hash_buffers, METH_VARARGS, NULL},
+    {"read_and_hash", call_read_and_hash, METH_VARARGS, NULL},
+    {NULL},
+};
+
 /* Takes a payload, its chunk index, the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
 static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
     Py_buffer payload, seeds, is_added;
@@ -118,6 +170,7 @@ PyMODINIT_FUNC PyInit__batch(void) {
     int has_avx512 = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl");
     unsigned int eax, ebx, ecx, edx;
     int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
+    if (module && has_avx512 && PyModule_AddFunctions(module, digest_methods) < 0) Py_CLEAR(module);
     if (module && has_avx512 && has_vaes && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
 #endif
     return module;

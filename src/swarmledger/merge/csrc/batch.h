@@ -7,8 +7,12 @@
 #define HAS_VECTOR_KERNELS
 #endif
 
-enum { SEED_BYTES = 32, PAYLOAD_LANE_BYTES = 6 };
+enum { DIGEST_BYTES = 16, SEED_BYTES = 32, PAYLOAD_LANE_BYTES = 6 };
 
+/* The bytes of work space that `compute_digest` needs for `size` bytes of data: 32 for each leaf of 1,024. */
+static inline size_t get_digest_work_size(size_t size) { return size / 32 + 32; }
+
+void compute_digest(uint8_t *digest, const uint8_t *data, size_t size, uint8_t *work_space);
 void add_keystreams(
     uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count
 );
