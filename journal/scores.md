@@ -39,8 +39,12 @@ Two concurrent requests both copied the old record, and a copy took the new requ
 | One signed record per metric | Correct, but up to 32 signatures for a request. |
 | Never copy: each metric takes the newest record that names it | Chosen. The result is a function of the set of records. |
 
-The order of two values of the *same* metric still follows the site's clock if its disk was lost in between and the peer
-has not caught up. A read of a majority before each write would close that, at a second round trip. Not built.
+The order of two values of the *same* metric follows their sequence numbers, which start from the site's clock. A site
+with a restored disk and an earlier clock could sign a correction before it had the entry with the old value, and the
+acknowledged correction then had no effect. The manual had a caveat for that, and a scripted simulation reproduced it.
+The peer now signs only after it has caught up and has pulled the pending records of the neighbor with the newest ones.
+That pull asks one peer, which could lack an unrecorded value. A read of a majority before each write would close that
+too, at a second round trip. Not built.
 
 A majority's disks were not enough. One of the first 452 simulated schedules with evaluators acknowledged a request just
 after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the

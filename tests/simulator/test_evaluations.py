@@ -1,6 +1,10 @@
-"""An acknowledged evaluation survives the departure of every member that stored it."""
+"""An acknowledged evaluation survives the departure of every member that stored it, and overrides earlier ones."""
+
+import asyncio
+import contextlib
 
 from simulator.operators import apply_change
+from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import get_peer_state
@@ -28,5 +32,35 @@ def test_leavers_hand_over_the_evaluations_that_only_they_hold():
         await wait_until(study, lambda: all(get_peer_state(site.peer) == "removed" for site in leavers), "the release")
         await wait_for_more_rounds(study, 2)
         assert study.checker.history.scoreboard.get_values(1, "dice") == {leavers[0].key: (40, 0.5)}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_restored_site_with_an_earlier_clock_replaces_its_recorded_score():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site = study.sites[0]
+
+        async def report_score(value):
+            while True:
+                with contextlib.suppress(RequestError):
+                    return await submit_evaluation(site.peer, 1, 40, {"auc": value})
+                await asyncio.sleep(0.001)
+
+        backup = site.disk.copy_files()
+        await study.loop.start_task(site.process, report_score(0.1))
+        await wait_for_more_rounds(study, 2)
+        site.stop_process(loses_power=True)
+        assert study.record_damage(site)
+        study.checker.record_lost_votes(site)
+        site.disk = backup
+        site.hardware.clock_offset_seconds -= 7200
+        study.start_site(site)
+        while site.peer is None:
+            await asyncio.sleep(0.001)
+        # The peer lacks the entry that recorded 0.1, so its next record would get a lower sequence number.
+        await study.loop.start_task(site.process, report_score(0.9))
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
 
     assert_scenario_passes(run_scenario, 3)

@@ -19,7 +19,7 @@ from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import read_entry, require_history, require_quorum
+from swarmledger.peer.queries import read_entry, require_history, require_recovery
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import select_changes
 
@@ -157,8 +157,7 @@ def _check_may_approve(peer: Peer) -> None:
     """A peer in a minority may approve, which takes effect when the partition ends."""
     if peer.key not in peer.history.state.members:
         raise RequestError("not_member", f"{peer.config.name!r} is not a member, so it cannot approve proposals")
-    if not peer.replica.quorum.is_recovered or peer.replica.is_far_behind:
-        require_quorum(peer)
+    require_recovery(peer)
 
 
 async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:

@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 class _Batch(NamedTuple):
     source: Key
     entries: list[CommittedEntry]
-    requested_at: float
+    started_at: float
 
 
 class EntryBackfill:

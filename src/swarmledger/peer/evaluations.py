@@ -10,7 +10,7 @@ from swarmledger.ledger.reports import index_reports
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import get_round, require_history
+from swarmledger.peer.queries import get_round, require_history, require_recovery
 
 MAX_PENDING_EVALUATIONS = 256
 """How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
@@ -35,10 +35,12 @@ async def submit_evaluation(
     key, name = peer.key, peer.config.name
     if key not in peer.history.state.members:
         raise RequestError("not_member", f"{name!r} is not a member, so it cannot report an evaluation")
+    # The record's sequence number must exceed those in the entries that a restored disk lacks.
+    require_recovery(peer)
     _check_limits(peer, round_number, metrics)
     # A client that disconnects must not interrupt a write between the disk and the peer's memory.
     if not await asyncio.shield(peer.gossip.add_evaluation(round_number, sample_count, metrics)):
-        raise RequestError("no_quorum", "the evaluation is stored at this site, but not yet on a majority; repeat it")
+        raise RequestError("no_quorum", "the evaluation is not yet on a majority of the members; repeat the request")
     reports = create_scoreboard(peer).list_site_reports(key, round_number)
     scores = index_reports(report for report in reports if report.is_evaluation)
     return describe_site_scores(name, scores)

@@ -6,7 +6,6 @@ all changes since the previous one. A flood of approvals therefore makes the bat
 """
 
 import asyncio
-import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
 
@@ -111,9 +110,9 @@ class Gossip:
         """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
         history = self._history
         async with self._signing_lock:
-            if not self._has_synchronized:
-                # The sequence must exceed those that a lost disk had signed, even if the clock was set back.
-                await self.synchronize_records()
+            # The sequence must exceed those that a lost disk had signed, even if the clock was set back.
+            if not self._has_synchronized and not await self.synchronize_records():
+                return False
             pending = [item for item in self.pending.evaluations.values() if item.signer == self._signer.key]
             recorded = history.scoreboard.list_site_reports(self._signer.key, round_number)
             sequence = self._choose_sequence([item.sequence for item in pending] + [item.sequence for item in recorded])
@@ -128,12 +127,15 @@ class Gossip:
         holders = await self._push_records(records, group, self._detector.timeout_seconds)
         return 1 + len(holders.intersection(group)) > len(group) // 2
 
-    async def synchronize_records(self) -> None:
-        """Pull once, without regard to the pace."""
+    async def synchronize_records(self) -> bool:
+        """Pull once, without regard to the pace. Return False if a peer has other records and the pull fails."""
         if source := self._choose_sync_source(()):
-            with contextlib.suppress(RpcError, TimeoutError):
+            try:
                 async with asyncio.timeout(self._detector.timeout_seconds):
                     await asyncio.shield(self._context.tasks.start_task(self._pull_records(source)))
+            except (RpcError, TimeoutError):
+                return False
+        return True
 
     async def store_records(self, records: ProposalRecords) -> None:
         """Calls that wait for the same write share the next one."""

@@ -29,6 +29,12 @@ def require_quorum(peer: Peer) -> None:
         raise RequestError("recovering", "this peer has not caught up with a majority of the members")
 
 
+def require_recovery(peer: Peer) -> None:
+    """Require that this peer has caught up since its start. Unlike `require_quorum`, this permits a minority."""
+    if not peer.replica.quorum.is_recovered or peer.replica.is_far_behind:
+        require_quorum(peer)
+
+
 async def require_history(peer: Peer, round_number: int) -> None:
     """Wait for up to one failure timeout if a checkpoint has skipped `round_number`."""
     history, timeout_seconds = peer.history, peer.replica.detector.timeout_seconds
