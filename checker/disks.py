@@ -11,7 +11,7 @@ CORRUPT_BYTE_COUNT = 8192
 
 
 def copy_durably(source: str, destination: str) -> None:
-    """A power loss must not damage a restored file, or the damage would be blamed on the peer."""
+    """A power loss must not damage a restored file, or the damage would be attributed to the peer."""
     with open(shutil.copy2(source, destination), "rb") as copied_file:
         os.fsync(copied_file.fileno())
 

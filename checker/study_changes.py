@@ -52,7 +52,7 @@ async def set_values(machine: Machine, generator: random.Random, revision: int, 
 
 
 async def pause_and_revert(machine: Machine, generator: random.Random, end_time: float = math.inf) -> None:
-    """Pause, and go back to the previous model if the initial retention policy keeps it. Give up at `end_time`."""
+    """Pause, and go back to the previous model if the initial retention policy keeps it. Stop at `end_time`."""
     await apply_study_change(machine, generator, "pause", None, lambda: machine.is_paused or get_time() > end_time)
     study, hashes = machine.settings.parse_study(), machine.model_hashes
     keeps_two = study.get("retention.keep_last", 1) >= 2 or not any(key.startswith("retention") for key in study)

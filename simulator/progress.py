@@ -19,7 +19,7 @@ from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import CorruptModelError
 
 _CATCH_UP_ROUND_COUNT = 3
-# A delayed frame or a stalled disk job outlasts its fault by up to this long.
+# A delayed frame or a stalled disk job persists for up to this long after its fault.
 _DRAIN_SECONDS = 8
 # A goal may wait for dial timeouts, failure detection and several elections, and then for a few rounds.
 _GOAL_TIMEOUT_SECONDS = 60

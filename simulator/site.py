@@ -37,7 +37,7 @@ class Site:
         self.is_restored = False
         """Whether the next start passes --restored."""
         self.is_retired = False
-        """Whether the machine is gone for good."""
+        """Whether the machine is gone permanently."""
         self.damage_count = self.reboot_count = 0
         self.process: Process | None = None
         self.peer: Peer | None = None

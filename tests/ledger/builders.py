@@ -77,8 +77,8 @@ class Study:
 
     def create_approvals(self, proposals, site_indices):
         proposal_ids = tuple(compute_proposal_id(self.state.study_id, proposal) for proposal in proposals)
-        declaration = SignedApprovals(b"", b"", 1, None, proposal_ids)
-        return tuple(self.signers[index].sign_record(declaration) for index in site_indices)
+        approval_record = SignedApprovals(b"", b"", 1, None, proposal_ids)
+        return tuple(self.signers[index].sign_record(approval_record) for index in site_indices)
 
     def create_claim(self, site_index, incarnation):
         previous_incarnation = self.state.members.get_member(self.keys[site_index]).incarnation

@@ -12,7 +12,7 @@ from tests.ledger.builders import Study
 PROPOSALS = [Proposal(SetSettings({"min_updates": count}), 0) for count in (2, 3, 4)]
 
 
-def create_declaration(study, index, sequence, proposals):
+def create_approval_record(study, index, sequence, proposals):
     ids = sorted(compute_proposal_id(study.state.study_id, proposal) for proposal in proposals)
     return study.signers[index].sign_record(SignedApprovals(b"", b"", sequence, None, tuple(ids)))
 
@@ -22,25 +22,27 @@ def add_records(pending, records):
 
 
 def describe_index(pending):
-    return pending.declarations, pending.approvers, list(pending.approved), pending.digest, pending.sequence_sum
+    return pending.approval_records, pending.approvers, list(pending.approved), pending.digest, pending.sequence_sum
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_approvals_and_withdrawals_in_any_order_give_the_newest_declarations(seed):
+def test_approvals_and_withdrawals_in_any_order_give_the_newest_approval_records(seed):
     study, generator = Study(5), random.Random(seed)
     history = History(study.genesis)
-    declarations = [
-        create_declaration(study, index, sequence, generator.sample(PROPOSALS, generator.randint(0, 3)))
+    approval_records = [
+        create_approval_record(study, index, sequence, generator.sample(PROPOSALS, generator.randint(0, 3)))
         for index in range(5)
         for sequence in range(4)
     ]
-    newest, pending = declarations[3::4], PendingProposals(history)
-    for declaration in generator.sample(declarations, len(declarations)):
-        add_records(pending, [declaration, *PROPOSALS])
+    newest, pending = approval_records[3::4], PendingProposals(history)
+    for approval_record in generator.sample(approval_records, len(approval_records)):
+        add_records(pending, [approval_record, *PROPOSALS])
     assert describe_index(pending) == describe_index(PendingProposals(history, [*newest, *PROPOSALS]))
     for proposal in PROPOSALS:
         proposal_id = compute_proposal_id(study.state.study_id, proposal)
-        approvers = {declaration.signer for declaration in newest if proposal_id in declaration.proposal_ids}
+        approvers = {
+            approval_record.signer for approval_record in newest if proposal_id in approval_record.proposal_ids
+        }
         assert pending.approvers.get(proposal_id, set()) == approvers
         assert (proposal_id in pending.approved) == (len(approvers) >= 3)
 
@@ -48,9 +50,9 @@ def test_approvals_and_withdrawals_in_any_order_give_the_newest_declarations(see
 def test_sync_reply_has_only_the_changed_records():
     study = Study(5)
     history = History(study.genesis)
-    records = [*PROPOSALS, *(create_declaration(study, index, 1, PROPOSALS[:1]) for index in range(5))]
+    records = [*PROPOSALS, *(create_approval_record(study, index, 1, PROPOSALS[:1]) for index in range(5))]
     source, receiver = PendingProposals(history, records), PendingProposals(history, records)
-    changes = [create_declaration(study, 0, 2, PROPOSALS[:2]), PROPOSALS[1]]
+    changes = [create_approval_record(study, 0, 2, PROPOSALS[:2]), PROPOSALS[1]]
     add_records(source, changes)
     assert source.digest != receiver.digest and source.sequence_sum > receiver.sequence_sum
     assert list_records(source.select_missing_records(receiver.create_sync_request())) == changes
@@ -60,7 +62,9 @@ def test_sync_reply_has_only_the_changed_records():
 
 def test_proposal_without_an_approver_is_discarded():
     study = Study(3)
-    pending = PendingProposals(History(study.genesis), [create_declaration(study, 0, 1, PROPOSALS[:1]), *PROPOSALS[:2]])
+    pending = PendingProposals(
+        History(study.genesis), [create_approval_record(study, 0, 1, PROPOSALS[:1]), *PROPOSALS[:2]]
+    )
     assert pending.discarded == [PROPOSALS[1]]
-    add_records(pending, [create_declaration(study, 0, 2, [])])
+    add_records(pending, [create_approval_record(study, 0, 2, [])])
     assert (pending.proposals, pending.discarded) == ({}, [PROPOSALS[1], PROPOSALS[0]])

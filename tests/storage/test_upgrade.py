@@ -1,7 +1,7 @@
 """A study that release 0.1.0 ran upgrades in place. Never regenerate `format-1-study`.
 
 Its keys are throwaways. alpha, beta and gamma founded it; it admitted delta, removed gamma, paused and resumed. The
-members' declarations were deleted from its databases, because they name the ports of that run.
+members' approval records were deleted from its databases, because they name the ports of that run.
 """
 
 import json

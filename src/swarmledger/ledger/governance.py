@@ -67,6 +67,7 @@ class SignedApprovals(SignedRecord, frozen=True):
 
     @classmethod
     def get_signature_type(cls) -> str:
+        """Stored signatures cover this name."""
         return "Declaration"
 
 
@@ -92,12 +93,12 @@ def find_revert(proposals: Iterable[Proposal]) -> Revert | None:
     return next((proposal.change for proposal in proposals if isinstance(proposal.change, Revert)), None)
 
 
-def index_approvals(declarations: Iterable[SignedApprovals]) -> dict[bytes, set[Key]]:
+def index_approvals(approval_records: Iterable[SignedApprovals]) -> dict[bytes, set[Key]]:
     """Return the approvers of each proposal ID."""
     approvers: dict[bytes, set[Key]] = {}
-    for declaration in declarations:
-        for proposal_id in declaration.proposal_ids:
-            approvers.setdefault(proposal_id, set()).add(declaration.signer)
+    for approval_record in approval_records:
+        for proposal_id in approval_record.proposal_ids:
+            approvers.setdefault(proposal_id, set()).add(approval_record.signer)
     return approvers
 
 

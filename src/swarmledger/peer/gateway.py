@@ -112,7 +112,7 @@ class Gateway:
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)
         if isinstance(request, ProposalRecords):
             is_handover = all(item.round <= departure.round for item in request.evaluations)
-            return is_handover and bool(request.evaluations) and not (request.declarations or request.proposals)
+            return is_handover and bool(request.evaluations) and not (request.approval_records or request.proposals)
         return isinstance(request, EntriesRequest)
 
     async def _refuse_on_error(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:

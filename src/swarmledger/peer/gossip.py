@@ -20,7 +20,7 @@ from swarmledger.protocol.proposals import PendingProposals, PendingRecord, get_
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
-from swarmledger.storage.data_directory import DECLARATION_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
+from swarmledger.storage.data_directory import APPROVALS_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
 from swarmledger.transport.rpc import Rpc, RpcError
 
 
@@ -49,7 +49,9 @@ class Gossip:
         self._rpc = rpc
         self._context = context
         self._on_change = on_change
-        self.pending = PendingProposals(stored.history, [*stored.declarations, *stored.proposals, *stored.evaluations])
+        self.pending = PendingProposals(
+            stored.history, [*stored.approval_records, *stored.proposals, *stored.evaluations]
+        )
         self.handover = EvaluationHandover(
             signer.key, stored.history, self.pending, rpc, context, lambda: replica.environment.get_linked_keys()
         )
@@ -80,21 +82,21 @@ class Gossip:
                 self._sync_job.start(self._pull_records(source))
         self.handover.start_job()
         if self._is_push_due and now >= self._next_push_at:
-            self._context.tasks.start_task(self._push_declaration(has_new_proposal=False))
+            self._context.tasks.start_task(self._push_approval_record(has_new_proposal=False))
         has_moved = key in self._history.state.members and self.pending.get_address(key) != self._address
         if has_moved and is_recovered and self._address_job.is_idle:
             self._address_job.start(self.change_approvals())
 
     async def change_approvals(self, approve: Collection[Proposal] = (), withdraw: Collection[bytes] = ()) -> None:
-        """Sign and store a new declaration, then give other members a moment to store it too.
+        """Sign and store a new approval record, then wait briefly until other members have stored it.
 
         Further approvals of known proposals that follow soon are pushed later, together.
         """
         async with self._signing_lock:
             if not self._has_synchronized:
-                # The new declaration must keep the approvals that a lost disk had signed.
+                # The new approval record must keep the approvals that a lost disk had signed.
                 await self.synchronize_records()
-            previous, pending = self.pending.declarations.get(self._signer.key), self.pending.proposals
+            previous, pending = self.pending.approval_records.get(self._signer.key), self.pending.proposals
             approved_ids = {compute_proposal_id(self._history.state.study_id, proposal) for proposal in approve}
             has_new_proposal = not approved_ids <= pending.keys()
             proposal_ids = approved_ids | (pending.keys() & (previous.proposal_ids if previous else ()))
@@ -104,7 +106,7 @@ class Gossip:
         self._is_push_due = True
         self._context.on_change()
         if has_new_proposal or withdraw or self._context.get_time() >= self._next_push_at:
-            await self._push_declaration(has_new_proposal=has_new_proposal)
+            await self._push_approval_record(has_new_proposal=has_new_proposal)
 
     async def add_evaluation(self, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> bool:
         """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
@@ -177,7 +179,7 @@ class Gossip:
         if isinstance(record, Proposal):
             return PROPOSAL_PREFIX + compute_proposal_id(self._history.state.study_id, record).hex()
         if isinstance(record, SignedApprovals):
-            return DECLARATION_PREFIX + record.signer.hex()
+            return APPROVALS_PREFIX + record.signer.hex()
         return EVALUATION_PREFIX + get_evaluation_id(record).hex()
 
     def _get_group(self) -> tuple[Key, ...]:
@@ -188,17 +190,17 @@ class Gossip:
         """The wall clock lets a record supersede one that a lost disk signed, even if that one is unseen."""
         return max(max(previous_sequences, default=0) + 1, int(self._context.runtime.get_wall_time() * 1000))
 
-    async def _push_declaration(self, *, has_new_proposal: bool) -> None:
+    async def _push_approval_record(self, *, has_new_proposal: bool) -> None:
         """If all members push at the highest pace, each receiver gets `GOSSIP_RECORDS_PER_SECOND` of them."""
         members, pending = self._history.state.members, self.pending
         self._is_push_due = False
         self._next_push_at = self._context.get_time() + len(members) / tuning.GOSSIP_RECORDS_PER_SECOND
-        if declaration := pending.declarations.get(self._signer.key):
+        if approval_record := pending.approval_records.get(self._signer.key):
             keys = self._get_group() if has_new_proposal or members.group_count == 1 else ()
             # The leader would hash every member's copy of each known proposal. If it lacks one, it pulls that.
-            proposals = tuple(filter(None, map(pending.proposals.get, declaration.proposal_ids))) if keys else ()
+            proposals = tuple(filter(None, map(pending.proposals.get, approval_record.proposal_ids))) if keys else ()
             await self._push_records(
-                ProposalRecords((declaration,), proposals), keys, self._detector.timeout_seconds / 2
+                ProposalRecords((approval_record,), proposals), keys, self._detector.timeout_seconds / 2
             )
 
     async def _push_records(self, records: ProposalRecords, keys: Iterable[Key], timeout_seconds: float) -> set[Key]:
@@ -236,7 +238,7 @@ class Gossip:
 
 
 def _is_valid(study_id: bytes, record: PendingRecord) -> bool:
-    """A proposal has no signature. It is kept only if a declaration names its hash."""
+    """A proposal has no signature. It is kept only if an approval record names its hash."""
     if not isinstance(record, Evaluation):
         return isinstance(record, Proposal) or verify_record(study_id, record)
     try:

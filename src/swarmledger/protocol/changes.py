@@ -83,7 +83,7 @@ def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Stat
 
 
 def select_approvals(state: StudyState, pending: PendingProposals, changes: ChangeSet) -> tuple[SignedApprovals, ...]:
-    """Return few declarations that together approve every proposal of `changes`."""
+    """Return few approval records that together approve every proposal of `changes`."""
     signers: set[Key] = set()
     for proposal_id, proposal in changes.proposals.items():
         approvers = pending.approvers[proposal_id]
@@ -92,7 +92,7 @@ def select_approvals(state: StudyState, pending: PendingProposals, changes: Chan
         elif not is_approved(proposal.change, approvers & signers, state.members):
             missing_count = count_required_approvals(proposal.change, state.members) - len(approvers & signers)
             signers.update(sorted(approvers - signers)[:missing_count])
-    return tuple(pending.declarations[key] for key in sorted(signers))
+    return tuple(pending.approval_records[key] for key in sorted(signers))
 
 
 def has_voting_majority(members: MemberSet, statuses: Mapping[Key, Status]) -> bool:

@@ -325,7 +325,7 @@ class LatestRoundRequest(Record, frozen=True, tag=15):
 class ProposalRecords(Record, frozen=True, tag=11):
     """Pushed after an approval or an evaluation, and the reply to a ProposalSyncRequest."""
 
-    declarations: tuple[SignedApprovals, ...]
+    approval_records: tuple[SignedApprovals, ...]
     proposals: tuple[Proposal, ...]
     evaluations: tuple[Evaluation, ...] = ()
 

@@ -1,7 +1,7 @@
 """The signed records that wait for an entry: proposals, approvals, addresses and evaluations.
 
-Each member signs one declaration with all that it approves. The evaluations of a finished study get no entry, and stay
-here. Peers compare `digest` in their heartbeats, and pull the records that they lack.
+Each member signs one approval record with all that it approves. The evaluations of a finished study get no entry, and
+stay here. Peers compare `digest` in their heartbeats, and pull the records that they lack.
 """
 
 import functools
@@ -23,13 +23,13 @@ _RECORD_ID_SIZE = 8
 
 
 class PendingProposals:
-    """The members' newest declarations, the proposals that those approve, and the unrecorded evaluations.
+    """The members' newest approval records, the proposals that those approve, and the unrecorded evaluations.
 
     Adding records costs time in proportion to their number and to that of the pending proposals.
     """
 
     def __init__(self, history: History, records: Collection[PendingRecord] = ()) -> None:
-        self.declarations: dict[Key, SignedApprovals] = {}
+        self.approval_records: dict[Key, SignedApprovals] = {}
         self.proposals: dict[bytes, Proposal] = {}
         self.approvers: dict[bytes, set[Key]] = {}
         self.approved: dict[bytes, Proposal] = {}
@@ -39,7 +39,7 @@ class PendingProposals:
         self.sequence_sum = 0
         """Grows with each newer record, so the peer with the highest one is the best source."""
         self.discarded: list[PendingRecord] = []
-        """The superseded proposals and evaluations, and the declarations of former members. The caller clears it."""
+        """The superseded proposals and evaluations, and the approval records of former members. Callers clear it."""
         self._history = history
         self._records: dict[bytes, PendingRecord] = {}
         self._evaluations: dict[tuple[int, Key], list[Evaluation]] = {}
@@ -54,7 +54,7 @@ class PendingProposals:
 
     def select_new_records(self, records: Iterable[PendingRecord]) -> list[PendingRecord]:
         """Return the newest versions of `records` that are unknown, without the proposals that nobody approves."""
-        declarations: dict[Key, SignedApprovals] = {}
+        approval_records: dict[Key, SignedApprovals] = {}
         evaluations: dict[bytes, Evaluation] = {}
         proposals: dict[bytes, Proposal] = {}
         state = self._history.state
@@ -62,18 +62,18 @@ class PendingProposals:
             if isinstance(record, Proposal):
                 proposals[compute_proposal_id(state.study_id, record)] = record
             elif isinstance(record, SignedApprovals):
-                if _supersedes(record, declarations.get(record.signer)):
-                    declarations[record.signer] = record
+                if _supersedes(record, approval_records.get(record.signer)):
+                    approval_records[record.signer] = record
             else:
                 evaluations[get_evaluation_id(record)] = record
-        all_declarations = (self.declarations | declarations).values() if proposals else ()
-        approved_ids = [key for key in proposals if any(key in item.proposal_ids for item in all_declarations)]
-        return [*declarations.values(), *map(proposals.__getitem__, approved_ids), *evaluations.values()]
+        all_approval_records = (self.approval_records | approval_records).values() if proposals else ()
+        approved_ids = [key for key in proposals if any(key in item.proposal_ids for item in all_approval_records)]
+        return [*approval_records.values(), *map(proposals.__getitem__, approved_ids), *evaluations.values()]
 
     def is_newer(self, record: PendingRecord) -> bool:
         state = self._history.state
         if isinstance(record, SignedApprovals):
-            return record.signer in state.members and _supersedes(record, self.declarations.get(record.signer))
+            return record.signer in state.members and _supersedes(record, self.approval_records.get(record.signer))
         if isinstance(record, Evaluation):
             return self._has_new_metric(record, self._evaluations.get((record.round, record.signer), ()))
         return self._is_applicable(record) and compute_proposal_id(state.study_id, record) not in self.proposals
@@ -84,7 +84,7 @@ class PendingProposals:
             if not self.is_newer(record):
                 self.discarded.append(record)
             elif isinstance(record, SignedApprovals):
-                self._add_declaration(record)
+                self._add_approval_record(record)
             elif isinstance(record, Evaluation):
                 self._evaluations.setdefault((record.round, record.signer), []).append(record)
                 self._index_record(record, 1)
@@ -93,7 +93,9 @@ class PendingProposals:
                 proposal_id = compute_proposal_id(self._history.state.study_id, record)
                 self.proposals[proposal_id] = record
                 self.approvers[proposal_id] = {
-                    key for key, declaration in self.declarations.items() if proposal_id in declaration.proposal_ids
+                    key
+                    for key, approval_record in self.approval_records.items()
+                    if proposal_id in approval_record.proposal_ids
                 }
                 self._index_record(record, 1)
         if not all(isinstance(record, Evaluation) for record in records):
@@ -102,8 +104,8 @@ class PendingProposals:
     def handle_commit(self) -> None:
         """Discard what the history's newest entry has recorded or made obsolete."""
         members = self._history.state.members
-        for key in [key for key in self.declarations if key not in members]:
-            self._discard_record(self.declarations.pop(key))
+        for key in [key for key in self.approval_records if key not in members]:
+            self._discard_record(self.approval_records.pop(key))
             for approvers in self.approvers.values():
                 approvers.discard(key)
         for slot in list(self._evaluations):
@@ -115,8 +117,8 @@ class PendingProposals:
 
     def get_address(self, key: Key) -> str | None:
         """Return where a member can be dialed."""
-        if declaration := self.declarations.get(key):
-            return declaration.address
+        if approval_record := self.approval_records.get(key):
+            return approval_record.address
         members = self._history.state.members
         return members.get_member(key).address if key in members else None
 
@@ -152,16 +154,18 @@ class PendingProposals:
             else:
                 self._discard_record(evaluation)
 
-    def _add_declaration(self, declaration: SignedApprovals) -> None:
-        declaration = msgspec.structs.replace(declaration, proposal_ids=_intern_ids(declaration.proposal_ids))
-        if previous := self.declarations.get(declaration.signer):
+    def _add_approval_record(self, approval_record: SignedApprovals) -> None:
+        approval_record = msgspec.structs.replace(
+            approval_record, proposal_ids=_intern_ids(approval_record.proposal_ids)
+        )
+        if previous := self.approval_records.get(approval_record.signer):
             self._index_record(previous, -1)
             for proposal_id in self.approvers.keys() & previous.proposal_ids:
-                self.approvers[proposal_id].discard(declaration.signer)
-        self.declarations[declaration.signer] = declaration
-        self._index_record(declaration, 1)
-        for proposal_id in self.approvers.keys() & declaration.proposal_ids:
-            self.approvers[proposal_id].add(declaration.signer)
+                self.approvers[proposal_id].discard(approval_record.signer)
+        self.approval_records[approval_record.signer] = approval_record
+        self._index_record(approval_record, 1)
+        for proposal_id in self.approvers.keys() & approval_record.proposal_ids:
+            self.approvers[proposal_id].add(approval_record.signer)
 
     def _count_approvals(self) -> None:
         for proposal_id in [key for key, approvers in self.approvers.items() if not approvers]:
@@ -197,7 +201,7 @@ class PendingProposals:
 
 
 def list_records(records: ProposalRecords) -> list[PendingRecord]:
-    return [*records.declarations, *records.proposals, *records.evaluations]
+    return [*records.approval_records, *records.proposals, *records.evaluations]
 
 
 def get_evaluation_id(evaluation: Evaluation) -> bytes:

@@ -75,7 +75,7 @@ class LatestRound:
             poll.latest_round = state.round
         if poll.latest_round is not None:
             self.confirmed_round, self._poll = poll.latest_round, None
-        # A poll outlasts its first request, so that a repeated request succeeds on a link with long delays.
+        # A poll persists after its first request, so that a repeated one succeeds on a link with long delays.
         elif now - poll.started_at < tuning.STALL_TIMEOUTS * self._detector.timeout_seconds:
             self._send_requests(state, poll, now)
         else:

@@ -24,7 +24,7 @@ from swarmledger.storage.votes import read_marker, read_voter, write_voter
 WITNESSES_NAME = "witnesses"
 DECISIONS_NAME = "decisions"
 FORK_NAME = "fork"
-DECLARATION_PREFIX = "declaration/"
+APPROVALS_PREFIX = "declaration/"
 EVALUATION_PREFIX = "evaluation/"
 PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
@@ -38,7 +38,7 @@ class StoredState:
     fork: Fork | None
     voter: VoterState
     witnesses: dict[Key, VoteWitness]
-    declarations: list[SignedApprovals]
+    approval_records: list[SignedApprovals]
     proposals: list[Proposal]
     evaluations: list[Evaluation]
     distrust_cause: DistrustCause | None
@@ -115,7 +115,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             fork=database.read_value(FORK_NAME, Fork),
             voter=voter,
             witnesses=dict(database.read_value(WITNESSES_NAME, list[tuple[Key, VoteWitness]]) or ()),
-            declarations=database.read_values(DECLARATION_PREFIX, SignedApprovals),
+            approval_records=database.read_values(APPROVALS_PREFIX, SignedApprovals),
             proposals=database.read_values(PROPOSAL_PREFIX, Proposal),
             evaluations=database.read_values(EVALUATION_PREFIX, Evaluation),
             distrust_cause=cause,

@@ -13,7 +13,7 @@ _UNEQUAL_STEP_RATIO = 10
 
 
 def check_divergences(history: History) -> Iterator[Alert]:
-    """The warning outlasts its round by several merges, because a merged update stays in the model."""
+    """The warning persists for several merges after its round, because a merged update stays in the model."""
     divergences = [item for items in history.recent_divergences for item in items if item.key in history.state.members]
     if not divergences:
         return
