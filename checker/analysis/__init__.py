@@ -5,7 +5,7 @@ from typing import Any
 from checker.analysis import availability, durability, inclusion, ledger, scores, updates
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
-from checker.faults import DISK_LOSS_KINDS
+from checker.fault_actions import DISK_LOSS_KINDS
 from checker.history import Event
 
 REQUIRED_COVERAGE = {
