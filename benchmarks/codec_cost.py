@@ -22,6 +22,7 @@ from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter
 from swarmledger.merge.ring.lanes import NARROW_CODE_BITS, add_payload
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, TensorSpec
+from swarmledger.merge.steps import run_steps
 from swarmledger.round.secure.masks import apply_masks
 
 ENCODINGS = (*COMPRESSION_NAMES, "secure")
@@ -61,11 +62,15 @@ def measure_cpu_seconds(process_chunk: Callable[[int], object], indices: range) 
 def report_codec(layout: ModelLayout, compression: str, base: list[bytes], update: list[bytes]) -> None:
     codec = create_codec(layout, compression, "mean", None, bytes(32))
     all_indices, owned_indices = range(layout.chunk_count), range(0, layout.chunk_count, SITE_COUNT)
-    encoded = [codec.encode_update(index, update[index], base[index], 100, "site")[0] for index in all_indices]
+
+    def encode_chunk(index: int) -> bytes:
+        return run_steps(codec.create_encoding_steps(index, update[index], base[index], 100, "site"))[0]
+
+    encoded = [encode_chunk(index) for index in all_indices]
     inputs = {i: [MergeInput(bytearray(encoded[i]), 100, 1.0) for _ in range(SITE_COUNT)] for i in owned_indices}
     sums = {index: codec.sum_inputs(index, inputs[index], base[index]) for index in owned_indices}
     seconds = {
-        "encode": measure_cpu_seconds(lambda i: codec.encode_update(i, update[i], base[i], 100, "site"), all_indices),
+        "encode": measure_cpu_seconds(encode_chunk, all_indices),
         "sum": measure_cpu_seconds(lambda i: codec.sum_inputs(i, inputs[i], base[i]), owned_indices),
         "combine": measure_cpu_seconds(lambda i: codec.combine_sums(i, [sums[i]], 4000, base[i]), owned_indices),
         "decode": measure_cpu_seconds(lambda i: codec.decode_merged(i, encoded[i], base[i]), all_indices),

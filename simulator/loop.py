@@ -73,6 +73,9 @@ class VirtualLoop(asyncio.BaseEventLoop):
         self._runnable.append(handle := Callback(callback, arguments, context))
         return handle
 
+    def call_soon_threadsafe(self, callback: Any, *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
+        return self.call_soon(callback, *arguments, context=context)
+
     def call_later(self, delay: float, callback: Any, *arguments: Any, context: Any = None) -> Any:  # type: ignore[override]
         return self.call_at(self.now + delay, callback, *arguments, context=context)
 

@@ -42,6 +42,10 @@ def use_numpy():
     return mock.patch.object(native, "IS_AVAILABLE", False)
 
 
+def encode_chunk(codec, index, chunk, base, sample_count, member_name):
+    return codec.encode_chunks({index: chunk}, {index: base}, sample_count, member_name)[index]
+
+
 def run_round(
     compression, base, updates, sample_counts=None, rule="mean", clip_distance=None, group_count=1, seed=SEED
 ):
@@ -53,8 +57,8 @@ def run_round(
     entry["updates"], encodings, groups = [], [], {}
     for number, (update, sample_count) in enumerate(zip(updates, sample_counts or [1] * len(updates), strict=True)):
         name, group = f"sité-{number}", -number % group_count
-        pairs = enumerate(zip(split_chunks(layout, update), base_chunks, strict=True))
-        chunks, shares = zip(*(codec.encode_update(i, *pair, sample_count, name) for i, pair in pairs), strict=True)
+        batch = dict(enumerate(split_chunks(layout, update))), dict(enumerate(base_chunks))
+        chunks, shares = zip(*codec.encode_chunks(*batch, sample_count, name).values(), strict=True)
         distance = math.sqrt(math.fsum(shares))
         entry["updates"].append({"member": name, "group": group, "sample_count": sample_count, "distance": distance})
         groups.setdefault(group, []).append((chunks, sample_count, distance))
@@ -147,8 +151,13 @@ def test_native_and_numpy_codes_are_identical(compression, inputs):
         if min(values.shape, default=0) > 1 and values.ndim == 2 and values.dtype in FLOAT_DTYPES
     ]
     base, *updates = ({name: model[name] for name in names} for model in (base, *updates))
+
+    def create_long_delta(*_):
+        yield from ()
+        return bytes(4096)
+
     # Only the native module can choose a lossless delta instead of codes.
-    with mock.patch("swarmledger.merge.codecs.quantized.encode_delta", return_value=bytes(4096)):
+    with mock.patch("swarmledger.merge.delta.create_encoding_steps", create_long_delta):
         encodings = run_round(compression, base, updates, sample_counts, group_count=2)[2]
         with use_numpy():
             assert run_round(compression, base, updates, sample_counts, group_count=2)[2] == encodings
@@ -183,7 +192,7 @@ def test_int4_rounding_is_unbiased_and_independent_between_sites_and_rounds():
     def decode_update(seed, member_name):
         codec, values = create_codec(layout, "int4", "mean", None, seed), b""
         for index, chunk in enumerate(split_chunks(layout, {"w": step})):
-            encoded = codec.encode_update(index, chunk, bytes(len(chunk)), 1, member_name)[0]
+            encoded = encode_chunk(codec, index, chunk, bytes(len(chunk)), 1, member_name)[0]
             values += codec.decode_merged(index, encoded, bytes(len(chunk)))
         return np.frombuffer(values, "f4").reshape(step.shape)[:, 1:].reshape(-1)
 
@@ -279,10 +288,10 @@ def test_wrong_sizes_are_refused(compression):
         create_codec(create_layout({"w": np.zeros((2, 8), "f4")}), compression, "mean", None, SEED),
         bytes(64),
     )
-    partial = codec.sum_inputs(0, [MergeInput(codec.encode_update(0, chunk, chunk, 1, "a")[0], 1, 0.0)], chunk)
+    partial = codec.sum_inputs(0, [MergeInput(encode_chunk(codec, 0, chunk, chunk, 1, "a")[0], 1, 0.0)], chunk)
     for arguments in [(0, chunk[4:], chunk), (0, chunk, chunk[4:]), (1, chunk, chunk), (-1, chunk, chunk)]:
         with pytest.raises(SchemaError, match="chunk"):
-            codec.encode_update(*arguments, 1, "a")
+            encode_chunk(codec, *arguments, 1, "a")
     with pytest.raises(SchemaError, match="bytes, expected"):
         codec.combine_sums(0, [partial[:-8]], 1, chunk)
 

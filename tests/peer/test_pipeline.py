@@ -1,4 +1,6 @@
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,9 +44,42 @@ def test_first_error_is_raised_after_the_started_jobs_end():
     assert ended == list(range(MAX_JOB_COUNT))
 
 
-def test_items_are_consumed_in_order_when_jobs_overtake_each_other():
+def test_cancellation_interrupts_the_jobs_and_waits_for_them():
+    async def run_and_cancel():
+        interruption = asyncio.Event()
+        ended = []
+
+        async def run_job(index):
+            await interruption.wait()
+            ended.append(index)
+
+        async def iterate_jobs():
+            for index in range(3):
+                yield run_job(index)
+
+        task = asyncio.ensure_future(anext(run_pipeline(iterate_jobs(), interruption.set)))
+        await asyncio.sleep(0.01)
+        task.cancel()
+        await asyncio.wait([task])
+        return ended
+
+    assert asyncio.run(run_and_cancel()) == [0, 1, 2]
+
+
+def test_threads_consume_every_item_in_order_with_a_bounded_queue():
     items = []
-    consumer = OrderedConsumer(items.append)
-    for job in reversed([consumer.create_job(index) for index in range(3)]):
-        job()
-    assert items == [0, 1, 2]
+    lags = []
+    consumer = OrderedConsumer(items.append, max_item_count=2)
+    numbers = iter(range(5000))
+    lock = threading.Lock()
+
+    def add_and_consume(_):
+        with lock:
+            consumer.add_item(number := next(numbers))
+            lags.append(number - len(items))
+        consumer.consume_items()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(add_and_consume, range(5000)))
+    assert items == list(range(5000))
+    assert max(lags) <= 2

@@ -52,6 +52,10 @@ class Channel:
         self._stream = stream
         self._slot_index = 0
         weakref.finalize(self, stream.close)
+        # With `settimeout`, each call would release the GIL twice.
+        stream.setblocking(True)
+        timeout = struct.pack("ll", *divmod(int(1e6 * BODY_IDLE_TIMEOUT_SECONDS), 10**6))
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
         with open(_create_memory_file(), "r+b", buffering=0) as file:
             os.fchmod(file.fileno(), SECRET_MODE)
             os.posix_fallocate(file.fileno(), 0, channels.SLOT_COUNT * slot_bytes)
@@ -77,19 +81,18 @@ class Channel:
     def read_block(self, max_byte_count: int) -> memoryview:
         """Wait for the trainer's next block, and return a private copy of it. Call this in a thread."""
         with contextlib.suppress(OSError, struct.error):
-            self._stream.settimeout(BODY_IDLE_TIMEOUT_SECONDS)
             (byte_count,) = channels.BLOCK_LENGTH.unpack(self._stream.recv(channels.BLOCK_LENGTH.size + 1))
             if 0 < byte_count <= min(self.slot_bytes, max_byte_count):
                 # NumPy copies without the GIL.
                 block = self._slots[self._slot_index, :byte_count].copy()
-                self._stream.send(channels.ACKNOWLEDGEMENT)
+                self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
                 return block.data
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:
-        self._stream.setblocking(False)
-        socket.send_fds(self._stream, [channels.ACKNOWLEDGEMENT], [descriptor])
+        rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", descriptor)
+        self._stream.sendmsg([channels.ACKNOWLEDGEMENT], [rights], socket.MSG_DONTWAIT)
 
 
 class ChannelTable:

@@ -3,9 +3,9 @@
 import functools
 
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.merge.delta import encode_delta
+from swarmledger.merge.delta import create_encoding_steps
 from swarmledger.merge.manifest import get_digest
-from swarmledger.merge.schema import Buffer
+from swarmledger.merge.steps import run_batch
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
@@ -35,10 +35,12 @@ class ModelServer:
 
 
 def _encode_chunks(model: StoredModel, base: StoredModel | None, indices: list[int]) -> tuple[ChunkReply, BufferList]:
-    chunks, model_chunks, base_chunks = [], model.read_chunk_set(indices), base.read_chunk_set(indices) if base else {}
-    for index in indices:
-        data: Buffer = model_chunks[index]
-        if base is not None:
-            data = encode_delta(model.content.layout, index, data, base_chunks[index])
-        chunks.append(EncodedChunk(data, get_digest(model.manifest, index), "lossless" if base else ""))
-    return pack_chunks(chunks)
+    buffers = model.read_chunk_set(indices)
+    if base is not None:
+        layout = model.content.layout
+        pairs = base.read_chunk_set(indices).items()
+        buffers = run_batch(
+            {index: create_encoding_steps(layout, index, buffers[index], data) for index, data in pairs}
+        )
+    encoding = "lossless" if base else ""
+    return pack_chunks([EncodedChunk(buffers[index], get_digest(model.manifest, index), encoding) for index in indices])

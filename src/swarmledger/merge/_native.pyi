@@ -1,16 +1,21 @@
+from typing import Any
+
 from swarmledger.merge.native import KernelInputs
 from swarmledger.merge.quantization import Quantization
 from swarmledger.merge.schema import Buffer
+from swarmledger.merge.steps import KernelCall
 
-def encode_delta(data: Buffer, base: Buffer, element_type: int, /) -> tuple[bytes, float]: ...
-def decode_delta(encoded: Buffer, base: Buffer, element_type: int, /) -> bytes | None: ...
+def run_calls(calls: tuple[KernelCall, ...], /) -> list[Any]:
+    """Return the result of each call. The kernels are:
+
+    encode_delta(data, base, element_type) -> (encoded or b"", squared_distance)
+    decode_delta(encoded, base, element_type) -> chunk or None
+    quantize_update and apply_codes, as in quantization.py
+    """
+
 def sum_deltas(inputs: KernelInputs, base: Buffer, element_type: int, /) -> bytes | None: ...
-def quantize_update(
-    quantization: Quantization, data: Buffer, base: Buffer, limit: float, seed: int, /
-) -> tuple[bytes, float]: ...
 def quantize_differences(quantization: Quantization, differences: Buffer, base: Buffer, seed: int, /) -> bytes: ...
 def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /) -> bytes | None: ...
-def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact: Buffer, /) -> bytes | None: ...
 def measure_run(data: Buffer, base: Buffer, element_type: int, /) -> float: ...
 def encode_run(
     codes: memoryview, data: Buffer, base: Buffer, element_type: int, factor: float, signs: Buffer, limit: int, /

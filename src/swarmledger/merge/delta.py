@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from swarmledger.merge import native
 from swarmledger.merge.layout import ChunkLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.steps import Steps, run_steps
 
 # Element width, exponent shift and exponent mask. 64-bit values are coded as pairs of 32-bit integers.
 _FLOAT_FORMATS = {"F32": (4, 23, 0xFF), "BF16": (2, 7, 0xFF), "F16": (2, 10, 0x1F)}
@@ -21,20 +22,30 @@ _BLOCK_SIZE, _OFFSET_BYTES, _PADDING_BYTES, _MAX_CLASS, _SPARSE = 256, 4, 8, 33,
 
 
 def encode_delta(layout: ChunkLayout, index: int, data: Buffer, base: Buffer) -> Buffer:
-    dtype = _choose_dtype(layout, index, base)
-    layout.check_chunk_size(index, data)
-    if not native.IS_AVAILABLE:
-        return data
-    return native.kernels.encode_delta(data, base, native.KERNEL_TYPES.index(dtype))[0] or data
+    return run_steps(create_encoding_steps(layout, index, data, base))
 
 
 def decode_delta(layout: ChunkLayout, index: int, encoded: Buffer, base: Buffer) -> Buffer:
     """Return the chunk. There is no checksum: the caller verifies the result against the manifest."""
+    return run_steps(create_decoding_steps(layout, index, encoded, base))
+
+
+def create_encoding_steps(layout: ChunkLayout, index: int, data: Buffer, base: Buffer) -> Steps[Buffer]:
+    dtype = _choose_dtype(layout, index, base)
+    layout.check_chunk_size(index, data)
+    if not native.IS_AVAILABLE:
+        return data
+    encoded, _ = yield "encode_delta", (data, base, native.KERNEL_TYPES.index(dtype))
+    return encoded or data
+
+
+def create_decoding_steps(layout: ChunkLayout, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
     dtype = _choose_dtype(layout, index, base)
     if len(encoded) == len(base):
         return encoded
+    data: bytes | None
     if native.IS_AVAILABLE:
-        data = native.kernels.decode_delta(encoded, base, native.KERNEL_TYPES.index(dtype))
+        data = yield "decode_delta", (encoded, base, native.KERNEL_TYPES.index(dtype))
     else:
         data = _decode_with_numpy(encoded, base, dtype)
     if data is None:

@@ -19,7 +19,8 @@ from swarmledger.masking.earlier_sums import (
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_quorum
-from swarmledger.round.submit import Submission, ThreadedBody, hash_body
+from swarmledger.round.blocks import BlockSource
+from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.models import CorruptModelError
@@ -33,7 +34,7 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     started_at = peer.now
     max_byte_count = HEADER_PREFIX_BYTES + MAX_HEADER_BYTES + peer.layout.data_size
     _check_size(request.content_length or 0, max_byte_count)
-    if not isinstance(body, ThreadedBody):
+    if not isinstance(body, BlockSource):
         body = _limit_body(body, max_byte_count)
     if merged_hash := await _find_merged_repeat(peer, request, body):
         return merged_hash

@@ -104,7 +104,7 @@ class PlainAggregation:
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         services = self._services
         return Submission(
-            member_name, sample_count, scratch, self._codec.encode_update, services.store, services.context.runtime
+            member_name, sample_count, scratch, self._codec.encode_chunks, services.store, services.context.runtime
         )
 
     def get_object_id(self, update_id: bytes) -> bytes:

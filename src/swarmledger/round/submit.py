@@ -5,13 +5,12 @@ an update is signed only after its last chunk has passed validation. Each chunk 
 limits a merge before the seal (`planning/prediction.py`).
 """
 
-import abc
 import dataclasses
 import functools
 import hashlib
-import itertools
 import math
-from collections.abc import AsyncIterator, Callable
+import threading
+from collections.abc import AsyncIterator, Callable, Mapping
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
@@ -21,7 +20,7 @@ from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
-from swarmledger.runtime.pipeline import OrderedConsumer, run_pipeline
+from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
 from swarmledger.storage.scratch import Scratch
@@ -30,23 +29,8 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 # The batches in flight are then a small part of a small model.
 _MIN_BATCH_COUNT = 32
 
-EncodeChunk = Callable[[int, Buffer, Buffer, int, str], tuple[Buffer, float]]
-"""Has the arguments and the result of `Codec.encode_update`."""
-SplitBatch = Callable[[list[Buffer]], dict[int, Buffer]]
-EncodeChunks = Callable[[dict[int, Buffer]], None]
-
-
-class ThreadedBody(AsyncIterator[Buffer]):
-    """An update of a known length whose blocks threads can obtain by themselves, without the event loop."""
-
-    @abc.abstractmethod
-    async def process_blocks(
-        self, first_data: bytes, split_batch: SplitBatch, encode_chunks: EncodeChunks, on_progress: Callable[[], None]
-    ) -> None:
-        """Pass `first_data` and the remaining blocks to `split_batch` in order, and each result to `encode_chunks`.
-
-        `on_progress` runs on the event loop after each of them. However this ends, no call is running afterwards.
-        """
+EncodeChunks = Callable[[Mapping[int, Buffer], Mapping[int, Buffer], int, str], Mapping[int, tuple[Buffer, float]]]
+"""Has the arguments and the result of `Codec.encode_chunks`."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,14 +48,14 @@ class UpdateRequest:
 
 
 class Submission:
-    """One update, from HTTP or shared memory. Only its SHA-256 and its splitting into chunks are ordered."""
+    """One update, from HTTP or shared memory."""
 
     def __init__(
         self,
         member_name: str,
         sample_count: int,
         scratch: Scratch,
-        encode: EncodeChunk,
+        encode: EncodeChunks,
         store: ModelStore,
         runtime: Runtime,
     ) -> None:
@@ -88,6 +72,9 @@ class Submission:
         self._digests: dict[int, bytes] = {}
         self._squared_distances: list[float] = []
         self._squared_matrix_distances: list[float] = []
+        self._squared_matrix_distance = 0.0
+        """The running sum of that list, whose rounding depends on the order of the threads."""
+        self._distance_lock = threading.Lock()
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         """Return the unsigned header. Raises SchemaError as soon as the stream is found invalid."""
@@ -95,48 +82,31 @@ class Submission:
         header, remainder = await _read_header(body)
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
-        split_batch = functools.partial(self._split_batch, ChunkSplitter(layout, runs))
+        source = body if isinstance(body, BlockSource) else StreamSource(body, choose_batch_bytes(layout), runtime)
         encode_chunks = functools.partial(self._encode_chunks, base=base)
-        if isinstance(body, ThreadedBody):
-            with self._store.invalidate_on_corruption():
-                await body.process_blocks(remainder, split_batch, encode_chunks, self.chunks.changed.notify)
-        else:
-            await self._process_stream(
-                _read_batches(remainder, body, choose_batch_bytes(layout)), split_batch, encode_chunks
-            )
+        pipeline = BlockPipeline(source, remainder, self._body_hash, ChunkSplitter(layout, runs), encode_chunks)
+        with self._store.invalidate_on_corruption():
+            await pipeline.process_blocks(self.chunks.changed.notify)
         return self._create_header(request)
 
-    async def _process_stream(
-        self, batches: AsyncIterator[list[Buffer]], split_batch: SplitBatch, encode_chunks: EncodeChunks
-    ) -> None:
-        splitter = OrderedConsumer(split_batch)
-
-        async def process_batch(batch: list[Buffer]) -> None:
-            split_next_batch = splitter.create_job(batch)
-            await self._store.run_with_models(sum(map(len, batch)), lambda: encode_chunks(split_next_batch()))
-            self.chunks.changed.notify()
-
-        async for _ in run_pipeline(process_batch(batch) async for batch in batches):
-            pass
-
-    def _split_batch(self, splitter: ChunkSplitter, batch: list[Buffer]) -> dict[int, Buffer]:
-        """The ordered part of a job. A separate job for the SHA-256 would cost more in thread handovers."""
-        _hash_batch(self._body_hash.update, batch)
-        return dict(itertools.chain.from_iterable(map(splitter.feed, batch)))
-
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
-        """Several threads call this at once. The sums of the distances are exact, so their order has no effect."""
+        """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
+        bases = base.read_chunk_set(chunks)
         encodings = {}
-        for index, base_chunk in base.read_chunk_set(chunks).items():
-            encodings[index], squared_distance = self._encode(
-                index, chunks[index], base_chunk, self.sample_count, self._member_name
-            )
+        matrix_distances = []
+        for index, (data, squared_distance) in self._encode(
+            chunks, bases, self.sample_count, self._member_name
+        ).items():
+            encodings[index] = data
             self._squared_distances.append(squared_distance)
-            self._squared_matrix_distances.append(
-                subtract_vector_distance(self._layout, index, chunks[index], base_chunk, squared_distance)
+            matrix_distances.append(
+                subtract_vector_distance(self._layout, index, chunks[index], bases[index], squared_distance)
             )
+        with self._distance_lock:
+            self._squared_matrix_distances += matrix_distances
+            self._squared_matrix_distance += sum(matrix_distances)
         digests = dict(zip(encodings, hash_chunks([*encodings.values()]), strict=True))
-        distance = math.sqrt(sum(self._squared_matrix_distances))
+        distance = math.sqrt(self._squared_matrix_distance)
         self.chunks.store_chunks(
             {index: EncodedChunk(data, digests[index], matrix_distance=distance) for index, data in encodings.items()}
         )
@@ -168,8 +138,8 @@ class Submission:
 async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
     """Return the SHA-256 of a request body, which is computed in worker threads."""
     body_hash = hashlib.sha256()
-    async for batch in _read_batches(b"", body, tuning.WORK_BATCH_BYTES):
-        await runtime.run_blocking(functools.partial(_hash_batch, body_hash.update, batch))
+    async for block in read_blocks(body, tuning.WORK_BATCH_BYTES):
+        await runtime.run_blocking(functools.partial(hash_block, body_hash, block))
     return body_hash.digest()
 
 
@@ -177,11 +147,6 @@ def choose_batch_bytes(layout: ModelLayout) -> int:
     """Return the size of one job's input, in whole chunks."""
     byte_count = min(layout.data_size // _MIN_BATCH_COUNT, tuning.WORK_BATCH_BYTES)
     return max(1, byte_count // layout.chunk_size) * layout.chunk_size
-
-
-def _hash_batch(update_hash: Callable[[Buffer], None], batch: list[Buffer]) -> None:
-    for data in batch:
-        update_hash(data)
 
 
 async def _read_header(body: AsyncIterator[Buffer]) -> tuple[bytes, bytes]:
@@ -194,17 +159,3 @@ async def _read_header(body: AsyncIterator[Buffer]) -> tuple[bytes, bytes]:
             if len(received) >= end:
                 return bytes(received[:end]), bytes(received[end:])
     raise SchemaError(f"the file is truncated: it ends after {len(received)} bytes, inside the safetensors header")
-
-
-async def _read_batches(
-    first_data: bytes, body: AsyncIterator[Buffer], batch_bytes: int
-) -> AsyncIterator[list[Buffer]]:
-    batch: list[Buffer] = [first_data]
-    byte_count = len(first_data)
-    async for data in body:
-        batch.append(data)
-        byte_count += len(data)
-        if byte_count >= batch_bytes:
-            yield batch
-            batch, byte_count = [], 0
-    yield batch

@@ -6,6 +6,7 @@ dozens of links, so a thread with only one job would mostly wait. See journal/ro
 
 import asyncio
 import collections
+import queue
 import threading
 from collections.abc import AsyncGenerator, AsyncIterable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
@@ -17,8 +18,10 @@ ResultT = TypeVar("ResultT")
 MAX_JOB_COUNT = 6
 
 
-async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> AsyncGenerator[ResultT, None]:
-    """Yield the results in the order of `jobs`. However this ends, it waits for the jobs that have started."""
+async def run_pipeline(
+    jobs: AsyncIterable[Coroutine[Any, Any, ResultT]], interrupt_jobs: Callable[[], None] = lambda: None
+) -> AsyncGenerator[ResultT, None]:
+    """Yield the results in the order of `jobs`. If this ends early, it interrupts the running jobs and awaits them."""
     tasks = collections.deque[asyncio.Task[ResultT]]()
     try:
         async for job in jobs:
@@ -29,21 +32,31 @@ async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> Asy
         for task in tasks:
             yield await asyncio.shield(task)
     finally:
+        if not all(task.done() for task in tasks):
+            interrupt_jobs()
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-class OrderedConsumer(Generic[ItemT, ResultT]):
-    """Passes items to `consume` one at a time and in order, even if their jobs overtake each other."""
+class OrderedConsumer(Generic[ItemT]):
+    """Passes items to `consume` one at a time and in order, in the threads that add them.
 
-    def __init__(self, consume: Callable[[ItemT], ResultT]) -> None:
+    One thread consumes until no item is left, so `consume` never waits for another thread to wake up.
+    """
+
+    def __init__(self, consume: Callable[[ItemT], None], max_item_count: int) -> None:
         self._consume = consume
-        self._items = collections.deque[ItemT]()
+        self._items = queue.Queue[ItemT](max_item_count)
         self._lock = threading.Lock()
 
-    def create_job(self, item: ItemT) -> Callable[[], ResultT]:
-        self._items.append(item)
-        return self._consume_next
+    def add_item(self, item: ItemT) -> None:
+        """Wait while `max_item_count` items are queued. The caller must call `consume_items` afterwards."""
+        self._items.put(item)
 
-    def _consume_next(self) -> ResultT:
-        with self._lock:
-            return self._consume(self._items.popleft())
+    def consume_items(self) -> None:
+        """Return at once if another thread is consuming, because that thread takes all queued items."""
+        while not self._items.empty() and self._lock.acquire(blocking=False):
+            try:
+                while not self._items.empty():
+                    self._consume(self._items.get())
+            finally:
+                self._lock.release()

@@ -1,6 +1,5 @@
 """Decodes and verifies the chunks of a model. It has no event loop state, so worker threads may run it concurrently."""
 
-import contextlib
 import functools
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -9,6 +8,7 @@ from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import get_digest, hash_chunks
 from swarmledger.merge.schema import Buffer, SchemaError
+from swarmledger.merge.steps import run_batch
 from swarmledger.storage.models import StoredModel
 from swarmledger.transfer.chunks import EncodedChunk
 from swarmledger.transport.rpc import RpcError
@@ -40,10 +40,15 @@ class ChunkDecoder:
         chunks = dict(zip(batch.indices, batch.chunks, strict=True))
         buffers = {index: chunk.data for index, chunk in chunks.items()}
         if batch.base is not None and (indices := [index for index, chunk in chunks.items() if chunk.encoding]):
-            for index, base_data in zip(indices, batch.base.content.read_chunk_list(indices).buffers, strict=True):
-                codec = self._get_codec(chunks[index].encoding)
-                with contextlib.suppress(SchemaError):
-                    buffers[index] = codec.decode_merged(index, buffers[index], base_data)
+            bases = batch.base.content.read_chunk_list(indices).buffers
+            steps = {
+                index: self._get_codec(chunks[index].encoding).create_decoding_steps(index, buffers[index], base_data)
+                for index, base_data in zip(indices, bases, strict=True)
+            }
+            try:
+                buffers |= run_batch(steps)
+            except SchemaError as error:
+                raise RpcError(f"cannot decode the chunks {indices} of a model: {error}") from error
         decoded: DecodedChunks = {}
         for (index, data), actual_digest in zip(buffers.items(), hash_chunks([*buffers.values()]), strict=True):
             digest = get_digest(manifest, index) if manifest else chunks[index].digest

@@ -1,32 +1,54 @@
 """The interface between the data path and a round's update encoding and merge rule."""
 
-from collections.abc import Sequence
-from typing import Protocol
+import abc
+from collections.abc import Mapping, Sequence
 
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.schema import Buffer
+from swarmledger.merge.steps import Steps, run_batch, run_steps
 
 
-class Codec(Protocol):
-    """Immutable and thread-safe. `base` is always chunk `index` of the previous model.
+class Codec(abc.ABC):
+    """Immutable and thread-safe. `base` is always chunk `index` of the previous model, and `bases` has such chunks.
 
     An update is encoded once at its site, travels and is stored encoded, and is decoded only inside `sum_inputs`.
     A result may share memory with an argument. Every method raises SchemaError for malformed input.
     """
 
-    def encode_update(
-        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
-    ) -> tuple[Buffer, float]:
-        """Validate `chunk`. Return its encoding and its share of the update's squared distance from the base."""
-
-    def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
-        """Return one group's partial sum. `inputs` is non-empty, in entry order, and holds encoded chunks."""
-
-    def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
-        """Return the encoded merged chunk, given the partial sums of all non-empty groups in group order."""
+    def encode_chunks(
+        self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer], sample_count: int, member_name: str
+    ) -> dict[int, tuple[Buffer, float]]:
+        """Validate chunks of an update. Return each one's encoding and its share of the update's squared distance."""
+        create_steps = self.create_encoding_steps
+        return run_batch(
+            {
+                index: create_steps(index, data, bases[index], sample_count, member_name)
+                for index, data in chunks.items()
+            }
+        )
 
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         """Return the model's chunk. There is no checksum: the caller verifies the result against the manifest."""
+        return run_steps(self.create_decoding_steps(index, encoded, base))
 
+    @abc.abstractmethod
+    def create_encoding_steps(
+        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
+    ) -> Steps[tuple[Buffer, float]]:
+        """Return the steps of `encode_chunks` for one chunk."""
+
+    @abc.abstractmethod
+    def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
+        """Return the steps of `decode_merged`."""
+
+    @abc.abstractmethod
+    def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
+        """Return one group's partial sum. `inputs` is non-empty, in entry order, and holds encoded chunks."""
+
+    @abc.abstractmethod
+    def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
+        """Return the encoded merged chunk, given the partial sums of all non-empty groups in group order."""
+
+    @abc.abstractmethod
     def estimate_encoded_fraction(self) -> float:
         """Return the expected encoded size / raw size of an update, for use before any has been measured."""

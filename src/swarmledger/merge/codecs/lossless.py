@@ -6,7 +6,8 @@ the same bytes.
 
 from collections.abc import Sequence
 
-from swarmledger.merge import native
+from swarmledger.merge import delta, native
+from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.delta import decode_delta, encode_delta
 from swarmledger.merge.layout import ChunkLayout, ModelLayout
@@ -14,6 +15,7 @@ from swarmledger.merge.rules import MergeInput, MergeRule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.steps import Steps
 from swarmledger.merge.validation import check_encoded_update
 
 
@@ -24,13 +26,13 @@ class ExactArithmetic:
         self._layout = layout
         self._rule = rule
 
-    def encode_chunk(self, index: int, chunk: Buffer, base: Buffer) -> tuple[Buffer, float]:
+    def encode_chunk(self, index: int, chunk: Buffer, base: Buffer) -> Steps[tuple[Buffer, float]]:
         """Return the encoding and the squared distance. The distance is not finite if a value is not."""
         if (element_type := self._find_kernel_type(index, base)) is None:
             squared_distance = compute_squared_distance(self._layout, index, chunk, base)
-            return encode_delta(self._layout, index, chunk, base), squared_distance
+            return (yield from delta.create_encoding_steps(self._layout, index, chunk, base)), squared_distance
         self._layout.check_chunk_size(index, chunk)
-        encoded, squared_distance = native.kernels.encode_delta(chunk, base, element_type)
+        encoded, squared_distance = yield "encode_delta", (chunk, base, element_type)
         return encoded or chunk, squared_distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
@@ -47,8 +49,8 @@ class ExactArithmetic:
         merged = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
         return encode_delta(self._layout, index, merged, base)
 
-    def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
-        return decode_delta(self._layout, index, encoded, base)
+    def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
+        return delta.create_decoding_steps(self._layout, index, encoded, base)
 
     def _find_kernel_type(self, index: int, base: Buffer) -> int | None:
         """Return the element type if the native module can process the chunk as one float array."""
@@ -59,15 +61,15 @@ class ExactArithmetic:
         return None
 
 
-class LosslessCodec(ExactArithmetic):
+class LosslessCodec(ExactArithmetic, Codec):
     """Updates and merged chunks have the format of `encode_delta`."""
 
     _layout: ModelLayout
 
-    def encode_update(
+    def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
-    ) -> tuple[Buffer, float]:
-        encoded, squared_distance = self.encode_chunk(index, chunk, base)
+    ) -> Steps[tuple[Buffer, float]]:
+        encoded, squared_distance = yield from self.encode_chunk(index, chunk, base)
         return encoded, check_encoded_update(self._layout, index, chunk, sample_count, squared_distance)
 
     def estimate_encoded_fraction(self) -> float:

@@ -12,21 +12,22 @@ import functools
 import hashlib
 from array import array
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmledger.merge import native, quantization
+from swarmledger.merge import delta, native, quantization
+from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
-from swarmledger.merge.delta import decode_delta, encode_delta
 from swarmledger.merge.layout import ChunkLayout, ModelLayout, Segment
 from swarmledger.merge.quantization import CODE_BITS, Quantization, is_quantized
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.steps import KernelName, Steps, run_steps
 from swarmledger.merge.validation import check_encoded_update, compute_magnitude_limit
 
 _LENGTH_BYTES = 4
@@ -83,7 +84,7 @@ def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, bas
     return compute_squared_distance(layout, index, matrices, base)
 
 
-class QuantizedCodec:
+class QuantizedCodec(Codec):
     """Encoded bytes may depend on the native module. Decoded values never do."""
 
     def __init__(self, layout: ModelLayout, rule: MeanRule, compression: str, seed: bytes) -> None:
@@ -95,21 +96,21 @@ class QuantizedCodec:
         self._exact_codec = ExactArithmetic(self._exact_layout, rule)
         self._kernels = native.kernels if native.IS_AVAILABLE else quantization
 
-    def encode_update(
+    def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
-    ) -> tuple[Buffer, float]:
+    ) -> Steps[tuple[Buffer, float]]:
         runs, exact_base = self._split_chunk(index, base)
         exact, codes, exact_distance, quantized_distance = self._split_chunk(index, chunk)[1], b"", 0.0, 0.0
         if exact_base:
-            exact, exact_distance = self._exact_codec.encode_chunk(index, exact, exact_base)
+            exact, exact_distance = yield from self._exact_codec.encode_chunk(index, exact, exact_base)
         seed = self._derive_seed(member_name)
         if runs:
             limit = compute_magnitude_limit(sample_count)
-            codes, quantized_distance = self._kernels.quantize_update(runs, chunk, base, limit, seed)
+            codes, quantized_distance = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
         encoded = _join_parts(exact, codes)
         if self._exact_layout.parts[index].has_16_bit_runs:
-            encoded = min(encoded, self._encode_as_delta(index, chunk, base, seed), key=len)
+            encoded = min(encoded, (yield from self._encode_as_delta(index, chunk, base, seed)), key=len)
         return encoded, distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
@@ -119,9 +120,9 @@ class QuantizedCodec:
             if not (runs and _is_delta(data)):
                 exact, codes = self._split_result(index, data)
             else:
-                chunk, seed = self._decode_as_delta(index, data, base)
+                chunk, seed = run_steps(self._decode_as_delta(index, data, base))
                 exact, limit = self._split_chunk(index, chunk)[1], compute_magnitude_limit(sample_count)
-                codes = self._kernels.quantize_update(runs, chunk, base, limit, seed)[0]
+                codes = run_steps(_call_kernel("quantize_update", runs, chunk, base, limit, seed))[0]
             exact_inputs.append(MergeInput(exact, sample_count, distance))
             quantized_inputs.append((codes, sample_count, self._rule.compute_scale(distance)))
         sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base) if runs else b""
@@ -151,17 +152,17 @@ class QuantizedCodec:
         """Return the encoded merged chunk, given its exact part and the mean differences of its quantized runs."""
         runs, exact_base = self._split_chunk(index, base)
         if exact_base:
-            exact = encode_delta(self._exact_layout, index, exact, exact_base)
+            exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
         return self._join_merged(index, exact, runs, differences, base) if runs else _join_parts(exact, b"")
 
-    def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
+    def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         runs, exact_base = self._split_chunk(index, base)
         if runs and _is_delta(encoded):
-            return self._decode_as_delta(index, encoded, base)[0]
+            return (yield from self._decode_as_delta(index, encoded, base))[0]
         exact, codes = self._split_result(index, encoded)
         if exact_base:
-            exact = self._exact_codec.decode_merged(index, exact, exact_base)
-        chunk = self._kernels.apply_codes(runs, codes, base, exact) if runs else exact
+            exact = yield from self._exact_codec.create_decoding_steps(index, exact, exact_base)
+        chunk: Buffer | None = (yield from _call_kernel("apply_codes", runs, codes, base, exact)) if runs else exact
         if chunk is None:
             raise SchemaError(f"the merged codes of chunk {index} are malformed")
         return chunk
@@ -176,16 +177,18 @@ class QuantizedCodec:
         encoded = _join_parts(exact, codes)
         if self._exact_layout.parts[index].has_16_bit_runs:
             chunk = self.decode_merged(index, encoded, base)
-            encoded = min(encoded, self._encode_as_delta(index, chunk, base, 0), key=len)
+            encoded = min(encoded, run_steps(self._encode_as_delta(index, chunk, base, 0)), key=len)
         return encoded
 
-    def _encode_as_delta(self, index: int, chunk: Buffer, base: Buffer, seed: int) -> bytes:
-        return _DELTA_MARKER + seed.to_bytes(_SEED_BYTES, "little") + encode_delta(self._layout, index, chunk, base)
+    def _encode_as_delta(self, index: int, chunk: Buffer, base: Buffer, seed: int) -> Steps[bytes]:
+        encoded = yield from delta.create_encoding_steps(self._layout, index, chunk, base)
+        return _DELTA_MARKER + seed.to_bytes(_SEED_BYTES, "little") + encoded
 
-    def _decode_as_delta(self, index: int, encoded: Buffer, base: Buffer) -> tuple[Buffer, int]:
+    def _decode_as_delta(self, index: int, encoded: Buffer, base: Buffer) -> Steps[tuple[Buffer, int]]:
         """Return the chunk and the seed."""
         view = memoryview(encoded)[len(_DELTA_MARKER) :]
-        return decode_delta(self._layout, index, view[_SEED_BYTES:], base), int.from_bytes(view[:_SEED_BYTES], "little")
+        chunk = yield from delta.create_decoding_steps(self._layout, index, view[_SEED_BYTES:], base)
+        return chunk, int.from_bytes(view[:_SEED_BYTES], "little")
 
     def _split_chunk(self, index: int, chunk: Buffer) -> tuple[Quantization | None, Buffer]:
         """Return the chunk's quantized runs, if it has any, and its exact part."""
@@ -200,6 +203,11 @@ class QuantizedCodec:
         if end > len(view) or bool(exact) != bool(parts.exact_slices) or bool(quantized) != bool(parts.runs):
             raise SchemaError(f"the encoding of chunk {index}, of {len(view)} bytes, is malformed")
         return exact, quantized
+
+
+def _call_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
+    """Without the native module, call the NumPy function of the same name."""
+    return (yield name, arguments) if native.IS_AVAILABLE else getattr(quantization, name)(*arguments)
 
 
 def _derive_seed(round_seed: bytes, member_name: str) -> int:

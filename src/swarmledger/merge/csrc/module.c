@@ -1,4 +1,4 @@
-/* The Python module `_native`: it checks sizes, allocates the result and runs one kernel without the GIL.
+/* The Python module `_native`: it checks sizes, allocates the result and runs the kernels without the GIL.
  *
  * A decoder returns None for malformed input. ValueError means that the caller passed inconsistent arguments.
  */
@@ -67,33 +67,6 @@ static int is_array_valid(const Py_buffer *base, int type) {
     return type >= 0 && type < TYPE_COUNT && base->len && base->len % get_width(type) == 0;
 }
 
-static PyObject *call_encode_delta(PyObject *module, PyObject *arguments) {
-    Py_buffer data, base;
-    int type;
-    size_t size = 0;
-    double squared_distance = 0;
-    if (!PyArg_ParseTuple(arguments, "y*y*i", &data, &base, &type)) return NULL;
-    int is_valid = is_array_valid(&base, type) && data.len == base.len;
-    PyObject *result = allocate_result(is_valid, get_delta_capacity(base.len));
-    Py_BEGIN_ALLOW_THREADS
-    if (result) size = encode_delta(get_output(result), data.buf, get_bytes(&base), type, &squared_distance);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&data), PyBuffer_Release(&base);
-    return finish_encoding(result, size, squared_distance);
-}
-
-static PyObject *call_decode_delta(PyObject *module, PyObject *arguments) {
-    Py_buffer encoded, base;
-    int type, is_valid = 0;
-    if (!PyArg_ParseTuple(arguments, "y*y*i", &encoded, &base, &type)) return NULL;
-    PyObject *result = allocate_result(is_array_valid(&base, type), base.len);
-    Py_BEGIN_ALLOW_THREADS
-    if (result) is_valid = decode_delta(get_output(result), get_bytes(&encoded), get_bytes(&base), type);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&encoded), PyBuffer_Release(&base);
-    return finish_decoding(result, is_valid);
-}
-
 static PyObject *call_sum_deltas(PyObject *module, PyObject *arguments) {
     PyObject *tuple, *result = NULL;
     Py_buffer base;
@@ -134,45 +107,24 @@ static int parse_runs(PyObject *tuple, RunTable *table) {
     return is_valid;
 }
 
-static PyObject *run_quantize(
-    RunTable table, int is_valid, const void *data, int is_difference, const void *base, double limit, uint64_t seed
-) {
-    size_t size = get_quantized_capacity(table.quantization);
-    double squared_distance = 0;
-    PyObject *result = allocate_result(is_valid, size);
-    Py_BEGIN_ALLOW_THREADS
-    if (result)
-        size = quantize(
-            get_output(result), table.quantization, data, is_difference, base, limit, seed, &squared_distance
-        );
-    Py_END_ALLOW_THREADS
-    return finish_encoding(result, size, squared_distance);
-}
-
-static PyObject *call_quantize_update(PyObject *module, PyObject *arguments) {
-    RunTable table;
-    Py_buffer data, base;
-    double limit;
-    unsigned long long seed;
-    if (!PyArg_ParseTuple(arguments, "O&y*y*dK", parse_runs, &table, &data, &base, &limit, &seed)) return NULL;
-    int is_valid = data.len == base.len && table.end_offset <= (size_t)base.len;
-    PyObject *result = run_quantize(table, is_valid, data.buf, 0, base.buf, limit, seed);
-    PyBuffer_Release(&data), PyBuffer_Release(&base);
-    return result;
-}
-
 static PyObject *call_quantize_differences(PyObject *module, PyObject *arguments) {
     RunTable table;
     Py_buffer differences, base;
     unsigned long long seed;
+    size_t size = 0;
+    double squared_distance = 0;
     if (!PyArg_ParseTuple(arguments, "O&y*y*K", parse_runs, &table, &differences, &base, &seed)) return NULL;
     int is_valid = (size_t)differences.len == table.element_count * sizeof(double) &&
                    table.end_offset <= (size_t)base.len;
-    PyObject *pair = run_quantize(table, is_valid, differences.buf, 1, base.buf, 0, seed);
-    PyObject *result = pair ? Py_NewRef(PyTuple_GET_ITEM(pair, 0)) : NULL;
-    Py_XDECREF(pair);
+    PyObject *result = allocate_result(is_valid, get_quantized_capacity(table.quantization));
+    Py_BEGIN_ALLOW_THREADS
+    if (result)
+        size = quantize(
+            get_output(result), table.quantization, differences.buf, 1, base.buf, 0, seed, &squared_distance
+        );
+    Py_END_ALLOW_THREADS
     PyBuffer_Release(&differences), PyBuffer_Release(&base);
-    return result;
+    return result && _PyBytes_Resize(&result, (Py_ssize_t)size) == 0 ? result : NULL;
 }
 
 static PyObject *call_sum_codes(PyObject *module, PyObject *arguments) {
@@ -203,21 +155,109 @@ static void fill_gaps(uint8_t *output, size_t size, Quantization quantization, c
     memcpy(output + offset, exact, size - offset);
 }
 
-static PyObject *call_apply_codes(PyObject *module, PyObject *arguments) {
+/* The kernels that every byte of a model passes through. `run_calls` runs many of them at once. */
+typedef enum { ENCODE_DELTA, DECODE_DELTA, QUANTIZE_UPDATE, APPLY_CODES, KERNEL_COUNT } Kernel;
+static const char *const KERNEL_NAMES[] = {"encode_delta", "decode_delta", "quantize_update", "apply_codes"};
+
+/* `input` is an encoder's chunk or a decoder's encoding. A kernel sets the last three fields. */
+typedef struct {
+    Kernel kernel;
+    Py_buffer input, base, exact;
     RunTable table;
-    Py_buffer encoded, base, exact;
-    int is_valid = 0;
-    if (!PyArg_ParseTuple(arguments, "O&y*y*y*", parse_runs, &table, &encoded, &base, &exact)) return NULL;
-    size_t size = (size_t)base.len;
-    PyObject *result = allocate_result(table.end_offset <= size && table.byte_count + exact.len == size, size);
-    Py_BEGIN_ALLOW_THREADS
-    if (result) {
-        fill_gaps(get_output(result), size, table.quantization, exact.buf);
-        is_valid = apply_codes(get_output(result), table.quantization, get_bytes(&encoded), base.buf);
+    int type;
+    double limit;
+    unsigned long long seed;
+    PyObject *output;
+    size_t size;
+    double squared_distance;
+    int is_valid;
+} Call;
+
+/* Parses a (kernel name, arguments) pair. Returns the allocated output, or NULL after an error. */
+static PyObject *prepare_call(Call *call, PyObject *pair) {
+    const char *name;
+    PyObject *arguments;
+    Py_buffer *input = &call->input, *base = &call->base;
+    RunTable *table = &call->table;
+    if (!PyArg_ParseTuple(pair, "sO!", &name, &PyTuple_Type, &arguments)) return NULL;
+    while (call->kernel < KERNEL_COUNT && strcmp(name, KERNEL_NAMES[call->kernel])) call->kernel++;
+    switch (call->kernel) {
+    case ENCODE_DELTA:
+        if (!PyArg_ParseTuple(arguments, "y*y*i", input, base, &call->type)) return NULL;
+        return allocate_result(
+            is_array_valid(base, call->type) && input->len == base->len, get_delta_capacity(base->len)
+        );
+    case DECODE_DELTA:
+        if (!PyArg_ParseTuple(arguments, "y*y*i", input, base, &call->type)) return NULL;
+        return allocate_result(is_array_valid(base, call->type), base->len);
+    case QUANTIZE_UPDATE:
+        if (!PyArg_ParseTuple(arguments, "O&y*y*dK", parse_runs, table, input, base, &call->limit, &call->seed))
+            return NULL;
+        return allocate_result(
+            input->len == base->len && table->end_offset <= (size_t)base->len,
+            get_quantized_capacity(table->quantization)
+        );
+    case APPLY_CODES:
+        if (!PyArg_ParseTuple(arguments, "O&y*y*y*", parse_runs, table, input, base, &call->exact)) return NULL;
+        size_t size = (size_t)base->len;
+        return allocate_result(table->end_offset <= size && table->byte_count + call->exact.len == size, size);
+    default:
+        return PyErr_Format(PyExc_ValueError, "there is no kernel named %s", name);
     }
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&encoded), PyBuffer_Release(&base), PyBuffer_Release(&exact);
-    return finish_decoding(result, is_valid);
+}
+
+static void run_call(Call *call) {
+    uint8_t *output = get_output(call->output);
+    Bytes input = get_bytes(&call->input), base = get_bytes(&call->base);
+    Quantization quantization = call->table.quantization;
+    if (call->kernel == ENCODE_DELTA) {
+        call->size = encode_delta(output, input.data, base, call->type, &call->squared_distance);
+    } else if (call->kernel == DECODE_DELTA) {
+        call->is_valid = decode_delta(output, input, base, call->type);
+    } else if (call->kernel == QUANTIZE_UPDATE) {
+        call->size =
+            quantize(output, quantization, input.data, 0, base.data, call->limit, call->seed, &call->squared_distance);
+    } else {
+        fill_gaps(output, base.size, quantization, call->exact.buf);
+        call->is_valid = apply_codes(output, quantization, input, base.data);
+    }
+}
+
+static PyObject *take_result(Call *call) {
+    PyObject *output = call->output;
+    call->output = NULL;
+    if (call->kernel == DECODE_DELTA || call->kernel == APPLY_CODES) return finish_decoding(output, call->is_valid);
+    return finish_encoding(output, call->size, call->squared_distance);
+}
+
+/* Takes a tuple of (kernel name, arguments). Returns the list of their results. */
+static PyObject *call_run_calls(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *results = NULL;
+    if (!PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(tuple), prepared_count = 0;
+    Call *calls = PyMem_Calloc(count, sizeof(Call));
+    if (!calls) return PyErr_NoMemory();
+    for (; prepared_count < count; prepared_count++) {
+        Call *call = &calls[prepared_count];
+        if (!(call->output = prepare_call(call, PyTuple_GET_ITEM(tuple, prepared_count)))) break;
+    }
+    if (prepared_count == count) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t i = 0; i < count; i++) run_call(&calls[i]);
+        Py_END_ALLOW_THREADS
+        results = PyList_New(count);
+    }
+    for (Py_ssize_t i = 0; results && i < count; i++) {
+        PyObject *result = take_result(&calls[i]);
+        if (result) PyList_SET_ITEM(results, i, result);
+        else Py_CLEAR(results);
+    }
+    for (Call *call = calls; call < calls + count; call++) {
+        Py_XDECREF(call->output);
+        PyBuffer_Release(&call->input), PyBuffer_Release(&call->base), PyBuffer_Release(&call->exact);
+    }
+    PyMem_Free(calls);
+    return results;
 }
 
 static int is_run_valid(const Py_buffer *data, const Py_buffer *base, int type) {
@@ -319,13 +359,10 @@ static PyObject *call_accumulate_payload(PyObject *module, PyObject *arguments) 
 }
 
 static PyMethodDef methods[] = {
-    {"encode_delta", call_encode_delta, METH_VARARGS, NULL},
-    {"decode_delta", call_decode_delta, METH_VARARGS, NULL},
+    {"run_calls", call_run_calls, METH_VARARGS, NULL},
     {"sum_deltas", call_sum_deltas, METH_VARARGS, NULL},
-    {"quantize_update", call_quantize_update, METH_VARARGS, NULL},
     {"quantize_differences", call_quantize_differences, METH_VARARGS, NULL},
     {"sum_codes", call_sum_codes, METH_VARARGS, NULL},
-    {"apply_codes", call_apply_codes, METH_VARARGS, NULL},
     {"measure_run", call_measure_run, METH_VARARGS, NULL},
     {"encode_run", call_encode_run, METH_VARARGS, NULL},
     {"undo_rotation", call_undo_rotation, METH_VARARGS, NULL},

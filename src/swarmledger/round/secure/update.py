@@ -5,7 +5,7 @@ Only `MaskedChunks` is registered for serving, so no request can name the staged
 
 import contextlib
 import math
-from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -42,7 +42,7 @@ class StagedSubmission(Submission):
         store: ModelStore,
         runtime: Runtime,
     ) -> None:
-        super().__init__(member_name, sample_count, scratch, self._measure_chunk, store, runtime)
+        super().__init__(member_name, sample_count, scratch, self._measure_chunks, store, runtime)
         self.codec = ring.codec
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
         """The distance that the codes depend on. With clipping, it is None until the update is complete."""
@@ -82,9 +82,12 @@ class StagedSubmission(Submission):
         self._pair_masks.add_masks(payload, index)
         return payload
 
-    def _measure_chunk(
-        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, _: str
-    ) -> tuple[Buffer, float]:
+    def _measure_chunks(
+        self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer], sample_count: int, _: str
+    ) -> dict[int, tuple[Buffer, float]]:
+        return {index: self._measure_chunk(index, data, bases[index], sample_count) for index, data in chunks.items()}
+
+    def _measure_chunk(self, index: int, chunk: Buffer, base: Buffer, sample_count: int) -> tuple[Buffer, float]:
         measured = self.codec.measure_chunk(index, chunk, base, sample_count, self._expected_scale)
         self._measurements[index] = measured.measurement
         if measured.payload is not None:

@@ -1,0 +1,36 @@
+"""Runs the kernels of many chunks with one release of the GIL.
+
+The work on one chunk is a generator that yields each kernel call and receives its result. On a busy machine, taking the
+GIL back takes longer than a chunk's kernel. See journal/native-batches.md.
+"""
+
+from collections.abc import Generator, Mapping
+from typing import Any, Literal, TypeAlias, TypeVar
+
+from swarmledger.merge import native
+
+ResultT = TypeVar("ResultT")
+
+KernelName: TypeAlias = Literal["encode_delta", "decode_delta", "quantize_update", "apply_codes"]
+KernelCall: TypeAlias = tuple[KernelName, tuple[object, ...]]
+"""`_native.pyi` has the arguments and the result of each kernel."""
+Steps: TypeAlias = Generator[KernelCall, Any, ResultT]
+
+
+def run_batch(batch: Mapping[int, Steps[ResultT]]) -> dict[int, ResultT]:
+    """Return the result of each chunk index. Without the native module, no generator may yield."""
+    results = {}
+    kernel_results: dict[int, Any] = dict.fromkeys(batch)
+    while kernel_results:
+        calls = {}
+        for index, kernel_result in kernel_results.items():
+            try:
+                calls[index] = batch[index].send(kernel_result)
+            except StopIteration as stop:
+                results[index] = stop.value
+        kernel_results = dict(zip(calls, native.kernels.run_calls(tuple(calls.values())) if calls else (), strict=True))
+    return {index: results[index] for index in batch}
+
+
+def run_steps(steps: Steps[ResultT]) -> ResultT:
+    return run_batch({0: steps})[0]

@@ -1,0 +1,138 @@
+"""The pipeline that takes an update's bytes through worker threads, from an HTTP body or from shared memory.
+
+A job takes the next block and splits it into chunks, which is the only step under a lock. It then encodes the chunks,
+and hashes the queued blocks unless another thread is doing so. The SHA-256 is sequential, and limits the rate.
+"""
+
+import abc
+import asyncio
+import collections
+import contextlib
+import functools
+import hashlib
+import itertools
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any, TypeAlias
+
+from swarmledger.merge.reorder import ChunkSplitter
+from swarmledger.merge.schema import Buffer
+from swarmledger.runtime.pipeline import OrderedConsumer, run_pipeline
+from swarmledger.runtime.threads import Runtime
+
+Block: TypeAlias = list[Buffer]
+"""Consecutive parts of an update, which never change."""
+Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
+
+# The encoding runs this far ahead of the SHA-256, which then has work while the other threads wait for a core.
+_MAX_UNHASHED_BLOCK_COUNT = 4
+
+
+class BlockSource(abc.ABC):
+    """The bytes of an update after its header, and the threads that may wait for them."""
+
+    @abc.abstractmethod
+    def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
+        """Yield jobs that call `process_block` at least once per block. It returns False if no block was left."""
+
+    @abc.abstractmethod
+    def take_block(self) -> Block | None:
+        """Return the next block, or None after the last one. One job at a time calls this."""
+
+    @abc.abstractmethod
+    def interrupt_jobs(self) -> None:
+        """Wake a job that waits in `take_block`. Any thread may call this."""
+
+
+class StreamSource(BlockSource):
+    """A body that the event loop reads. A job starts when its block has arrived, and so never waits for the trainer."""
+
+    def __init__(self, body: AsyncIterator[Buffer], block_bytes: int, runtime: Runtime) -> None:
+        self._body = body
+        self._block_bytes = block_bytes
+        self._runtime = runtime
+        self._blocks = collections.deque[Block]()
+
+    async def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
+        async for block in read_blocks(self._body, self._block_bytes):
+            self._blocks.append(block)
+            yield self._runtime.run_compute(sum(map(len, block)), process_block)
+
+    def take_block(self) -> Block:
+        return self._blocks.popleft()
+
+    def interrupt_jobs(self) -> None:
+        """No job waits."""
+
+
+class BlockPipeline:
+    """Passes `first_data` and all blocks of `source` to `body_hash` in order, and their chunks to `encode_chunks`."""
+
+    def __init__(
+        self,
+        source: BlockSource,
+        first_data: bytes,
+        body_hash: "hashlib._Hash",
+        splitter: ChunkSplitter,
+        encode_chunks: Callable[[dict[int, Buffer]], None],
+    ) -> None:
+        self._source = source
+        self._first_parts: Block = [first_data] if first_data else []
+        self._hasher = OrderedConsumer(functools.partial(hash_block, body_hash), _MAX_UNHASHED_BLOCK_COUNT)
+        self._splitter = splitter
+        self._encode_chunks = encode_chunks
+        self._errors: list[Exception] = []
+        self._lock = threading.Lock()
+
+    async def process_blocks(self, on_progress: Callable[[], None]) -> None:
+        """`on_progress` runs on the event loop after each block. However this ends, no job is running afterwards."""
+        report_progress = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, on_progress)
+        jobs = self._source.iterate_jobs(functools.partial(self._process_block, report_progress))
+        async with contextlib.aclosing(run_pipeline(jobs, self._source.interrupt_jobs)) as results:
+            async for _ in results:
+                if self._errors:
+                    break
+        if self._errors:
+            # The later errors are those of the interruption. Popping keeps this frame out of a reference cycle.
+            del self._errors[1:]
+            raise self._errors.pop()
+
+    def _process_block(self, report_progress: Callable[[], object]) -> bool:
+        try:
+            if (chunks := self._split_next_block()) is not None:
+                self._encode_chunks(chunks)
+                report_progress()
+                return True
+        except Exception as error:
+            self._errors.append(error)
+            self._source.interrupt_jobs()
+        finally:
+            self._hasher.consume_items()
+        return False
+
+    def _split_next_block(self) -> dict[int, Buffer] | None:
+        with self._lock:
+            if self._errors or not (block := self._first_parts + (self._source.take_block() or [])):
+                return None
+            self._first_parts = []
+            self._hasher.add_item(block)
+            return dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
+
+
+def hash_block(body_hash: "hashlib._Hash", block: Block) -> None:
+    for data in block:
+        body_hash.update(data)
+
+
+async def read_blocks(body: AsyncIterator[Buffer], min_byte_count: int) -> AsyncIterator[Block]:
+    """Yield at least one block. The last one may be shorter than `min_byte_count`, or empty."""
+    block: Block = []
+    byte_count = 0
+    async for data in body:
+        block.append(data)
+        byte_count += len(data)
+        if byte_count >= min_byte_count:
+            yield block
+            block = []
+            byte_count = 0
+    yield block
