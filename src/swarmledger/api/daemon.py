@@ -5,6 +5,7 @@ import contextlib
 import logging
 import signal
 import sqlite3
+import threading
 
 import uvloop
 
@@ -79,16 +80,26 @@ async def _run_once(site: Site, is_restored: bool) -> None:
             logger.info(
                 "%s started at round %d; API on %s", config.name, peer.history.state.round, site.config.api_listen
             )
-            await run_until_first(peer.wait_for_failure(), _watch_data_directory(site, disk, inodes, runtime))
+            await run_until_first(peer.wait_for_failure(), _watch_data_directory(site, disk, inodes))
 
 
-async def _watch_data_directory(site: Site, disk: LocalDisk, inodes: list[int], runtime: ThreadRuntime) -> None:
-    """Raise once the data directory is gone, because writes to the open database would still succeed."""
-    while True:
-        await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
-        with contextlib.suppress(OSError):
-            if await runtime.run_blocking(disk.read_inodes) != inodes:
-                raise SwarmLedgerError(
-                    f"{site.data_path} or a part of it was deleted or replaced while the peer was running; start the "
-                    "peer again to recover"
-                )
+async def _watch_data_directory(site: Site, disk: LocalDisk, inodes: list[int]) -> None:
+    """Raise once the data directory is gone, because writes to the open database would still succeed.
+
+    One thread polls, because handing each poll to a worker would wake the event loop twice.
+    """
+    stop_event = threading.Event()
+
+    def poll_inodes() -> None:
+        while not stop_event.wait(_WATCH_INTERVAL_SECONDS):
+            with contextlib.suppress(OSError):
+                if disk.read_inodes() != inodes:
+                    raise SwarmLedgerError(
+                        f"{site.data_path} or a part of it was deleted or replaced while the peer was running; start "
+                        "the peer again to recover"
+                    )
+
+    try:
+        await asyncio.to_thread(poll_inodes)
+    finally:
+        stop_event.set()

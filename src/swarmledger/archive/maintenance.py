@@ -90,14 +90,18 @@ class DiskMaintenance:
 
     async def _sweep_disk(self, is_current: bool) -> None:
         await self._store.remove_abandoned_partials(is_current)
-        await self._context.runtime.run_blocking(self._database.refill_reserve)
-        self.free_bytes = await self._context.runtime.run_blocking(self._store.files.get_free_bytes)
+        self.free_bytes = await self._context.runtime.run_blocking(self._refill_reserve)
         if self.free_bytes < self._required_bytes:
             self._context.on_change()
         # The free space ignores quotas, so only an allocation shows that a disk is no longer full.
         is_full = self._context.get_time() < self._full_until
         if is_full and self.free_bytes >= self._required_bytes and not self._is_space_reserved():
             await self._context.runtime.run_blocking(self._probe_space)
+
+    def _refill_reserve(self) -> int:
+        """Return the free bytes that remain."""
+        self._database.refill_reserve()
+        return self._store.files.get_free_bytes()
 
     def _probe_space(self) -> None:
         self._store.files.open_partial(_PROBE_NAME)

@@ -103,7 +103,7 @@ class StudyState:
     previous_masked_list: MaskedList | None = None
     """That of the last round which had one. It predicts the open round's scale."""
 
-    @property
+    @functools.cached_property
     def position(self) -> Position:
         """The open Paxos instance."""
         return self.round + 1, len(self.decisions)
@@ -122,30 +122,30 @@ class StudyState:
     def checkpoint_hash(self) -> bytes:
         return hash_value(create_checkpoint(self))
 
-    @property
+    @functools.cached_property
     def members(self) -> MemberSet:
         return self.configuration.members
 
-    @property
+    @functools.cached_property
     def settings(self) -> StudySettings:
         return self.configuration.settings
 
-    @property
+    @functools.cached_property
     def min_updates(self) -> int:
         """The fewest updates that the open round may merge."""
         count = self.settings.min_updates or min(DEFAULT_MIN_UPDATES, self.members.majority)
         return max(count, MIN_SUM_UPDATE_COUNT) if self.settings.secure_aggregation else count
 
-    @property
+    @functools.cached_property
     def contribution_rule(self) -> ContributionRule:
         return ContributionRule(self.members, self.settings, self.min_updates)
 
-    @property
+    @functools.cached_property
     def is_finished(self) -> bool:
         max_rounds = self.settings.max_rounds
         return self.configuration.is_finished or (max_rounds is not None and self.round >= max_rounds)
 
-    @property
+    @functools.cached_property
     def is_training(self) -> bool:
         return not (self.is_finished or self.configuration.is_paused)
 

@@ -56,6 +56,7 @@ class Gateway:
         self._serve_request = serve_request
         self._on_leaver_notice = on_leaver_notice
         self._request_tick = request_tick
+        self._get_time = context.tasks.loop.time
 
     def is_authorized(self, key: Key) -> bool:
         return self._replica.is_participant(key) or key in self._history.departures
@@ -71,13 +72,13 @@ class Gateway:
         self._context.on_change()
 
     def handle_link_closed(self, key: Key) -> None:
-        self._replica.detector.record_closed_link(key, self._context.get_time())
+        self._replica.detector.record_closed_link(key, self._get_time())
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
         message = MESSAGE_DECODER.decode(body)
         if isinstance(message, LeaverNotice) and source in self._history.state.members:
             self._on_leaver_notice(message.replica_count)
-        if self._replica.handle_message(source, message, now := self._context.get_time()):
+        if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()
         elif self._replica.detector.next_review_at <= now:
             self._request_tick()

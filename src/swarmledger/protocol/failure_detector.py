@@ -28,7 +28,8 @@ import itertools
 import math
 import statistics
 from collections.abc import Callable, Collection, Mapping
-from typing import NamedTuple
+
+import msgspec
 
 from swarmledger import tuning
 from swarmledger.ledger.members import MemberSet
@@ -47,7 +48,7 @@ _MIN_REVIEW_GAP_TICKS = 1 / 4
 _DISCONNECTION_REPORT_TIMEOUTS = 2
 
 
-class Observation(NamedTuple):
+class Observation(msgspec.Struct, frozen=True, gc=False):
     """A peer's newest heartbeat, and the report that it contains or refers to."""
 
     heartbeat: Heartbeat
@@ -161,9 +162,9 @@ class FailureDetector:
         if heartbeat.status is not None and heartbeat.progress is not None:
             return heartbeat.status, heartbeat.progress
         seen = self.observations.get(key)
-        if seen is None or seen.heartbeat.report_id != heartbeat.report_id or seen.process_id != heartbeat.process_id:
+        if seen is None or seen.heartbeat.report_id != heartbeat.report_id:
             return None
-        return seen.status, seen.progress
+        return (seen.status, seen.progress) if seen.heartbeat.process_id == heartbeat.process_id else None
 
     def record_heartbeat(self, key: Key, heartbeat: Heartbeat, status: Status, progress: Progress, now: float) -> bool:
         """Return whether the status of an online peer changed."""
@@ -174,9 +175,10 @@ class FailureDetector:
         if previous is not None:
             if heartbeat.counter < previous.heartbeat.counter:
                 return False
-            # A link is busy once per round, so a gap halves in two rounds and not in a fixed time.
-            decay = 0.5 ** (max(0, status.committed_round - previous.status.committed_round) / 2)
-            sender.longest_gap_seconds = max(now - sender.heard_at, decay * sender.longest_gap_seconds)
+            if (round_count := status.committed_round - previous.status.committed_round) > 0:
+                # A link is busy once per round, so a gap halves in two rounds and not in a fixed time.
+                sender.longest_gap_seconds *= 0.5 ** (round_count / 2)
+            sender.longest_gap_seconds = max(now - sender.heard_at, sender.longest_gap_seconds)
             sender.clock_offset_seconds += _MAX_CLOCK_DRIFT * (now - previous.received_at)
         sender.heard_at, sender.link_closed_at = now, math.inf
         sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
@@ -313,8 +315,9 @@ class FailureDetector:
         self, state: StudyState, silent_keys: set[Key], overdue_keys: Collection[Key], links: Collection[Key]
     ) -> set[Key]:
         """Return the members whose failure a majority of a group confirms."""
-        others = {key: seen for key, seen in self.observations.items() if key != self.key}
-        statuses = (seen.status for key, seen in others.items() if key not in silent_keys)
+        others = self.observations.copy()
+        others.pop(self.key, None)
+        statuses = [seen.status for key, seen in others.items() if key not in silent_keys]
         reports = FailureReports(state, statuses, self.disconnected_members)
         self.reported_keys = reports.find_reported_keys(1)
         keys = (silent_keys & reports.find_silent_keys(own_count=1)) | reports.find_disconnected_keys()
@@ -383,10 +386,15 @@ class FailureDetector:
 
     def _update_congested_keys(self, members: MemberSet, links: Collection[Key]) -> float:
         """Return the longest delay that a member reports."""
-        observed = {key: self.observations[key] for key in (*links, self.key) if key in self.observations}
-        ages = [self._get_age_seconds(key, seen.received_at) for key, seen in observed.items() if key != self.key]
+        observations, senders, indices = self.observations, self._senders, members.indices
+        observed = {key: observations[key] for key in (*links, self.key) if key in observations}
+        ages = [
+            seen.received_at - seen.heartbeat.sent_at - senders[key].clock_offset_seconds
+            for key, seen in observed.items()
+            if key != self.key
+        ]
         self.link_delay_seconds = max(0.0, min(ages) - 3 * self.lag_seconds) if len(ages) > 1 else 0.0
-        delays = {key: seen.heartbeat.link_delay_seconds for key, seen in observed.items() if key in members}
+        delays = {key: seen.heartbeat.link_delay_seconds for key, seen in observed.items() if key in indices}
         max_seconds = _MIN_CONGESTION_SECONDS + 4 * statistics.median_low(delays.values() or [0.0])
         self.congested_keys = {key for key, seconds in delays.items() if seconds > max_seconds}
         return max(delays.values(), default=0.0)

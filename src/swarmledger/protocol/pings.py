@@ -7,6 +7,8 @@ import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
+import msgspec
+
 from swarmledger import tuning
 from swarmledger.ledger.signing import Key
 
@@ -16,7 +18,7 @@ _REVIEW_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 2
 _MIN_REPLY_SECONDS = 1.25
 
 
-class LinkActivity(NamedTuple):
+class LinkActivity(msgspec.Struct, frozen=True, gc=False):
     """What a direct link has received. `neighbors` are the peers to which its other end has a live link."""
 
     last_received_at: float

@@ -84,15 +84,16 @@ class Heartbeats:
             destinations += coordinators
             if _get_advertised_data(status) != _get_advertised_data(previous):
                 destinations += members.get_group(members.get_group_index(detector.key))
-                destinations += [key for key in linked_keys if key not in members]
+                destinations += [key for key in linked_keys if key not in members.indices]
         keys = dict.fromkeys(destinations)
-        participants = [key for key in keys if self._is_participant(key)]
+        unauthorized_keys = {key for key in keys if key not in members.indices and not self._is_participant(key)}
+        participants = [key for key in keys if key not in unauthorized_keys]
         if readers := [key for key in participants if key in coordinators]:
             self._send_report(readers, heartbeat, self._update_report(status, progress, is_for_coordinators=True))
         if others := [key for key in participants if key not in coordinators]:
             report = self._update_report(status, _remove_transfer_progress(progress), is_for_coordinators=False)
             self._send_report(others, heartbeat, report)
-        if leavers := [key for key in keys if key in self._history.departures and not self._is_participant(key)]:
+        if leavers := sorted(unauthorized_keys & self._history.departures.keys()):
             self._actions.append(Send(leavers, LeaverNotice(status.committed_round, progress.replica_count)))
 
     def _list_reachable_members(self) -> Sequence[Key]:

@@ -112,6 +112,8 @@ class Replica:
         self.latest_round = LatestRound(self.detector, table, environment.has_route, self._actions)
         self._heartbeats = Heartbeats(history, table, environment, self.is_participant, self._actions)
         self._heartbeat_count = 0
+        self._examined_statuses: dict[Key, Status] = {}
+        """The members' statuses that call for no fetch, and whose witness is recorded. A commit clears them."""
         self._probes: dict[Key, tuple[Call, float]] = {}
         self._stored_fork = fork
         self._is_writing = self._has_ticked = False
@@ -199,6 +201,7 @@ class Replica:
     def commit_record(self, record: Committed, state: StudyState, now: float) -> list[tuple[int, bytes]]:
         """Apply a record of a completed `Write`, and return the (round, model hash) pairs that leave retention."""
         self.replication.record_stored(record)
+        self._examined_statuses.clear()
         if isinstance(record, CommittedDecision):
             self.history.append_decision(record.decision, state)
             return []
@@ -308,6 +311,8 @@ class Replica:
             self._actions.append(Send([source], ReportRequest()))
             return True
         status, progress = report
+        if self._examined_statuses.get(source) is status:
+            return self.detector.record_heartbeat(source, heartbeat, status, progress, now)
         departure = self.history.departures.get(source)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)
         is_source = self.replication.record_source(source, head)
@@ -315,6 +320,8 @@ class Replica:
         if not self.is_participant(source) and (departure is None or head.position > (departure.round + 1, 0)):
             return is_source
         self.voter.record_witness(source, status.voter)
+        if not is_source and source in self.history.state.members:
+            self._examined_statuses[source] = status
         return self.detector.record_heartbeat(source, heartbeat, status, progress, now) or is_source
 
     def _start_write(self) -> None:

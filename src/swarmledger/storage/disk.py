@@ -167,7 +167,7 @@ class LocalDisk:
     def read_inodes(self) -> list[int]:
         """Return the inode numbers of the database and the subdirectories, or [] if one of them is missing."""
         try:
-            return [(self._root / name).stat().st_ino for name in (DATABASE_NAME, *_DIRECTORIES)]
+            return [os.stat(f"{self._root}/{name}").st_ino for name in (DATABASE_NAME, *_DIRECTORIES)]
         except FileNotFoundError:
             return []
 

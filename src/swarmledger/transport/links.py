@@ -37,6 +37,8 @@ from swarmledger.transport.network import MAX_FRAME_BYTES, Buffer, Connection, I
 _MAX_ENCRYPTED_BYTES = 2**38
 # A link that is silent for this many failure timeouts gets a ping, and further ones at the same interval.
 _KEEPALIVE_TIMEOUTS = 1 / 2
+# A peer with more links measures each round trip less often, so that its rate of pings stays the same.
+_MAX_SAMPLED_LINK_COUNT = 16
 
 
 class LinkDelegate(Protocol):
@@ -110,6 +112,8 @@ class Links:
         self._process_id = process_id
         self._recently_closed: set[Key] = set()
         self._announced_version = -1
+        self._sampled_version: int | None = None
+        """The `version` of `round_trip_seconds`, or None after a new sample."""
         self._all_links: dict[Link, None] = {}
         """Includes the links before their hello, and the retired ones."""
         self._get_time = asyncio.get_running_loop().time
@@ -161,32 +165,41 @@ class Links:
         for key in sorted(delayed_keys - self.by_key.keys()):
             self.request_link(key, True)
         for key, link in self.by_key.items():
-            is_suspected, is_late = key in suspected_keys, key in suspected_keys or key in delayed_keys
+            is_suspected = key in suspected_keys
+            is_late = is_suspected or key in delayed_keys
             if is_suspected and not link.is_suspected:
                 self.on_link_lost(link)
-            if (link.is_suspected, link.is_late) != (is_suspected, is_late):
+            if link.is_suspected != is_suspected or link.is_late != is_late:
                 link.is_suspected, link.is_late, link.was_late = is_suspected, is_late, True
                 self._record_change()
 
     def check_links(self, failure_timeout_seconds: float) -> None:
         """Suspect silent links, close those that stay silent, and send pings, which also serve as keepalives."""
         now = self._get_time()
-        oldest_received_at = min((link.connection.last_received_at for link in self._all_links), default=math.inf)
+        received_times = {link: link.connection.last_received_at for link in self._all_links}
+        oldest_received_at = min(received_times.values(), default=math.inf)
         self.next_check_at = oldest_received_at + _KEEPALIVE_TIMEOUTS * failure_timeout_seconds
-        for link in list(self._all_links):
-            silent_timeouts = (now - link.connection.last_received_at) / failure_timeout_seconds
+        sampling_timeouts = tuning.STALL_TIMEOUTS * max(1, len(self.by_key) / _MAX_SAMPLED_LINK_COUNT)
+        for link, received_at in received_times.items():
+            silent_timeouts = (now - received_at) / failure_timeout_seconds
             if silent_timeouts > tuning.STALL_TIMEOUTS or link.connection.encrypted_byte_count > _MAX_ENCRYPTED_BYTES:
                 self.close_link(link)
             elif link.process_id is not None:
-                self._set_liveness(link, silent_timeouts < 1)
-                link.has_stalled |= not link.is_live and link.connection.count_unacknowledged_bytes() > 0
-                is_silent = silent_timeouts > _KEEPALIVE_TIMEOUTS
-                ping_interval_timeouts = _KEEPALIVE_TIMEOUTS if is_silent else tuning.STALL_TIMEOUTS
+                if silent_timeouts >= 1 or not link.is_live:
+                    self._set_liveness(link, silent_timeouts < 1)
+                    link.has_stalled |= not link.is_live and link.connection.count_unacknowledged_bytes() > 0
+                if silent_timeouts > _KEEPALIVE_TIMEOUTS:
+                    ping_interval_timeouts = _KEEPALIVE_TIMEOUTS
+                else:
+                    # The first round trip is measured while the peers start, and is therefore too long.
+                    ping_interval_timeouts = sampling_timeouts if len(link.round_trips) > 1 else tuning.STALL_TIMEOUTS
                 if now - link.pinged_at > ping_interval_timeouts * failure_timeout_seconds:
                     if self.by_key.get(link.connection.remote_key) is link or not link.is_idle:
                         self.send_ping(link)
-        round_trips = [min(link.round_trips) for link in self.by_key.values() if link.round_trips]
-        self.round_trip_seconds = statistics.median(round_trips) if round_trips else 0.0
+        if self._sampled_version != self.version:
+            self._sampled_version = self.version
+            round_trips = [min(link.round_trips) for link in self.by_key.values() if link.round_trips]
+            self.round_trip_seconds = statistics.median(round_trips) if round_trips else 0.0
 
     def send_ping(self, link: Link) -> None:
         link.pinged_at = self._get_time()
@@ -236,7 +249,8 @@ class Links:
                 self._handle_hello(link, decode_hello(header))
                 return
             frame = decode_frame(header)
-            self._set_liveness(link, True)
+            if not link.is_live:
+                self._set_liveness(link, True)
             if isinstance(frame, Packet):
                 self.on_packet(link, frame, payload)
             elif isinstance(frame, Neighbors):
@@ -248,6 +262,7 @@ class Links:
                 link.connection.send_frame(encode_frame(Ping(frame.sent_at, is_reply=True)))
             elif frame.sent_at == link.pinged_at and link.is_authorized:
                 link.round_trips.append(self._get_time() - frame.sent_at)
+                self._sampled_version = None
         except DECODE_ERRORS:
             self.close_link(link)
 
