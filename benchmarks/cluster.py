@@ -161,15 +161,19 @@ def open_cluster(
     rates_mbit: list[float] | None,
     log_directory: Path | None,
     program: Path | None = None,
+    namespaces: list[Namespace] | None = None,
 ) -> Iterator[LocalCluster]:
-    """Yield a cluster without sites. On exit its processes are ended and its data is deleted."""
+    """Yield a cluster without sites. On exit its processes are ended and its data is deleted.
+
+    The sites run in `namespaces`, or in new ones with `rates_mbit`, or else on loopback.
+    """
     for directory in filter(None, (parent_directory, log_directory)):
         directory.mkdir(parents=True, exist_ok=True)
     with (
-        create_namespaces(rates_mbit) as namespaces,
+        create_namespaces(rates_mbit) as new_namespaces,
         tempfile.TemporaryDirectory(prefix="swarmledger-benchmark-", dir=parent_directory) as root,
     ):
-        cluster = LocalCluster(Path(root), site_indices, namespaces, program)
+        cluster = LocalCluster(Path(root), site_indices, namespaces or new_namespaces, program)
         try:
             yield cluster
         finally:
