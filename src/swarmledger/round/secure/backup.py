@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 
 from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
+from swarmledger.protocol.phases import log_phase
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
@@ -21,6 +22,7 @@ class MaskedSumBackup:
     def __init__(self, round_number: int, inputs: Inputs, seeds: SeedExchange, services: RoundServices) -> None:
         self.saved_plan_ids: set[bytes] = set()
         """Includes the plans whose write has failed: one member's failing disk must not stall the round."""
+        self._round_number = round_number
         self._files = MaskedSumFiles(services.disk, round_number)
         self._inputs = inputs
         self._seeds = seeds
@@ -52,6 +54,7 @@ class MaskedSumBackup:
     async def _save_file(self, plan_id: bytes, header: MaskedSumHeader) -> None:
         chunks = self._inputs.get_chunks(header.sum_id)
         await chunks.wait_for_chunks(header.indices, None)
+        log_phase(self._round_number, "copied")
         self._file_plan_ids = [item for item in self._file_plan_ids if item != plan_id] + [plan_id]
         records = (chunks.load_chunk(index)[:2] for index in header.indices)
         try:
@@ -63,6 +66,7 @@ class MaskedSumBackup:
         except OSError as error:
             logger.warning("the round's shares and masked sums are held only in memory: %s", error)
         self.saved_plan_ids.add(plan_id)
+        log_phase(self._round_number, "saved")
 
     async def _restore_files(self) -> None:
         plan_ids = await self._run_blocking(self._files.list_plan_ids)

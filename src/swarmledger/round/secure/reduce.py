@@ -15,6 +15,7 @@ from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import add_payload
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import compute_plan_id
+from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.sum_holders import assign_sum_holders
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.inputs import FetchSpec, Inputs
@@ -138,6 +139,7 @@ class MaskedReducer:
         changed = self._round.inputs.changed
         await changed.wait_until(lambda: self.merge.summed_chunks and self._decided_holders is not None)
         self._masks = self._masks or await self._round.seeds.recover_masks()
+        log_phase(self._round.state.round + 1, "released")
         await self._reduce_inputs(base, [self._masked_sum])
 
     async def _reduce_inputs(self, base: StoredModel, inputs: list[ChunkSet]) -> None:
