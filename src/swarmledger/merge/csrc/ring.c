@@ -26,6 +26,20 @@ MULTIVERSION double measure_run(const uint8_t *data, Bytes base, ElementType typ
     return DISPATCH_FLOAT(type, sum_squares, data, base.data, base.size / get_width(type));
 }
 
+/* Shifting the sign bit out leaves 0 exactly for a zero. */
+#define FIND_CHANGED_ZERO(Bits, Unaligned)                                          \
+    for (size_t i = 0; i < base.size / sizeof(Bits); i++)                           \
+        is_found |= ((Bits)(((const Unaligned *)base.data)[i] << 1) == 0) &         \
+                    ((Bits)(((const Unaligned *)data)[i] << 1) != 0)
+
+MULTIVERSION int changes_zeros(const uint8_t *data, Bytes base, ElementType type) {
+    int is_found = 0;
+    if (type == F64) FIND_CHANGED_ZERO(uint64_t, Uint64);
+    else if (type == F32) FIND_CHANGED_ZERO(uint32_t, Uint32);
+    else FIND_CHANGED_ZERO(uint16_t, Uint16);
+    return is_found;
+}
+
 INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t size) {
     float norm = (float)sqrt(1.0 / (double)size);
     for (size_t i = 0; i < size; i++) values[i] *= signs[i] * norm;

@@ -8,8 +8,8 @@ The merged chunk has the format of `merged_encoding`, int8 or int2.
 
 import functools
 import math
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +20,7 @@ from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring import lanes, rotation, vectors
+from swarmledger.merge.ring.rotation import RunEncoding, RunInput
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates
 from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
@@ -36,8 +37,7 @@ _VECTOR_DITHER_BITS = 64
 # If a run's scaled norm is within this factor of 1, its float32 rotation neither saturates nor underflows.
 _MAX_SCALED_NORM = rotation.MAX_SCALED_DIFFERENCE / 2
 
-_KernelInput = tuple[Buffer, Buffer, int]
-"""A run's data, base and element type."""
+ValueT = TypeVar("ValueT")
 
 
 class WrongMaskError(SwarmLedgerError):
@@ -85,27 +85,50 @@ class RingCodec:
         self._kernels = native.kernels if native.IS_AVAILABLE else rotation
         self._signs = rotation.create_signs(seed, self._ring_layout.max_run_size)
 
-    def measure_chunk(
-        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, scale: RingScale | None = None
-    ) -> MeasuredChunk:
-        """Validate and measure `chunk`. The same rotation gives its payload at `scale`, for an unclipped update."""
-        runs = self._ring_layout.matrix_runs[index]
-        exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
-        energies = [self._kernels.measure_run(*_view_run(run, chunk, base)) for run in runs]
-        exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
-        squared_distance = check_encoded_update(self._layout, index, chunk, sample_count, sum(energies, exact_distance))
-        codes = self._allocate_codes(index)
-        peaks = []
-        for run_index, run in enumerate(runs):
-            kernel_input = _dither_run(run, chunk, base)
-            if run.element_type in _DITHERED_TYPES:
-                energies[run_index] = self._kernels.measure_run(*kernel_input)
-            factor = sample_count / scale.steps[run.segment] if scale else None
-            peaks.append(self._measure_peak(codes[run.code_range], kernel_input, energies[run_index], factor))
-        differences = self._subtract_vectors(index, chunk, base)
-        vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
-        payload = self._pack_payload(index, chunk, base, codes, differences, sample_count, scale) if scale else None
-        return MeasuredChunk(Measurement(energies, peaks, vector_peaks), squared_distance, payload)
+    def measure_chunks(
+        self,
+        chunks: Mapping[int, Buffer],
+        base_chunks: Mapping[int, Buffer],
+        sample_count: int,
+        scale: RingScale | None = None,
+        distance: float = 0.0,
+    ) -> dict[int, MeasuredChunk]:
+        """Validate and measure `chunks`, by their indices. Each step is one native call for all of them.
+
+        The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
+        at `distance` from the base model.
+        """
+        runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
+        inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
+        figures = self._kernels.measure_runs(inputs)
+        squared_distances = {}
+        for index, chunk_figures in self._group_by_chunk(chunks, figures).items():
+            energies = [energy for energy, _ in chunk_figures]
+            squared_distances[index] = self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, energies)
+        if any(item.element_type in _DITHERED_TYPES for item in inputs):
+            inputs = tuple(map(_dither_run, inputs))
+            energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
+        else:
+            energies = [energy for energy, _ in figures]
+        weight = self._compute_weight(sample_count, distance)
+        codes = {index: self._allocate_codes(index) for index in chunks}
+        factors = [weight / scale.steps[run.segment] for _, run in runs] if scale else None
+        peaks = self._measure_peaks([codes[index][run.code_range] for index, run in runs], inputs, energies, factors)
+        differences = {index: self._subtract_vectors(index, chunks[index], base_chunks[index]) for index in chunks}
+        payloads = {}
+        if scale:
+            lane_values = []
+            for index, flags in self._group_by_chunk(chunks, [flag for _, flag in figures]).items():
+                arguments = index, chunks[index], base_chunks[index], differences[index], flags, weight, scale
+                lane_values.append((codes[index], self._encode_wide_lanes(*arguments)))
+            payloads = dict(zip(chunks, lanes.pack_payloads(lane_values, self.code_bits), strict=True))
+        chunk_energies = self._group_by_chunk(chunks, energies)
+        results = {}
+        for index, chunk_peaks in self._group_by_chunk(chunks, peaks).items():
+            vector_peaks = [float(np.abs(values).max()) for values in differences[index].values()]
+            measurement = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
+            results[index] = MeasuredChunk(measurement, squared_distances[index], payloads.get(index))
+        return results
 
     def summarize(self, measurements: Sequence[Measurement]) -> bytes:
         """Return the public summary, given the measurements of all chunks in order."""
@@ -134,16 +157,6 @@ class RingCodec:
     def get_payload_size(self, index: int) -> int:
         return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._count_wide_lanes(index))
 
-    def encode_update(
-        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, distance: float, scale: RingScale
-    ) -> bytearray:
-        """Return the unmasked payload. `chunk` must have passed `measure_chunk`, and `scale` `check_scale`."""
-        weight = self._compute_weight(sample_count, distance)
-        codes = self._allocate_codes(index)
-        for run in self._ring_layout.matrix_runs[index]:
-            self._encode_run(codes[run.code_range], _dither_run(run, chunk, base), weight / scale.steps[run.segment])
-        return self._pack_payload(index, chunk, base, codes, self._subtract_vectors(index, chunk, base), weight, scale)
-
     def combine_sums(
         self,
         index: int,
@@ -166,7 +179,7 @@ class RingCodec:
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
             if not zero_change_count:
-                values[_find_zeros(run, base)] = 0
+                values[rotation.find_zeros(memoryview(base)[run.byte_range], run.element_type)] = 0
             factor = scale.steps[run.segment] / total_sample_count
             np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
         wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
@@ -201,21 +214,42 @@ class RingCodec:
         codes[self._ring_layout.count_codes(index) :] = 0
         return codes
 
-    def _encode_run(self, codes: NDArray[np.int32], kernel_input: _KernelInput, factor: float) -> float:
-        """Fill `codes`, and return their peak before the rounding."""
-        limit = lanes.get_max_code_sum(self.code_bits)
-        return float(self._kernels.encode_run(codes.data, *kernel_input, factor, self._signs, limit))
+    def _group_by_chunk(self, indices: Iterable[int], run_values: Iterable[ValueT]) -> dict[int, list[ValueT]]:
+        """`run_values` has an item for each matrix run of the chunks at `indices`, in that order."""
+        iterator = iter(run_values)
+        return {index: [next(iterator) for _ in self._ring_layout.matrix_runs[index]] for index in indices}
 
-    def _measure_peak(
-        self, codes: NDArray[np.int32], kernel_input: _KernelInput, energy: float, factor: float | None
-    ) -> float:
-        """Return the peak of a run's rotated difference. With a `factor`, also fill `codes`."""
-        norm = min(math.sqrt(energy), MAX_DIFFERENCE)
-        if factor is not None:
-            scaled_peak = self._encode_run(codes, kernel_input, factor)
-            if 1 / _MAX_SCALED_NORM < norm * factor < _MAX_SCALED_NORM:
-                return scaled_peak / factor
-        return norm and norm * self._encode_run(np.empty_like(codes), kernel_input, 1 / norm)
+    def _validate_chunk(self, index: int, chunk: Buffer, base: Buffer, sample_count: int, energies: list[float]) -> float:
+        """Return the chunk's squared distance, given that of each matrix run."""
+        exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
+        exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
+        return check_encoded_update(self._layout, index, chunk, sample_count, sum(energies, exact_distance))
+
+    def _encode_runs(self, runs: Iterable[tuple[NDArray[np.int32], RunInput, float]]) -> list[float]:
+        """Fill the codes of each (codes, input, factor), and return their peaks before the rounding."""
+        limit = lanes.get_max_code_sum(self.code_bits)
+        jobs = tuple(RunEncoding(codes.data, *item, factor, self._signs, limit) for codes, item, factor in runs)
+        return list(self._kernels.encode_runs(jobs)) if jobs else []
+
+    def _measure_peaks(
+        self,
+        codes: Sequence[NDArray[np.int32]],
+        inputs: Sequence[RunInput],
+        energies: Sequence[float],
+        factors: Sequence[float] | None,
+    ) -> list[float]:
+        """Return the peak of each run's rotated difference. With `factors`, also fill `codes`."""
+        norms = [min(math.sqrt(energy), MAX_DIFFERENCE) for energy in energies]
+        peaks = {number: 0.0 for number, norm in enumerate(norms) if not norm}
+        if factors is not None:
+            for number, scaled_peak in enumerate(self._encode_runs(zip(codes, inputs, factors, strict=True))):
+                if 1 / _MAX_SCALED_NORM < norms[number] * factors[number] < _MAX_SCALED_NORM:
+                    peaks[number] = scaled_peak / factors[number]
+        numbers = [number for number in range(len(norms)) if number not in peaks]
+        unit_runs = ((np.empty_like(codes[number]), inputs[number], 1 / norms[number]) for number in numbers)
+        for number, unit_peak in zip(numbers, self._encode_runs(unit_runs), strict=True):
+            peaks[number] = norms[number] * unit_peak
+        return [peaks[number] for number in range(len(norms))]
 
     def _subtract_vectors(self, index: int, chunk: Buffer, base: Buffer) -> dict[int, NDArray[np.float64]]:
         """Return the dithered differences of the chunk's float vectors, by vector index."""
@@ -227,19 +261,18 @@ class RingCodec:
             if run.vector is not None
         }
 
-    def _pack_payload(
+    def _encode_wide_lanes(
         self,
         index: int,
         chunk: Buffer,
         base: Buffer,
-        codes: NDArray[np.int32],
         vector_differences: Mapping[int, NDArray[np.float64]],
+        zero_change_flags: Sequence[bool],
         weight: float,
         scale: RingScale,
-    ) -> bytearray:
+    ) -> NDArray[np.int64]:
         wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
-        runs = self._ring_layout.matrix_runs[index]
-        wide_codes[-1 - len(runs) : -1] = [_changes_zeros(run, chunk, base) for run in runs]
+        wide_codes[-1 - len(zero_change_flags) : -1] = zero_change_flags
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is None:
                 wide_codes[run.lane_range] = vectors.encode_integers(
@@ -248,33 +281,21 @@ class RingCodec:
             else:
                 factor = weight / scale.vector_steps[run.vector]
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
-        return lanes.pack_payload(codes, wide_codes, self.code_bits)
+        return wide_codes
 
 
-def _dither_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
+def _dither_run(run: RunInput) -> RunInput:
     """An unchanged run gets no dither, so that it keeps its bits."""
-    data, run_base, element_type = _view_run(run, chunk, base)
-    if element_type not in _DITHERED_TYPES or bytes(data) == bytes(run_base):
-        return data, run_base, element_type
-    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[element_type]]
-    values = np.frombuffer(data, dtype)
-    differences = vectors.subtract_with_dither(values, np.frombuffer(run_base, dtype), _MATRIX_DITHER_BITS)
-    return differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64")
+    if run.element_type not in _DITHERED_TYPES or bytes(run.data) == bytes(run.base):
+        return run
+    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
+    values = np.frombuffer(run.data, dtype)
+    differences = vectors.subtract_with_dither(values, np.frombuffer(run.base, dtype), _MATRIX_DITHER_BITS)
+    return RunInput(differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64"))
 
 
-def _find_zeros(run: MatrixRun, chunk: Buffer) -> NDArray[np.bool]:
-    """NumPy compares 16-bit floats slowly, so their sign bit is shifted out instead."""
-    values = np.frombuffer(memoryview(chunk)[run.byte_range], NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]])
-    return np.asarray((values.view(np.uint16) << 1 if values.itemsize == 2 else values) == 0)
-
-
-def _changes_zeros(run: MatrixRun, chunk: Buffer, base: Buffer) -> bool:
-    is_zero = _find_zeros(run, base)
-    return bool(is_zero.any() and (is_zero > _find_zeros(run, chunk)).any())
-
-
-def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> _KernelInput:
-    return memoryview(chunk)[run.byte_range], memoryview(base)[run.byte_range], run.element_type
+def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> RunInput:
+    return RunInput(memoryview(chunk)[run.byte_range], memoryview(base)[run.byte_range], run.element_type)
 
 
 def _view_vector(run: VectorRun, chunk: Buffer) -> NDArray[Any]:

@@ -5,6 +5,8 @@ and each field's sum can be read back if it is within the field's signed range. 
 lanes, then their high 16 bits, so that addition is vectorized. Only payloads of the same size can be added.
 """
 
+from collections.abc import Iterable, Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,11 +23,16 @@ MAX_WIDE_CODE = 2 ** (LANE_BITS - 1) // MAX_GROUP_SIZE - 1
 
 
 def add_payload(total: bytearray | memoryview, term: Buffer) -> None:
-    _accumulate_payload(total, term, 1)
+    _accumulate_payloads([(total, term)], 1)
+
+
+def add_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]]) -> None:
+    """Add the term of each (total, term) to its total, in order."""
+    _accumulate_payloads(pairs, 1)
 
 
 def subtract_payload(total: bytearray | memoryview, term: Buffer) -> None:
-    _accumulate_payload(total, term, -1)
+    _accumulate_payloads([(total, term)], -1)
 
 
 def get_max_code_sum(code_bits: int) -> int:
@@ -36,14 +43,20 @@ def count_packed_lanes(code_count: int, code_bits: int) -> int:
     return -(-code_count * code_bits // LANE_BITS)
 
 
-def pack_payload(codes: NDArray[np.int32], wide_codes: NDArray[np.int64], code_bits: int) -> bytearray:
-    """`codes` is padded to whole lanes. Field j of the packed lanes holds its j-th contiguous part."""
-    if native.IS_AVAILABLE:
-        return native.kernels.pack_payload(codes.data, wide_codes.data, code_bits)
+def pack_payloads(chunks: Sequence[tuple[NDArray[np.int32], NDArray[np.int64]]], code_bits: int) -> list[bytearray]:
+    """Return the payload of each (codes, wide codes).
+
+    The codes are padded to whole lanes. Field j of the packed lanes holds their j-th contiguous part.
+    """
     field_count = LANE_BITS // code_bits
-    fields = codes.reshape(field_count, len(codes) // field_count).astype(np.int64)
-    packed = (fields << code_bits * np.arange(field_count)[:, None]).sum(axis=0)
-    return bytearray(_encode_lanes(np.concatenate([packed, wide_codes])))
+    if not native.IS_AVAILABLE:
+        return [_pack_fields(codes.reshape(field_count, len(codes) // field_count), wide) for codes, wide in chunks]
+    jobs = tuple(
+        (bytearray(LANE_BYTES * (len(codes) // field_count + len(wide))), codes.data, wide.data, code_bits)
+        for codes, wide in chunks
+    )
+    native.kernels.pack_payloads(jobs)
+    return [job[0] for job in jobs]
 
 
 def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> NDArray[np.int64]:
@@ -58,13 +71,22 @@ def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> N
     return np.concatenate([*fields, _extend_sign(lanes[packed_lane_count:], LANE_BITS)])
 
 
-def _accumulate_payload(total: bytearray | memoryview, term: Buffer, sign: int) -> None:
-    if len(term) != len(total) or len(total) % LANE_BYTES:
-        raise SchemaError(f"cannot add payloads of {len(total)} and {len(term)} bytes: expected equal lane counts")
+def _pack_fields(fields: NDArray[np.int32], wide_codes: NDArray[np.int64]) -> bytearray:
+    shifts = np.arange(0, LANE_BITS, LANE_BITS // len(fields))
+    packed = (fields.astype(np.int64) << shifts[:, None]).sum(axis=0)
+    return bytearray(_encode_lanes(np.concatenate([packed, wide_codes])))
+
+
+def _accumulate_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]], sign: int) -> None:
+    jobs = tuple((total, term, sign) for total, term in pairs)
+    for total, term, _ in jobs:
+        if len(term) != len(total) or len(total) % LANE_BYTES:
+            raise SchemaError(f"cannot add payloads of {len(total)} and {len(term)} bytes: expected equal lane counts")
     if native.IS_AVAILABLE:
-        native.kernels.accumulate_payload(total, term, sign)
+        native.kernels.accumulate_payloads(jobs)
     else:
-        total[:] = _encode_lanes(_decode_lanes(total) + sign * _decode_lanes(term))
+        for total, term, _ in jobs:
+            total[:] = _encode_lanes(_decode_lanes(total) + sign * _decode_lanes(term))
 
 
 def _encode_lanes(lanes: NDArray[np.int64]) -> bytes:

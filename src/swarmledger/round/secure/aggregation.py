@@ -13,7 +13,6 @@ from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.masking.ring import RoundRing, has_format_2_scale
-from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring
 from swarmledger.merge.codecs import create_codec
 from swarmledger.protocol.failure_detector import FailureDetector
@@ -25,7 +24,7 @@ from swarmledger.round.secure.backup import MaskedSumBackup
 from swarmledger.round.secure.masks import PairMasks
 from swarmledger.round.secure.reduce import MaskedReducer, MaskedRound
 from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
-from swarmledger.round.secure.update import MaskedChunks, StagedSubmission
+from swarmledger.round.secure.update import StagedSubmission, UpdatePublisher
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.workspace import BufferSizes
@@ -39,7 +38,6 @@ class MaskedAggregation:
         self._state = state = history.state
         self._history = history
         self._detector = detector
-        self._inputs = inputs
         self._services = services
         layout = services.store.files.layout
         key = services.signer.key
@@ -63,6 +61,7 @@ class MaskedAggregation:
         )
         self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring)
         self._mask_job = services.context.create_job()
+        self._publisher = UpdatePublisher(ring, self._pair_masks, self._seeds, inputs, services)
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
         self._reducer: MaskedReducer | None = None
         """The last reducer that was created at the current scale."""
@@ -94,27 +93,17 @@ class MaskedAggregation:
         return directive if self.scale else msgspec.structs.replace(directive, predicted_updates=())
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
-        return StagedSubmission(
-            member_name=member_name,
-            sample_count=sample_count,
-            scratch=scratch,
-            ring=self._ring,
-            expected_scale=self.scale,
-            pair_masks=self._pair_masks,
-            store=self._services.store,
-            runtime=self._services.context.runtime,
-        )
+        services = self._services
+        return StagedSubmission(member_name, sample_count, scratch, self._ring, services.store, services.context.runtime)
 
     def get_object_id(self, update_id: bytes) -> bytes:
         return compute_masked_id(update_id, self.scale)
 
     def publish_update(self, submission: Submission) -> None:
         assert isinstance(submission, StagedSubmission)
-        if self.scale and (object_id := self.get_object_id(submission.update_id)) not in self._seeds.held:
-            self_seed = self._services.context.runtime.create_token(SECRET_SIZE)
-            scale = self._ring.decode_scale(self.scale)
-            self._seeds.share_seeds(object_id, self_seed)
-            self._inputs.add_object(object_id, MaskedChunks(submission, scale, self_seed))
+        if self.scale:
+            object_id = self.get_object_id(submission.update_id)
+            self._publisher.publish_update(submission, object_id, self._ring.decode_scale(self.scale))
 
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
         """Blind the hashes of the plain bytes, which would let a member confirm a guess of the update."""
@@ -132,6 +121,7 @@ class MaskedAggregation:
     def advance_round(self, announcements: Announcements) -> None:
         sites = {self.get_object_id(item.update_id): key for key, item in announcements.items() if item}
         reducer = self._reducer
+        self._publisher.advance_upload()
         self._seeds.fetch_shares(sites | (reducer.listed_sites if reducer else {}))
         if reducer is not None:
             self._backup.save_plan(reducer.plan_id, reducer.listed_sites, reducer.masked_sum_id, reducer.held_chunks)
@@ -155,6 +145,7 @@ class MaskedAggregation:
 
     def close(self, *, is_committed: bool) -> None:
         self._mask_job.cancel()
+        self._publisher.close()
         self._backup.close(is_committed=is_committed)
         self._seeds.fetch_shares({})
 

@@ -12,7 +12,7 @@ from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import Codec
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.ring.codec import WrongMaskError
-from swarmledger.merge.ring.lanes import add_payload
+from swarmledger.merge.ring.lanes import add_payloads
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.phases import log_phase
@@ -124,7 +124,7 @@ class MaskedReducer:
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
         """Unmask the only input, which is the masked sum."""
         total = bytearray(inputs[0])
-        apply_masks(total, index, self._masks, is_removal=True)
+        apply_masks({index: total}, self._masks, is_removal=True)
         return total
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
@@ -171,6 +171,5 @@ class MaskedReducer:
 
 def _add_masked_updates(index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
     total = bytearray(updates[0])
-    for update in updates[1:]:
-        add_payload(total, update)
+    add_payloads((total, update) for update in updates[1:])
     return EncodedChunk(total, hash_chunk(total))

@@ -6,6 +6,7 @@ restart or rollback can make it release another.
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Iterable, Mapping
 
 import nacl.exceptions
@@ -15,6 +16,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.masking.seeds import Keyring, Mask, ShareVector
+from swarmledger.merge.ring.lanes import MAX_GROUP_SIZE
 from swarmledger.protocol.messages import ReleaseRequest, SharesRequest
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job, Signal, run_until_first
@@ -25,6 +27,7 @@ Release = dict[Key, list[bytes]]
 """One holder's released shares of each listed site."""
 
 
+@functools.lru_cache(maxsize=4 * MAX_GROUP_SIZE)
 def compute_masked_id(update_id: bytes, scale: bytes) -> bytes:
     """Return the object ID of an update's masked chunks and shares. Each scale has its own self seed."""
     return hash_value((update_id, scale))[: len(update_id)]

@@ -1,133 +1,193 @@
-"""A site's own update: staged as the trainer sent it, and masked whenever a chunk is read.
+"""A site's own update: staged as the trainer sent it, and masked ahead of the owners' requests.
 
-Only `MaskedChunks` is registered for serving, so no request can name the staged bytes.
+Only the chunks of a `MaskedUpdate` are registered for serving, so no request can name the staged bytes.
 """
 
 import contextlib
+import functools
 import math
-from collections.abc import AsyncIterator, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Coroutine, Mapping
+from typing import Any
 
 import msgspec
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.masking.ring import RoundRing
+from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Mask, round_up_distance
 from swarmledger.merge.manifest import hash_chunks
+from swarmledger.merge.ring.codec import MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
+from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.masks import PairMasks, apply_masks
-from swarmledger.round.submit import Submission, UpdateRequest
+from swarmledger.round.secure.seeds import SeedExchange
+from swarmledger.round.services import RoundServices
+from swarmledger.round.submit import Submission, UpdateRequest, choose_batch_bytes
+from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.storage.models import CorruptModelError
+from swarmledger.storage.models import StoredModel
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkReference, ChunkSet, EncodedChunk
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+
+
+class MaskedUpdate:
+    """A staged update at one scale and one `distance`, under one self seed. Its codes depend on nothing else."""
+
+    def __init__(self, scale: RingScale, distance: float, self_seed: bytes, pair_masks: PairMasks) -> None:
+        self.scale = scale
+        self.distance = distance
+        self.chunks = ChunkSet(pair_masks.scratch)
+        self._self_mask = Mask(self_seed, True)
+        self._pair_masks = pair_masks
+
+    def store_payloads(self, payloads: Mapping[int, bytearray]) -> None:
+        """Mask `payloads` in place, and add them to `chunks`. Safe to call from several threads."""
+        self._pair_masks.add_masks(payloads)
+        apply_masks(payloads, [self._self_mask])
+        digests = dict(zip(payloads, hash_chunks([*payloads.values()]), strict=True))
+        self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in payloads.items()})
 
 
 class StagedSubmission(Submission):
     """Keeps the validated chunks unencoded, because the scale may change until the list is decided.
 
-    Its codes at `expected_scale` are computed at once, which saves reading the chunks and the base model again.
+    A chunk that arrives while `masked` is set is masked at once, which saves reading it and the base model again.
     """
 
     def __init__(
-        self,
-        member_name: str,
-        sample_count: int,
-        scratch: Scratch,
-        ring: RoundRing,
-        expected_scale: bytes,
-        pair_masks: PairMasks,
-        store: ModelStore,
-        runtime: Runtime,
+        self, member_name: str, sample_count: int, scratch: Scratch, ring: RoundRing, store: ModelStore, runtime: Runtime
     ) -> None:
         super().__init__(member_name, sample_count, scratch, self._measure_chunks, store, runtime)
-        self.codec = ring.codec
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
         """The distance that the codes depend on. With clipping, it is None until the update is complete."""
-        self._expected_scale = ring.decode_scale(expected_scale) if expected_scale else None
-        self._pair_masks = pair_masks
-        self._payloads = pair_masks.create_payload_set()
-        self._clip_distance = ring.clip_distance
-        self._request: UpdateRequest | None = None
+        self.masked: MaskedUpdate | None = None
+        self._codec = ring.codec
+        self._base_hash = b""
         self._measurements: dict[int, Measurement] = {}
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
-        self._request = request
+        self._base_hash = base.model_hash
         header = await super().read_update(request, body, base)
         distance = round_up_distance(header.distance)
         if self.distance is None:
             self.distance = distance
-            self.chunks.changed.notify()
         measurements = [self._measurements[index] for index in range(self._layout.chunk_count)]
         return msgspec.structs.replace(
             header,
             distance=distance,
-            amplitudes=self.codec.summarize(measurements),
+            amplitudes=self._codec.summarize(measurements),
             matrix_distance=round_up_distance(header.matrix_distance),
         )
 
-    def compute_payload(self, index: int, scale: RingScale) -> bytearray:
-        """Return a staged chunk's codes with only the pair masks. Equal arguments give equal bytes."""
-        request, distance = self._request, self.distance
-        assert request is not None and distance is not None
-        if index in self._payloads and scale == self._expected_scale and distance <= self._clip_distance:
-            with contextlib.suppress(CorruptModelError, ScratchReleasedError):
-                return bytearray(self._payloads.load_chunk(index).data)
-        if (base := self._store.get_model(request.base_model_hash)) is None:
-            raise CorruptModelError(None, f"the base model of round {request.round} is being repaired")
-        chunk, base_chunk = self.chunks.load_chunk(index).data, base.read_chunks(index)
-        payload = self.codec.encode_update(index, chunk, base_chunk, request.sample_count, distance, scale)
-        self._pair_masks.add_masks(payload, index)
-        return payload
+    async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
+        """Add the chunks that `masked` lacks, in index order. Return early if the submission is withdrawn."""
+        chunk_count = self._layout.chunk_count
+        batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
+
+        async def mask_batch(indices: list[int]) -> None:
+            job = functools.partial(self._mask_staged_batch, masked, indices)
+            await self._store.run_with_models(self.chunks.count_bytes(indices), job)
+            masked.chunks.changed.notify()
+
+        async def create_jobs() -> AsyncIterator[Coroutine[Any, Any, None]]:
+            for start in range(0, chunk_count, batch_size):
+                indices = list(range(start, min(start + batch_size, chunk_count)))
+                if not await self.chunks.wait_for_chunks(indices, None):
+                    return
+                if missing_indices := list(masked.chunks.find_missing(indices)):
+                    yield mask_batch(missing_indices)
+
+        async for _ in run_pipeline(create_jobs()):
+            pass
+
+    def _mask_staged_batch(self, masked: MaskedUpdate, indices: list[int]) -> None:
+        if (base := self._store.get_model(self._base_hash)) is None:
+            raise CorruptModelError(None, f"the base model {self._base_hash.hex()} is being repaired")
+        chunks = {index: chunk.data for index, chunk in zip(indices, self.chunks.load_chunks(indices), strict=True)}
+        self._mask_chunks(masked, chunks, base.read_chunk_set(indices))
+
+    def _mask_chunks(
+        self, masked: MaskedUpdate, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
+    ) -> dict[int, MeasuredChunk]:
+        results = self._codec.measure_chunks(chunks, base_chunks, self.sample_count, masked.scale, masked.distance)
+        # A new scale or another submission releases the masked chunks, but this submission continues.
+        with contextlib.suppress(ScratchReleasedError):
+            masked.store_payloads({index: item.payload for index, item in results.items() if item.payload})
+        return results
 
     def _measure_chunks(
-        self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer], sample_count: int, _: str
+        self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
     ) -> dict[int, tuple[Buffer, float]]:
-        return {index: self._measure_chunk(index, data, bases[index], sample_count) for index, data in chunks.items()}
-
-    def _measure_chunk(self, index: int, chunk: Buffer, base: Buffer, sample_count: int) -> tuple[Buffer, float]:
-        measured = self.codec.measure_chunk(index, chunk, base, sample_count, self._expected_scale)
-        self._measurements[index] = measured.measurement
-        if measured.payload is not None:
-            with contextlib.suppress(OSError, ScratchReleasedError):
-                self._pair_masks.add_masks(measured.payload, index)
-                self._payloads.store_chunk(index, EncodedChunk(measured.payload, b""))
-        return chunk, measured.squared_distance
+        if (masked := self.masked) is None:
+            results = self._codec.measure_chunks(chunks, base_chunks, self.sample_count)
+        else:
+            results = self._mask_chunks(masked, chunks, base_chunks)
+        self._measurements.update({index: item.measurement for index, item in results.items()})
+        return {index: (chunks[index], item.squared_distance) for index, item in results.items()}
 
 
-class MaskedChunks(ChunkSet):
-    """A staged update at one scale, under one self seed. So a mask never covers two different payloads."""
+class UpdatePublisher:
+    """Keeps the masked chunks of the announced submission at the current scale, and registers them for serving.
 
-    def __init__(self, submission: StagedSubmission, scale: RingScale, self_seed: bytes) -> None:
-        super().__init__(submission.scratch)
-        self.changed = submission.chunks.changed
+    Each object ID has its own self seed, and is served with one set of codes. So a mask never covers two payloads.
+    """
+
+    def __init__(
+        self, ring: RoundRing, pair_masks: PairMasks, seeds: SeedExchange, inputs: Inputs, services: RoundServices
+    ) -> None:
+        self._ring = ring
+        self._pair_masks = pair_masks
+        self._seeds = seeds
+        self._inputs = inputs
+        self._create_token = services.context.runtime.create_token
+        self._job = services.context.create_job()
+        self._self_seeds: dict[bytes, bytes] = {}
+        """By object ID, because another leader may return to an earlier scale."""
+        self._submission: StagedSubmission | None = None
+        self._object_id = b""
+        self._is_served = False
+
+    def publish_update(self, submission: StagedSubmission, object_id: bytes, scale: RingScale) -> None:
+        if object_id not in self._self_seeds:
+            self._self_seeds[object_id] = self._create_token(SECRET_SIZE)
+            self._seeds.share_seeds(object_id, self._self_seeds[object_id])
+        self._object_id = object_id
+        self._replace_masked_update(submission, scale)
+        self.advance_upload()
+
+    def advance_upload(self) -> None:
+        """Serve the update once its distance is known, and compute its missing chunks. Call at each step."""
+        submission = self._submission
+        if submission is None or submission.distance is None or submission.scratch.is_released:
+            return
+        masked = submission.masked
+        assert masked is not None
+        if not self._is_served:
+            if submission.distance > self._ring.clip_distance >= masked.distance:
+                masked = self._replace_masked_update(submission, masked.scale)
+            self._inputs.add_object(self._object_id, masked.chunks)
+            self._is_served = True
+        if self._job.is_idle and not masked.chunks.has_chunks(range(self._ring.chunk_count)):
+            self._job.start(submission.mask_staged_chunks(masked))
+
+    def close(self) -> None:
+        self._job.cancel()
+        if self._submission is not None and self._submission.masked is not None:
+            self._submission.masked.chunks.release_chunks()
+            self._submission.masked = None
+        self._submission = None
+
+    def _replace_masked_update(self, submission: StagedSubmission, scale: RingScale) -> MaskedUpdate:
+        """While the distance is unknown, the codes are those of an unclipped update."""
+        self.close()
+        masked = MaskedUpdate(scale, submission.distance or 0.0, self._self_seeds[self._object_id], self._pair_masks)
+        # The submission's threads store chunks in both sets, and then notify only this signal.
+        masked.chunks.changed = submission.chunks.changed
+        submission.masked = masked
         self._submission = submission
-        self._scale = scale
-        self._self_mask = Mask(self_seed, True)
-
-    def __contains__(self, index: object) -> bool:
-        return self._submission.distance is not None and index in self._submission.chunks
-
-    def has_chunks(self, indices: Collection[int]) -> bool:
-        return all(map(self.__contains__, indices))
-
-    def find_missing(self, indices: Iterable[int]) -> Iterator[int]:
-        return (index for index in indices if index not in self)
-
-    def count_bytes(self, indices: Iterable[int]) -> int:
-        return sum(map(self._submission.codec.get_payload_size, indices))
-
-    def count_spilled_bytes(self, indices: Iterable[int]) -> int:
-        """Masking a chunk is more work than reading it from the disk."""
-        return self._submission.chunks.count_bytes(indices)
-
-    def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
-        payloads = [self._mask_chunk(index) for index in indices]
-        return [ChunkReference(*pair) for pair in zip(payloads, hash_chunks(payloads), strict=True)]
-
-    def _mask_chunk(self, index: int) -> bytearray:
-        payload = self._submission.compute_payload(index, self._scale)
-        apply_masks(payload, index, [self._self_mask])
-        return payload
+        self._is_served = False
+        return masked
