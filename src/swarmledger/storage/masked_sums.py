@@ -2,10 +2,10 @@
 
 A decided list cannot be changed, and a restarted site no longer has its update. So these are synced before the
 decision. Each of the round's last plans has its own file, because a successor may still decide an earlier plan.
-A file is a sequence of records: the header, and then the chunks. A record that fails its digest is ignored.
+A file is written while its chunks arrive, and gets its plan's name only when it is complete and synced.
+It is a sequence of records: the header, and then the chunks. A record that fails its digest is ignored.
 """
 
-import itertools
 import re
 import struct
 from collections.abc import Iterable, Iterator
@@ -15,6 +15,7 @@ import msgspec
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import Disk
+from swarmledger.storage.ranges import write_ranges
 
 _DIRECTORY = "masked"
 _HEX_BYTE = "[0-9a-f]{2}"
@@ -29,6 +30,34 @@ class MaskedSumHeader(msgspec.Struct, frozen=True):
     indices: list[int]
 
 
+class MaskedSumWriter:
+    """The incomplete file of a round. Only the round's newest writer may be used. Every method blocks."""
+
+    def __init__(self, disk: Disk, partial_name: str, final_name: str) -> None:
+        disk.remove_file(partial_name)
+        self._disk = disk
+        self._partial_name = partial_name
+        self._final_name = final_name
+        self._file = disk.open_file(partial_name, create=True)
+        self._offset = 0
+
+    def append_records(self, records: Iterable[tuple[Buffer, bytes]]) -> None:
+        """Write each (data, digest), and start its writeback, so that the sync in `finish_file` is short."""
+        start_offset = self._offset
+        ranges: list[tuple[int, Buffer]] = []
+        for data, digest in records:
+            for part in (_RECORD_PREFIX.pack(digest, len(data)), data):
+                ranges.append((self._offset, part))
+                self._offset += len(part)
+        write_ranges(self._file, ranges)
+        self._file.start_writeback(start_offset, self._offset - start_offset)
+
+    def finish_file(self) -> None:
+        self._file.sync()
+        self._disk.rename_file(self._partial_name, self._final_name)
+        self._disk.sync_directory(_DIRECTORY)
+
+
 class MaskedSumFiles:
     """The files of one round. Every method blocks."""
 
@@ -36,24 +65,21 @@ class MaskedSumFiles:
         self._disk = disk
         self._round_number = round_number
 
-    def write_file(self, plan_id: bytes, header: MaskedSumHeader, chunks: Iterable[tuple[Buffer, bytes]]) -> None:
-        """`chunks` has the data and the digest of each chunk."""
-        encoded, offset = msgspec.msgpack.encode(header), 0
-        file = self._disk.open_file(self._get_file_name(plan_id), create=True)
-        for data, digest in itertools.chain([(encoded, hash_chunk(encoded))], chunks):
-            file.write(offset, record := _RECORD_PREFIX.pack(digest, len(data)) + data)
-            offset += len(record)
-        file.sync()
-        self._disk.sync_directory(_DIRECTORY)
+    def create_writer(self, plan_id: bytes, header: MaskedSumHeader) -> MaskedSumWriter:
+        """Start the file of `plan_id`. The caller appends the chunks at `header.indices`."""
+        partial_name = f"{_DIRECTORY}/{self._round_number}-partial"
+        writer = MaskedSumWriter(self._disk, partial_name, self._get_file_name(plan_id))
+        encoded = msgspec.msgpack.encode(header)
+        writer.append_records([(encoded, hash_chunk(encoded))])
+        return writer
 
     def read_files(self) -> list[tuple[MaskedSumHeader, Iterator[bytes | None]]]:
         """Return each intact header with an iterator that reads its chunks, and yields None for a damaged one."""
         files = []
-        for name in self._disk.list_files(_DIRECTORY):
-            if name.startswith(f"{self._round_number}-"):
-                records = self._read_records(name)
-                if encoded := next(records, None):
-                    files.append((msgspec.msgpack.decode(encoded, type=MaskedSumHeader), records))
+        for plan_id in self.list_plan_ids():
+            records = self._read_records(self._get_file_name(plan_id))
+            if encoded := next(records, None):
+                files.append((msgspec.msgpack.decode(encoded, type=MaskedSumHeader), records))
         return files
 
     def list_plan_ids(self) -> list[bytes]:
@@ -76,7 +102,7 @@ class MaskedSumFiles:
         return f"{_DIRECTORY}/{self._round_number}-{plan_id.hex()}"
 
     def _read_records(self, name: str) -> Iterator[bytes | None]:
-        file, offset = self._disk.open_file(f"{_DIRECTORY}/{name}"), 0
+        file, offset = self._disk.open_file(name), 0
         while len(prefix := file.read(offset, _RECORD_PREFIX.size)) == _RECORD_PREFIX.size:
             digest, byte_count = _RECORD_PREFIX.unpack(prefix)
             if (offset := offset + len(prefix) + byte_count) > file.get_size():
