@@ -39,10 +39,8 @@ class RingRound:
         self.groups = {name: number % group_count for number, name in enumerate(self.updates)}
         self.profiles = {}
         for name, count in zip(self.updates, sample_counts or [1] * len(updates), strict=True):
-            pairs = enumerate(zip(self.chunks[name], self.base_chunks, strict=True))
-            measurements, shares, _ = zip(
-                *(self.codec.measure_chunk(i, *pair, count) for i, pair in pairs), strict=True
-            )
+            results = self.codec.measure_chunks(dict(enumerate(self.chunks[name])), self.base_chunks, count)
+            measurements, shares, _ = zip(*results.values(), strict=True)
             self.profiles[name] = UpdateProfile(count, math.sqrt(math.fsum(shares)), self.codec.summarize(measurements))
 
     def weigh_updates(self):
@@ -59,9 +57,8 @@ class RingRound:
 
     def encode_chunk(self, name, index, scale):
         count, distance, _ = self.profiles[name]
-        return self.codec.encode_update(
-            index, self.chunks[name][index], self.base_chunks[index], count, distance, scale
-        )
+        chunks = {index: self.chunks[name][index]}
+        return self.codec.measure_chunks(chunks, self.base_chunks, count, scale, distance)[index].payload
 
     def merge_updates(self, scale=None):
         scale, generator, data = scale or self.choose_scale(), np.random.default_rng(0), b""

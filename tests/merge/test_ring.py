@@ -77,14 +77,15 @@ def test_long_runs_match_the_reference_and_the_numpy_payload(dtype_name):
 
 @seeded
 @given(inputs=draw_round(), step_factor=st.sampled_from([1.0, 1e-30, 1e30]))
-def test_measuring_at_any_scale_gives_its_payload_and_the_same_peaks(inputs, step_factor):
+def test_batch_at_any_scale_gives_the_payloads_of_single_chunks_and_the_same_peaks(inputs, step_factor):
     ring_round = RingRound(*inputs)
     scale, codec = ring_round.choose_scale(), ring_round.codec
     scale = msgspec.structs.replace(scale, steps=[step * step_factor for step in scale.steps])
-    for index, chunks in enumerate(zip(ring_round.chunks["sité-0"], ring_round.base_chunks, strict=True)):
-        measured = codec.measure_chunk(index, *chunks, inputs[2][0], scale)
+    chunks = dict(reversed(list(enumerate(ring_round.chunks["sité-0"]))))
+    for index, measured in codec.measure_chunks(chunks, ring_round.base_chunks, inputs[2][0], scale).items():
         assert measured.payload == ring_round.encode_chunk("sité-0", index, scale)
-        expected_peaks = codec.measure_chunk(index, *chunks, inputs[2][0]).measurement.peaks
+        unscaled = codec.measure_chunks({index: chunks[index]}, ring_round.base_chunks, inputs[2][0])[index]
+        expected_peaks = unscaled.measurement.peaks
         assert measured.measurement.peaks == pytest.approx(expected_peaks, rel=1e-4, abs=0)
 
 

@@ -15,4 +15,14 @@ from swarmledger.protocol.deadlines import compute_lead_seconds
 )
 def test_lead_is_the_margin_and_the_longer_of_submission_and_upload(submit_seconds, upload_seconds, expected_seconds):
     settings = StudySettings(name="study", round_interval_seconds=600.0)
-    assert compute_lead_seconds(settings, 2**30, submit_seconds, upload_seconds) == pytest.approx(expected_seconds)
+    lead_seconds = compute_lead_seconds(settings, 2**30, submit_seconds, upload_seconds, is_deferred=False)
+    assert lead_seconds == pytest.approx(expected_seconds)
+
+
+@pytest.mark.parametrize(
+    ("submit_seconds", "upload_seconds", "expected_seconds"), [(1.5, 15.0, 18.5), (1.5, 100.0, 111.5), (0.0, 5.0, 11.0)]
+)
+def test_lead_of_a_deferred_upload_includes_the_whole_submission(submit_seconds, upload_seconds, expected_seconds):
+    settings = StudySettings(name="study", round_interval_seconds=600.0)
+    lead_seconds = compute_lead_seconds(settings, 2**30, submit_seconds, upload_seconds, is_deferred=True)
+    assert lead_seconds == pytest.approx(expected_seconds)

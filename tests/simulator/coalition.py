@@ -18,11 +18,9 @@ from swarmledger.ledger.signing import Signer
 from swarmledger.masking.secret_sharing import combine_shares
 from swarmledger.masking.seeds import Keyring, Mask
 from swarmledger.merge.ring.lanes import LANE_BYTES
-from swarmledger.merge.ring.scale import encode_scale
 from swarmledger.protocol.messages import REQUEST_DECODER, ChunkReply, RoundChunkRequest, SharesRequest
 from swarmledger.round.secure.masks import apply_masks
-from swarmledger.round.secure.seeds import compute_masked_id
-from swarmledger.round.secure.update import StagedSubmission
+from swarmledger.round.secure.update import MaskedUpdate, StagedSubmission, UpdatePublisher
 from swarmledger.transfer.chunks import unpack_chunks
 from swarmledger.transport.frames import Packet, PacketKind, decode_frame, decompress_packet
 from swarmledger.transport.network import MAX_FRAME_BYTES
@@ -54,31 +52,50 @@ class Recording:
         """By object ID."""
         self.sharings = collections.defaultdict(list)
         """By round: the site, its group and each group member's share vector."""
-        send_frame, compute_payload = SimulatedConnection.send_frame, StagedSubmission.compute_payload
-        share_seeds = Keyring.share_seeds
+        send_frame, store_payloads = SimulatedConnection.send_frame, MaskedUpdate.store_payloads
+        share_seeds, advance_upload = Keyring.share_seeds, UpdatePublisher.advance_upload
+        codes = collections.defaultdict(dict)
+        served_uploads = {}
+        mask_chunks = StagedSubmission._mask_chunks
+        plain_chunks = collections.defaultdict(dict)
 
         def record_frame(connection, header, payload=b""):
             self.frames.append(({connection.host.key, connection.remote_key}, header, bytes(payload)))
             send_frame(connection, header, payload)
 
-        def record_codes(submission, index, scale):
-            payload = compute_payload(submission, index, scale)
-            apply_masks(codes := payload.copy(), index, submission._pair_masks._masks, is_removal=True)
-            if (site := study.get_current_site()) and site.peer:
+        def record_plain_chunks(submission, masked, chunks, base_chunks):
+            plain_chunks[masked].update({index: bytes(chunk) for index, chunk in chunks.items()})
+            return mask_chunks(submission, masked, chunks, base_chunks)
+
+        def record_codes(masked, payloads):
+            for index, payload in payloads.items():
+                assert codes[masked].setdefault(index, bytes(payload)) == payload, f"chunk {index} has two payloads"
+            store_payloads(masked, payloads)
+            record_upload(masked)
+
+        def record_serving(publisher):
+            advance_upload(publisher)
+            submission = publisher._submission
+            if submission and publisher._is_served and submission.masked not in served_uploads:
+                site = study.get_current_site()
                 upload = Upload(site, site.peer.history.state.round + 1, submission.update_id)
-                upload = self.uploads.setdefault(compute_masked_id(submission.update_id, encode_scale(scale)), upload)
-                assert upload.codes.setdefault(index, bytes(codes)) == codes, (
-                    f"{upload} has two payloads under one mask"
-                )
-                upload.plain_chunks[index] = bytes(submission.chunks.load_chunk(index).data)
-            return payload
+                served_uploads[submission.masked] = publisher._object_id, upload
+                record_upload(submission.masked)
+
+        def record_upload(masked):
+            if masked in served_uploads and codes[masked]:
+                upload = self.uploads.setdefault(*served_uploads[masked])
+                upload.plain_chunks.update(plain_chunks[masked])
+                for index, data in codes[masked].items():
+                    assert upload.codes.setdefault(index, data) == data, f"{upload} has two payloads under one mask"
 
         def record_shares(keyring, self_seed):
             vectors, site = share_seeds(keyring, self_seed), study.get_current_site()
             self.sharings[site.peer.history.state.round + 1].append((site, keyring.group, vectors))
             return vectors
 
-        SimulatedConnection.send_frame, StagedSubmission.compute_payload = record_frame, record_codes
+        SimulatedConnection.send_frame, MaskedUpdate.store_payloads = record_frame, record_codes
+        StagedSubmission._mask_chunks, UpdatePublisher.advance_upload = record_plain_chunks, record_serving
         Keyring.share_seeds = record_shares
 
 
@@ -108,7 +125,8 @@ class Coalition:
                 exposed.add(upload)
         for upload, chunks in self.chunks.items():
             for masks, (index, data) in itertools.product(self._masks[upload.round, upload.site], chunks.items()):
-                apply_masks(payload := bytearray(data), index, masks, is_removal=True)
+                payload = bytearray(data)
+                apply_masks({index: payload}, masks, is_removal=True)
                 if payload == upload.codes[index]:
                     exposed.add(upload)
         return exposed
@@ -129,8 +147,7 @@ class Coalition:
             rows = []
             for seed in {mask.seed for masks in guesses for mask in masks}:
                 keystreams = {index: bytearray(len(uploads[0].codes[index])) for index in indices}
-                for index, keystream in keystreams.items():
-                    apply_masks(keystream, index, [Mask(seed, True)])
+                apply_masks(keystreams, [Mask(seed, True)])
                 rows.append((extract_low_bits(keystreams, indices), frozenset()))
             for upload in uploads:
                 mask_bits = extract_low_bits(self.chunks[upload], indices) ^ extract_low_bits(upload.codes, indices)

@@ -11,7 +11,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.protocol.deadlines import compute_lead_seconds
+from swarmledger.protocol.deadlines import compute_lead_seconds, is_upload_deferred
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
@@ -182,7 +182,7 @@ def get_training_seconds(peer: Peer) -> float | None:
     if not state.is_training or peer.key not in state.members:
         return None
     upload_seconds = data.bandwidth.estimate_upload_seconds(data.session.update_bytes)
-    lead_seconds = compute_lead_seconds(state.settings, peer.layout.data_size, data.submit_seconds, upload_seconds)
+    lead_seconds = compute_lead_seconds(state.settings, peer.layout.data_size, data.submit_seconds, upload_seconds, is_deferred=is_upload_deferred(state))
     return max(0.0, peer.replica.clock.deadline - peer.now - lead_seconds - peer.links.round_trip_seconds)
 
 

@@ -2,6 +2,7 @@
 
 from swarmledger import tuning
 from swarmledger.ledger.settings import StudySettings
+from swarmledger.ledger.state import StudyState
 
 _MARGIN_INTERVALS = 1 / 20
 _MAX_MARGIN_SECONDS = 2.0
@@ -12,17 +13,28 @@ def get_margin_seconds(settings: StudySettings) -> float:
     return min(_MARGIN_INTERVALS * settings.round_interval_seconds, _MAX_MARGIN_SECONDS)
 
 
+def is_upload_deferred(state: StudyState) -> bool:
+    """Return whether a site's upload can start only when its submission has ended.
+
+    Masked codes depend on the scale, which the first secure round takes from a complete update, and on the clipping.
+    """
+    settings = state.settings
+    return settings.secure_aggregation and (state.previous_masked_list is None or settings.merge == "clipped_mean")
+
+
 def compute_lead_seconds(
-    settings: StudySettings, model_bytes: int, submit_seconds: float, upload_seconds: float
+    settings: StudySettings, model_bytes: int, submit_seconds: float, upload_seconds: float, *, is_deferred: bool
 ) -> float:
     """Return how long before the deadline a trainer has to submit. `submit_seconds` is 0 before its first update.
 
-    The owners pull each chunk as soon as it is encoded, so the upload overlaps the submission. The margin also covers
-    the error of the upload's estimate, unless the upload is long.
+    Unless the upload `is_deferred`, the owners pull each chunk as soon as it is encoded, so the upload overlaps the
+    submission. The margin also covers the error of the upload's estimate, unless the upload is long.
     """
     submit_seconds = submit_seconds or model_bytes / tuning.ASSUMED_SUBMIT_BYTES_PER_SECOND
-    delivery_seconds = max(submit_seconds, upload_seconds)
-    return max(delivery_seconds + get_margin_seconds(settings), tuning.ESTIMATE_MARGIN * upload_seconds)
+    upload_delay_seconds = submit_seconds if is_deferred else 0.0
+    delivery_seconds = max(submit_seconds, upload_delay_seconds + upload_seconds)
+    slow_delivery_seconds = upload_delay_seconds + tuning.ESTIMATE_MARGIN * upload_seconds
+    return max(delivery_seconds + get_margin_seconds(settings), slow_delivery_seconds)
 
 
 def get_grace_seconds(settings: StudySettings) -> float:
