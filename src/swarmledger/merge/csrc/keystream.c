@@ -14,14 +14,28 @@
 #define UNROLL _Pragma("GCC unroll 16")
 
 enum { ROUND_KEY_COUNT = 15, CIPHER_BLOCK_BYTES = 16, VECTOR_BYTES = 64, FIRST_COUNTER = 2 };
-/* Eight independent vectors hide the latency of a round. A tile's keystream stays in the first-level cache. */
-enum { STEP_VECTOR_COUNT = 8, STEP_BYTES = STEP_VECTOR_COUNT * VECTOR_BYTES, TILE_LANE_COUNT = 4096 };
+/* Eight independent vectors hide the latency of a round. A tile's sums stay in the first-level cache. */
+enum { STEP_VECTOR_COUNT = 8, STEP_BYTES = STEP_VECTOR_COUNT * VECTOR_BYTES, TILE_LANE_COUNT = 2048 };
+/* Bounds the round keys on the stack. */
+enum { MAX_PASS_MASK_COUNT = 64 };
+
+typedef struct {
+    __m128i round_keys[ROUND_KEY_COUNT];
+    int is_added;
+} Mask;
+
+/* The sum of several masks in one tile. `high` starts at the cipher block that has the tile's first high part. */
+typedef struct {
+    __m512i low[4 * TILE_LANE_COUNT / VECTOR_BYTES];
+    __m512i carries[4 * TILE_LANE_COUNT / VECTOR_BYTES];
+    __m512i high[(2 * TILE_LANE_COUNT + STEP_BYTES) / VECTOR_BYTES];
+} TileSums;
 
 /* FIPS 197, section 5.2. With equal columns, `aesenclast` applies only the S-box and adds its key. */
-INLINE void expand_key(__m512i *round_keys, const uint8_t *seed) {
+INLINE void expand_key(__m128i *round_keys, const uint8_t *seed) {
     __m128i older = _mm_loadu_si128((const __m128i *)seed), newer = _mm_loadu_si128((const __m128i *)seed + 1);
-    round_keys[0] = _mm512_broadcast_i32x4(older);
-    round_keys[1] = _mm512_broadcast_i32x4(newer);
+    round_keys[0] = older;
+    round_keys[1] = newer;
     for (int i = 2; i < ROUND_KEY_COUNT; i++) {
         __m128i last_word = _mm_shuffle_epi32(newer, 0xFF);
         if (i % 2 == 0) last_word = _mm_ror_epi32(last_word, 8);
@@ -30,20 +44,26 @@ INLINE void expand_key(__m512i *round_keys, const uint8_t *seed) {
         prefixes = _mm_xor_si128(prefixes, _mm_slli_si128(prefixes, 8));
         older = newer;
         newer = _mm_xor_si128(prefixes, addend);
-        round_keys[i] = _mm512_broadcast_i32x4(newer);
+        round_keys[i] = newer;
     }
 }
 
-/* Writes the keystream's bytes from `offset` to `offset + size`, in whole steps. Returns where they start. */
-INLINE const uint8_t *write_keystream(
-    __m512i *output, const __m512i *round_keys, uint32_t chunk_index, size_t offset, size_t size
+/* Adds or subtracts the keystream, in whole steps, from the cipher block at `offset` until `offset + size`.
+ *
+ * With `carries`, it consists of low parts, and otherwise of high parts. The additions overlap the next step's rounds.
+ */
+INLINE void accumulate_keystream(
+    __m512i *sums, __m512i *carries, const Mask *mask, int is_added, uint32_t chunk_index, size_t offset, size_t size
 ) {
     const __m512i byte_swap = _mm512_set4_epi32(0x0C0D0E0F, 0x08090A0B, 0x04050607, 0x00010203);
     const __m512i block_numbers = _mm512_setr_epi32(0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3);
+    const __m512i carry = _mm512_set1_epi32(is_added ? 1 : -1);
+    __m512i round_keys[ROUND_KEY_COUNT];
+    UNROLL for (int round = 0; round < ROUND_KEY_COUNT; round++)
+        round_keys[round] = _mm512_broadcast_i32x4(mask->round_keys[round]);
     __m512i counters = _mm512_set4_epi32(FIRST_COUNTER + offset / CIPHER_BLOCK_BYTES, chunk_index, 0, 0);
     counters = _mm512_add_epi32(counters, block_numbers);
-    size_t skipped_size = offset % CIPHER_BLOCK_BYTES;
-    for (size_t step = 0; step * STEP_BYTES < skipped_size + size; step++) {
+    for (size_t step = 0; step * STEP_BYTES < offset % CIPHER_BLOCK_BYTES + size; step++) {
         __m512i blocks[STEP_VECTOR_COUNT];
         UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++) {
             blocks[i] = _mm512_xor_si512(_mm512_shuffle_epi8(counters, byte_swap), round_keys[0]);
@@ -52,30 +72,47 @@ INLINE const uint8_t *write_keystream(
         UNROLL for (int round = 1; round < ROUND_KEY_COUNT - 1; round++)
             UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++)
                 blocks[i] = _mm512_aesenc_epi128(blocks[i], round_keys[round]);
-        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++)
-            output[step * STEP_VECTOR_COUNT + i] = _mm512_aesenclast_epi128(blocks[i], round_keys[ROUND_KEY_COUNT - 1]);
+        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++) {
+            size_t index = step * STEP_VECTOR_COUNT + i;
+            __m512i term = _mm512_aesenclast_epi128(blocks[i], round_keys[ROUND_KEY_COUNT - 1]), sum = sums[index];
+            if (carries) {
+                sums[index] = is_added ? _mm512_add_epi32(sum, term) : _mm512_sub_epi32(sum, term);
+                __mmask16 has_wrapped = _mm512_cmplt_epu32_mask(is_added ? sums[index] : sum, term);
+                carries[index] = _mm512_mask_add_epi32(carries[index], has_wrapped, carries[index], carry);
+            } else {
+                sums[index] = is_added ? _mm512_add_epi16(sum, term) : _mm512_sub_epi16(sum, term);
+            }
+        }
     }
-    return (const uint8_t *)output + skipped_size;
 }
 
 typedef uint32_t Uint32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 
-INLINE void add_lanes(
-    Uint32 *restrict low, Uint16 *restrict high, const Uint32 *mask_low, const Uint16 *mask_high, size_t count,
-    int is_added
+/* Adds `masks` to the `count` lanes whose parts start at `low_offset` and `high_offset` of the payload. */
+INLINE void mask_tile(
+    uint8_t *payload, size_t low_offset, size_t high_offset, size_t count, uint32_t chunk_index, const Mask *masks,
+    size_t mask_count
 ) {
-    if (is_added) {
-        for (size_t i = 0; i < count; i++) {
-            uint32_t sum = low[i] + mask_low[i];
-            high[i] += mask_high[i] + (sum < mask_low[i]);
-            low[i] = sum;
+    TileSums sums = {0};
+    for (const Mask *mask = masks; mask < masks + mask_count; mask++) {
+        /* Each branch makes `is_added` a compile-time constant. */
+        if (mask->is_added) {
+            accumulate_keystream(sums.low, sums.carries, mask, 1, chunk_index, low_offset, 4 * count);
+            accumulate_keystream(sums.high, NULL, mask, 1, chunk_index, high_offset, 2 * count);
+        } else {
+            accumulate_keystream(sums.low, sums.carries, mask, 0, chunk_index, low_offset, 4 * count);
+            accumulate_keystream(sums.high, NULL, mask, 0, chunk_index, high_offset, 2 * count);
         }
-    } else {
-        for (size_t i = 0; i < count; i++) {
-            high[i] -= mask_high[i] + (low[i] < mask_low[i]);
-            low[i] -= mask_low[i];
-        }
+    }
+    Uint32 *restrict low = (Uint32 *)(payload + low_offset);
+    Uint16 *restrict high = (Uint16 *)(payload + high_offset);
+    const Uint32 *low_sums = (const Uint32 *)sums.low, *carries = (const Uint32 *)sums.carries;
+    const Uint16 *high_sums = (const Uint16 *)((const uint8_t *)sums.high + high_offset % CIPHER_BLOCK_BYTES);
+    for (size_t i = 0; i < count; i++) {
+        uint32_t sum = low[i] + low_sums[i];
+        high[i] += high_sums[i] + carries[i] + (sum < low_sums[i]);
+        low[i] = sum;
     }
 }
 
@@ -83,19 +120,17 @@ INLINE void add_lanes(
 VAES void add_keystreams(
     uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count
 ) {
-    __m512i round_keys[ROUND_KEY_COUNT];
-    __m512i low_stream[(4 * TILE_LANE_COUNT + STEP_BYTES) / VECTOR_BYTES];
-    __m512i high_stream[(2 * TILE_LANE_COUNT + STEP_BYTES) / VECTOR_BYTES];
+    Mask masks[MAX_PASS_MASK_COUNT];
     size_t lane_count = size / PAYLOAD_LANE_BYTES;
-    for (size_t index = 0; index < count; index++) {
-        expand_key(round_keys, seeds + index * SEED_BYTES);
+    for (size_t first = 0; first < count; first += MAX_PASS_MASK_COUNT) {
+        size_t mask_count = count - first < MAX_PASS_MASK_COUNT ? count - first : MAX_PASS_MASK_COUNT;
+        for (size_t i = 0; i < mask_count; i++) {
+            expand_key(masks[i].round_keys, seeds + (first + i) * SEED_BYTES);
+            masks[i].is_added = is_added[first + i];
+        }
         for (size_t lane = 0; lane < lane_count; lane += TILE_LANE_COUNT) {
             size_t tile_count = lane_count - lane < TILE_LANE_COUNT ? lane_count - lane : TILE_LANE_COUNT;
-            size_t low_offset = 4 * lane, high_offset = 4 * lane_count + 2 * lane;
-            const void *mask_low = write_keystream(low_stream, round_keys, chunk_index, low_offset, 4 * tile_count);
-            const void *mask_high = write_keystream(high_stream, round_keys, chunk_index, high_offset, 2 * tile_count);
-            Uint32 *low = (Uint32 *)(payload + low_offset);
-            add_lanes(low, (Uint16 *)(payload + high_offset), mask_low, mask_high, tile_count, is_added[index]);
+            mask_tile(payload, 4 * lane, 4 * lane_count + 2 * lane, tile_count, chunk_index, masks, mask_count);
         }
     }
 }
