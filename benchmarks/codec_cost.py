@@ -83,18 +83,18 @@ def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes
     codec = RingCodec(layout, "mean", None, bytes(32), NARROW_CODE_BITS)
     groups = {f"site-{index}": 0 for index in range(SITE_COUNT)}
     all_indices, owned_indices = range(layout.chunk_count), range(0, layout.chunk_count, SITE_COUNT)
-    summary = codec.summarize([codec.measure_chunk(i, update[i], base[i], 100).measurement for i in all_indices])
+    summary = codec.summarize([codec.measure_chunks({i: update[i]}, base, 100)[i].measurement for i in all_indices])
     updates = codec.weigh_updates(dict.fromkeys(groups, UpdateProfile(100, 1.0, summary)), groups)
     scale = ScaleFitter(codec.code_bits, groups, {}).select_scale(None, updates, is_final=True)
 
     def encode_chunk(index: int) -> bytearray:
-        return codec.measure_chunk(index, update[index], base[index], 100, scale).payload
+        return codec.measure_chunks({index: update[index]}, base, 100, scale)[index].payload
 
     def combine_chunk(index: int) -> Buffer:
         return codec.combine_sums(index, [payloads[index]], SITE_COUNT, 4000, base[index], scale)
 
     def mask_chunk(index: int) -> None:
-        apply_masks(bytearray(payloads[index]), index, masks)
+        apply_masks({index: bytearray(payloads[index])}, masks)
 
     def sum_chunk(index: int) -> None:
         total = bytearray(len(payloads[index]))

@@ -20,24 +20,25 @@ def test_digests_equal_those_of_the_library_for_every_tree_shape():
     assert hash_chunks(chunks) == [hash_chunk(chunk) for chunk in chunks]
 
 
-@pytest.mark.parametrize("lane_count", [0, 1, 3, 127, 4095, 4096, 4097, 43_692])
+@pytest.mark.parametrize("lane_count", [0, 1, 3, 127, 2047, 2048, 2049, 43_692])
 @pytest.mark.parametrize("chunk_index", [0, 16_383])
 @pytest.mark.parametrize("is_removal", [False, True])
-def test_masks_equal_those_of_the_library(monkeypatch, lane_count, chunk_index, is_removal):
+@pytest.mark.parametrize("mask_count", [1, 70])
+def test_masks_equal_those_of_the_library(monkeypatch, lane_count, chunk_index, is_removal, mask_count):
     generator = random.Random(lane_count)
-    masks = [Mask(generator.randbytes(32), index % 2 == 0) for index in range(5)]
+    masks = [Mask(generator.randbytes(32), index % 2 == 0) for index in range(mask_count)]
     payload = bytearray(generator.randbytes(LANE_BYTES * lane_count))
     expected_payload = payload.copy()
-    apply_masks(payload, chunk_index, masks, is_removal=is_removal)
+    apply_masks({chunk_index: payload}, masks, is_removal=is_removal)
     monkeypatch.setattr(native, "HAS_BATCH_KERNELS", False)
-    apply_masks(expected_payload, chunk_index, masks, is_removal=is_removal)
+    apply_masks({chunk_index: expected_payload}, masks, is_removal=is_removal)
     assert payload == expected_payload
 
 
 @pytest.mark.parametrize(("payload_size", "seed_size"), [(7, 32), (6, 31), (6, 64)])
 def test_wrong_sizes_are_refused(payload_size, seed_size):
     with pytest.raises(ValueError, match="wrong size"):
-        native.batch.add_keystreams(bytearray(payload_size), 0, bytes(seed_size), b"\1")
+        native.batch.add_keystreams(((bytearray(payload_size), 0),), bytes(seed_size), b"\1")
 
 
 def test_item_that_is_no_buffer_is_refused_and_earlier_buffers_are_released():

@@ -182,7 +182,13 @@ def get_training_seconds(peer: Peer) -> float | None:
     if not state.is_training or peer.key not in state.members:
         return None
     upload_seconds = data.bandwidth.estimate_upload_seconds(data.session.update_bytes)
-    lead_seconds = compute_lead_seconds(state.settings, peer.layout.data_size, data.submit_seconds, upload_seconds, is_deferred=is_upload_deferred(state))
+    lead_seconds = compute_lead_seconds(
+        state.settings,
+        peer.layout.data_size,
+        data.submit_seconds,
+        upload_seconds,
+        is_deferred=is_upload_deferred(state),
+    )
     return max(0.0, peer.replica.clock.deadline - peer.now - lead_seconds - peer.links.round_trip_seconds)
 
 

@@ -141,18 +141,24 @@ static PyMethodDef digest_methods[] = {
     {NULL},
 };
 
-/* Takes a payload, its chunk index, the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
+/* Takes a tuple of (payload, chunk index), the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
 static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
-    Py_buffer payload, seeds, is_added;
-    unsigned int chunk_index;
-    if (!PyArg_ParseTuple(arguments, "w*Iy*y*", &payload, &chunk_index, &seeds, &is_added)) return NULL;
-    int is_valid = payload.len % PAYLOAD_LANE_BYTES == 0 && payload.len <= INT32_MAX &&
-                   seeds.len == SEED_BYTES * is_added.len;
-    Py_BEGIN_ALLOW_THREADS
-    if (is_valid) add_keystreams(payload.buf, payload.len, chunk_index, seeds.buf, is_added.buf, is_added.len);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&payload), PyBuffer_Release(&seeds), PyBuffer_Release(&is_added);
-    return is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the payload or the seeds have a wrong size");
+    PyObject *tuple, *result = NULL;
+    Py_buffer seeds, is_added;
+    RangeList list = {0};
+    if (!PyArg_ParseTuple(arguments, "O!y*y*", &PyTuple_Type, &tuple, &seeds, &is_added)) return NULL;
+    if (parse_ranges(&list, tuple, "(w*L)")) {
+        int is_valid = seeds.len == SEED_BYTES * is_added.len;
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++)
+            is_valid &= range->buffer.len % PAYLOAD_LANE_BYTES == 0 && range->buffer.len <= INT32_MAX;
+        Py_BEGIN_ALLOW_THREADS
+        for (Range *range = list.ranges; is_valid && range < list.ranges + list.count; range++)
+            add_keystreams(range->buffer.buf, range->buffer.len, range->offset, seeds.buf, is_added.buf, is_added.len);
+        Py_END_ALLOW_THREADS
+        result = is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a payload or a seed has a wrong size");
+    }
+    release_ranges(&list), PyBuffer_Release(&seeds), PyBuffer_Release(&is_added);
+    return result;
 }
 
 static PyMethodDef vector_methods[] = {

@@ -85,6 +85,7 @@ typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 enum { LANE_BYTES = 6, LANE_BITS = 8 * LANE_BYTES, NARROW_CODE_BITS = 16, EXTENDED_CODE_BITS = 24 };
 
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
+int changes_zeros(const uint8_t *data, Bytes base, ElementType type);
 float encode_run(
     Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
     int limit

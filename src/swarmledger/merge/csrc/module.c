@@ -260,117 +260,19 @@ static PyObject *call_run_calls(PyObject *module, PyObject *arguments) {
     return results;
 }
 
-static int is_run_valid(const Py_buffer *data, const Py_buffer *base, int type) {
-    return is_array_valid(base, type) && type <= F16 && data->len == base->len && base->len <= INT32_MAX;
-}
-
-static PyObject *call_measure_run(PyObject *module, PyObject *arguments) {
-    Py_buffer data, base;
-    int type;
-    double squared_distance = 0;
-    if (!PyArg_ParseTuple(arguments, "y*y*i", &data, &base, &type)) return NULL;
-    int is_valid = is_run_valid(&data, &base, type);
-    Py_BEGIN_ALLOW_THREADS
-    if (is_valid) squared_distance = measure_run(data.buf, get_bytes(&base), type);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&data), PyBuffer_Release(&base);
-    return is_valid ? PyFloat_FromDouble(squared_distance) : raise_argument_error();
-}
-
-static PyObject *call_encode_run(PyObject *module, PyObject *arguments) {
-    enum { ALIGNMENT = 64 };
-    Py_buffer codes, data, base, signs;
-    int type, limit;
-    double factor, peak = 0;
-    if (!PyArg_ParseTuple(arguments, "w*y*y*idy*i", &codes, &data, &base, &type, &factor, &signs, &limit)) return NULL;
-    Py_ssize_t count = base.len / get_width(type);
-    int is_valid = is_run_valid(&data, &base, type) && codes.len == 4 * count && signs.len >= count &&
-                   limit >= 0 && limit < 1 << (EXTENDED_CODE_BITS - 1);
-    PyObject *scratch = allocate_result(is_valid, count * sizeof(float) + ALIGNMENT);
-    float *values = scratch ? (float *)(((uintptr_t)get_output(scratch) + ALIGNMENT - 1) & -ALIGNMENT) : NULL;
-    Py_BEGIN_ALLOW_THREADS
-    if (values) peak = encode_run(codes.buf, values, data.buf, get_bytes(&base), type, factor, signs.buf, limit);
-    Py_END_ALLOW_THREADS
-    Py_XDECREF(scratch);
-    PyBuffer_Release(&codes), PyBuffer_Release(&data), PyBuffer_Release(&base), PyBuffer_Release(&signs);
-    return values ? PyFloat_FromDouble(peak) : NULL;
-}
-
-static PyObject *call_undo_rotation(PyObject *module, PyObject *arguments) {
-    Py_buffer values, signs;
-    if (!PyArg_ParseTuple(arguments, "w*y*", &values, &signs)) return NULL;
-    int is_valid = is_array_valid(&values, F32) && signs.len >= values.len / 4;
-    Py_BEGIN_ALLOW_THREADS
-    if (is_valid) undo_rotation(values.buf, (size_t)values.len / 4, signs.buf);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&values), PyBuffer_Release(&signs);
-    return is_valid ? Py_NewRef(Py_None) : raise_argument_error();
-}
-
-/* Returns 0 for an unsupported code size. */
-static int count_lane_fields(int code_bits) {
-    return code_bits == NARROW_CODE_BITS || code_bits == EXTENDED_CODE_BITS ? LANE_BITS / code_bits : 0;
-}
-
-static PyObject *call_pack_payload(PyObject *module, PyObject *arguments) {
-    Py_buffer codes, wide_codes;
-    int code_bits;
-    if (!PyArg_ParseTuple(arguments, "y*y*i", &codes, &wide_codes, &code_bits)) return NULL;
-    int field_count = count_lane_fields(code_bits);
-    int is_valid = field_count && codes.len % (4 * field_count) == 0 && wide_codes.len % 8 == 0;
-    Py_ssize_t size = is_valid ? LANE_BYTES * (codes.len / (4 * field_count) + wide_codes.len / 8) : 0;
-    PyObject *result = is_valid ? PyByteArray_FromStringAndSize(NULL, size) : raise_argument_error();
-    uint8_t *payload = result ? (uint8_t *)PyByteArray_AS_STRING(result) : NULL;
-    Py_BEGIN_ALLOW_THREADS
-    if (payload) pack_payload(payload, get_bytes(&codes), get_bytes(&wide_codes), code_bits);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&codes), PyBuffer_Release(&wide_codes);
-    return result;
-}
-
-static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
-    Py_buffer payload;
-    Py_ssize_t packed_count;
-    int code_bits;
-    if (!PyArg_ParseTuple(arguments, "y*ni", &payload, &packed_count, &code_bits)) return NULL;
-    int field_count = count_lane_fields(code_bits);
-    int is_valid =
-        field_count && payload.len % LANE_BYTES == 0 && packed_count >= 0 && packed_count <= payload.len / LANE_BYTES;
-    Py_ssize_t size = is_valid ? 8 * (payload.len / LANE_BYTES + (field_count - 1) * packed_count) : 0;
-    PyObject *result = is_valid ? PyByteArray_FromStringAndSize(NULL, size) : raise_argument_error();
-    Uint64 *codes = result ? (Uint64 *)PyByteArray_AS_STRING(result) : NULL;
-    Py_BEGIN_ALLOW_THREADS
-    if (codes) unpack_payload(codes, get_bytes(&payload), (size_t)packed_count, code_bits);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&payload);
-    return result;
-}
-
-static PyObject *call_accumulate_payload(PyObject *module, PyObject *arguments) {
-    Py_buffer total, term;
-    int sign;
-    if (!PyArg_ParseTuple(arguments, "w*y*i", &total, &term, &sign)) return NULL;
-    int is_valid = total.len == term.len && term.len % LANE_BYTES == 0;
-    Py_BEGIN_ALLOW_THREADS
-    if (is_valid) accumulate_payload(total.buf, get_bytes(&term), sign);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&total), PyBuffer_Release(&term);
-    return is_valid ? Py_NewRef(Py_None) : raise_argument_error();
-}
-
 static PyMethodDef methods[] = {
     {"run_calls", call_run_calls, METH_VARARGS, NULL},
     {"sum_deltas", call_sum_deltas, METH_VARARGS, NULL},
     {"quantize_differences", call_quantize_differences, METH_VARARGS, NULL},
     {"sum_codes", call_sum_codes, METH_VARARGS, NULL},
-    {"measure_run", call_measure_run, METH_VARARGS, NULL},
-    {"encode_run", call_encode_run, METH_VARARGS, NULL},
-    {"undo_rotation", call_undo_rotation, METH_VARARGS, NULL},
-    {"pack_payload", call_pack_payload, METH_VARARGS, NULL},
-    {"unpack_payload", call_unpack_payload, METH_VARARGS, NULL},
-    {"accumulate_payload", call_accumulate_payload, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, 0, methods};
 
-PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
+extern PyMethodDef ring_methods[];
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddFunctions(module, ring_methods) < 0) Py_CLEAR(module);
+    return module;
+}

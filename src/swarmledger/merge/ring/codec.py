@@ -104,7 +104,9 @@ class RingCodec:
         squared_distances = {}
         for index, chunk_figures in self._group_by_chunk(chunks, figures).items():
             energies = [energy for energy, _ in chunk_figures]
-            squared_distances[index] = self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, energies)
+            squared_distances[index] = self._validate_chunk(
+                index, chunks[index], base_chunks[index], sample_count, energies
+            )
         if any(item.element_type in _DITHERED_TYPES for item in inputs):
             inputs = tuple(map(_dither_run, inputs))
             energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
@@ -219,7 +221,9 @@ class RingCodec:
         iterator = iter(run_values)
         return {index: [next(iterator) for _ in self._ring_layout.matrix_runs[index]] for index in indices}
 
-    def _validate_chunk(self, index: int, chunk: Buffer, base: Buffer, sample_count: int, energies: list[float]) -> float:
+    def _validate_chunk(
+        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, energies: list[float]
+    ) -> float:
         """Return the chunk's squared distance, given that of each matrix run."""
         exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
         exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0

@@ -28,8 +28,7 @@ from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission, UpdateRequest, choose_batch_bytes
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.models import CorruptModelError
-from swarmledger.storage.models import StoredModel
+from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
@@ -59,7 +58,13 @@ class StagedSubmission(Submission):
     """
 
     def __init__(
-        self, member_name: str, sample_count: int, scratch: Scratch, ring: RoundRing, store: ModelStore, runtime: Runtime
+        self,
+        member_name: str,
+        sample_count: int,
+        scratch: Scratch,
+        ring: RoundRing,
+        store: ModelStore,
+        runtime: Runtime,
     ) -> None:
         super().__init__(member_name, sample_count, scratch, self._measure_chunks, store, runtime)
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
@@ -120,10 +125,10 @@ class StagedSubmission(Submission):
         return results
 
     def _measure_chunks(
-        self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
+        self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer], sample_count: int, _: str
     ) -> dict[int, tuple[Buffer, float]]:
         if (masked := self.masked) is None:
-            results = self._codec.measure_chunks(chunks, base_chunks, self.sample_count)
+            results = self._codec.measure_chunks(chunks, base_chunks, sample_count)
         else:
             results = self._mask_chunks(masked, chunks, base_chunks)
         self._measurements.update({index: item.measurement for index, item in results.items()})
