@@ -101,36 +101,32 @@ class RingCodec:
         runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
         inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
         figures = self._kernels.measure_runs(inputs)
-        squared_distances = {}
-        for index, chunk_figures in self._group_by_chunk(chunks, figures).items():
-            energies = [energy for energy, _ in chunk_figures]
-            squared_distances[index] = self._validate_chunk(
-                index, chunks[index], base_chunks[index], sample_count, energies
-            )
+        energies = [energy for energy, _ in figures]
+        zero_change_flags = self._group_by_chunk(chunks, (flag for _, flag in figures))
+        squared_distances = {
+            index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(chunk_energies))
+            for index, chunk_energies in self._group_by_chunk(chunks, energies).items()
+        }
         if any(item.element_type in _DITHERED_TYPES for item in inputs):
             inputs = tuple(map(_dither_run, inputs))
             energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
-        else:
-            energies = [energy for energy, _ in figures]
         weight = self._compute_weight(sample_count, distance)
         codes = {index: self._allocate_codes(index) for index in chunks}
         factors = [weight / scale.steps[run.segment] for _, run in runs] if scale else None
         peaks = self._measure_peaks([codes[index][run.code_range] for index, run in runs], inputs, energies, factors)
-        differences = {index: self._subtract_vectors(index, chunks[index], base_chunks[index]) for index in chunks}
-        payloads = {}
-        if scale:
-            lane_values = []
-            for index, flags in self._group_by_chunk(chunks, [flag for _, flag in figures]).items():
-                arguments = index, chunks[index], base_chunks[index], differences[index], flags, weight, scale
-                lane_values.append((codes[index], self._encode_wide_lanes(*arguments)))
-            payloads = dict(zip(chunks, lanes.pack_payloads(lane_values, self.code_bits), strict=True))
         chunk_energies = self._group_by_chunk(chunks, energies)
-        results = {}
+        measurements = {}
+        all_codes = {}
         for index, chunk_peaks in self._group_by_chunk(chunks, peaks).items():
-            vector_peaks = [float(np.abs(values).max()) for values in differences[index].values()]
-            measurement = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
-            results[index] = MeasuredChunk(measurement, squared_distances[index], payloads.get(index))
-        return results
+            pair = chunks[index], base_chunks[index]
+            differences = self._subtract_vectors(index, *pair)
+            vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
+            measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
+            if scale:
+                wide_codes = self._encode_wide_lanes(index, *pair, differences, zero_change_flags[index], weight, scale)
+                all_codes[index] = codes[index], wide_codes
+        payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
+        return {i: MeasuredChunk(measurements[i], squared_distances[i], payloads.get(i)) for i in chunks}
 
     def summarize(self, measurements: Sequence[Measurement]) -> bytes:
         """Return the public summary, given the measurements of all chunks in order."""
@@ -222,12 +218,12 @@ class RingCodec:
         return {index: [next(iterator) for _ in self._ring_layout.matrix_runs[index]] for index in indices}
 
     def _validate_chunk(
-        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, energies: list[float]
+        self, index: int, chunk: Buffer, base: Buffer, sample_count: int, matrix_energy: float
     ) -> float:
-        """Return the chunk's squared distance, given that of each matrix run."""
+        """Return the chunk's squared distance, given that of its matrices."""
         exact, exact_base = (self._exact_layout.extract_exact_part(index, data) for data in (chunk, base))
         exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
-        return check_encoded_update(self._layout, index, chunk, sample_count, sum(energies, exact_distance))
+        return check_encoded_update(self._layout, index, chunk, sample_count, matrix_energy + exact_distance)
 
     def _encode_runs(self, runs: Iterable[tuple[NDArray[np.int32], RunInput, float]]) -> list[float]:
         """Fill the codes of each (codes, input, factor), and return their peaks before the rounding."""
