@@ -4,8 +4,13 @@ import subprocess
 
 import psutil
 import pytest
+from rich.console import Console
 
 from benchmarks.resources import is_running
+from swarmledger.demo.study import run_demo
+from swarmledger.demo.workspace import Workspace
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.site.directory import Site
 from tests.support.cluster import COMMAND, run_json_command, wait_until
 
 
@@ -42,3 +47,31 @@ def test_interrupted_demo_leaves_no_process(tmp_path, stop_signal):
     if stop_signal == signal.SIGINT:
         assert process.returncode == 130
         assert list(tmp_path.iterdir()) == []
+
+
+def assign_duplicate_port(workspace):
+    """Both sites pass the launcher's check of their ports, and then one peer cannot bind."""
+    first, second = (Site(workspace.directory / "cluster" / f"site-000{index}") for index in range(2))
+    path = second.path / "peer.toml"
+    path.write_text(path.read_text().replace(second.config.listen, first.config.listen))
+
+
+def test_demo_names_a_peer_that_cannot_bind_its_port(monkeypatch):
+    def start_process(workspace, name, *arguments, start=Workspace.start_process):
+        if name == "cluster":
+            assign_duplicate_port(workspace)
+        start(workspace, name, *arguments)
+
+    monkeypatch.setattr(Workspace, "start_process", start_process)
+    with pytest.raises(SwarmLedgerError, match=r"site-000[01] exited with code 1 .*already in use"):
+        run_demo(2, 2, 0, "lossless", False, Console(quiet=True))
+
+
+@pytest.mark.parametrize("stopped_name", ["cluster", "trainer"])
+def test_demo_ends_when_a_process_exits_early_with_code_0(monkeypatch, stopped_name):
+    def start_process(workspace, name, *arguments, start=Workspace.start_process):
+        start(workspace, name, *(("swarmledger", "--version") if name == stopped_name else arguments))
+
+    monkeypatch.setattr(Workspace, "start_process", start_process)
+    with pytest.raises(SwarmLedgerError, match=f"{stopped_name} process was stopped before round 1"):
+        run_demo(1, 2, 0, "lossless", False, Console(quiet=True))

@@ -67,7 +67,10 @@ def initialize_cluster(
 @_host_option
 @click.option("--train", is_flag=True, help="Also run stand-in trainers. The study must use the stand-in model.")
 @click.option("--straggler-fraction", type=NumberRange(0, 1), help="The probability of a missed deadline.")
-def start_cluster(directory: Path, host: str | None, train: bool, straggler_fraction: float | None) -> None:
+@click.option("--stop-on-failure", is_flag=True, help="Stop all peers and exit with code 1 once one has exited.")
+def start_cluster(
+    directory: Path, host: str | None, train: bool, straggler_fraction: float | None, stop_on_failure: bool
+) -> None:
     """Run one process per site, until SIGINT or SIGTERM."""
     if straggler_fraction is not None and not train:
         raise click.UsageError("--straggler-fraction needs --train")
@@ -79,7 +82,7 @@ def start_cluster(directory: Path, host: str | None, train: bool, straggler_frac
     if straggler_fraction is not None:
         trainer_command += ["--straggler-fraction", str(straggler_fraction)]
     trainer_command += [str(site.path.absolute()) for site in sites]
-    Launcher(sites, print_line).run(trainer_command if train else None)
+    Launcher(sites, print_line, stop_on_failure=stop_on_failure).run(trainer_command if train else None)
 
 
 @cluster_command.command("approve")

@@ -4,6 +4,7 @@ import importlib
 import io
 import os
 import sys
+from concurrent.futures import BrokenExecutor
 from typing import NoReturn
 
 import click
@@ -72,6 +73,8 @@ def main(arguments: list[str] | None = None) -> NoReturn:
         _exit_with_error("interrupted", 130)
     except SwarmLedgerError as error:
         _exit_with_error(str(error))
+    except BrokenExecutor:
+        _exit_with_error("a worker process has died, possibly for lack of memory; run the command again")
     except OSError as error:
         _exit_with_error(f"{error.filename}: {error.strerror}" if error.filename else str(error))
 

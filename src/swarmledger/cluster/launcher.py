@@ -33,15 +33,16 @@ _PROGRESS_INTERVAL_SECONDS = 2.0
 
 
 class Launcher:
-    def __init__(self, sites: Sequence[Site], report: Callable[[str], None]) -> None:
+    def __init__(self, sites: Sequence[Site], report: Callable[[str], None], *, stop_on_failure: bool) -> None:
         self._sites = sites
         self._report = report
+        self._stop_on_failure = stop_on_failure
         self._sites_by_pid: dict[int, Site] = {}
         self._trainer_pid: int | None = None
         self._is_stopping = False
 
     def run(self, trainer_command: Sequence[str] | None = None) -> None:
-        """Run until SIGINT or SIGTERM, or raise once every peer has exited."""
+        """Run until SIGINT or SIGTERM, or raise once every peer has exited, or any with `stop_on_failure`."""
         for stop_signal in _STOP_SIGNALS:
             signal.signal(stop_signal, self._request_stop)
         try:
@@ -105,13 +106,19 @@ class Launcher:
             if pid == self._trainer_pid:
                 self._trainer_pid = None
                 if not self._is_stopping:
-                    self._report(f"The trainer pool {outcome}")
+                    self._handle_exit(f"The trainer pool {outcome}", is_failure=exit_code != 0)
             elif site := self._sites_by_pid.pop(pid, None):
                 (site.path / PID_NAME).unlink(missing_ok=True)
                 if not self._is_stopping:
                     log_path = site.path / LOG_NAME
                     cause = f" ({_read_last_line(log_path)})" if exit_code > 0 else ""
-                    self._report(f"{site.config.name} {outcome}{cause} and is not restarted; see {log_path}")
+                    message = f"{site.config.name} {outcome}{cause} and is not restarted; see {log_path}"
+                    self._handle_exit(message, is_failure=True)
+
+    def _handle_exit(self, message: str, *, is_failure: bool) -> None:
+        if is_failure and self._stop_on_failure:
+            raise SwarmLedgerError(message)
+        self._report(message)
 
     def _stop_children(self) -> None:
         self._is_stopping = True

@@ -87,7 +87,7 @@ def _start_cluster(workspace: Workspace, peer_count: int, study_text: str, seed:
     options = ("--peers", peer_count, "--study", study_path, "--model", model_path)
     workspace.start_process("init", "swarmledger", "cluster", "init", cluster_directory, *options)
     workspace.wait_for_output("init")
-    workspace.start_process("cluster", "swarmledger", "cluster", "up", cluster_directory)
+    workspace.start_process("cluster", "swarmledger", "cluster", "up", cluster_directory, "--stop-on-failure")
     return sorted(path.parent for path in cluster_directory.glob("site-*/peer.toml"))
 
 
@@ -101,6 +101,8 @@ def _follow_rounds(workspace: Workspace, client: Client, round_count: int, conso
 def _wait_for_entry(workspace: Workspace, client: Client, round_number: int) -> dict[str, Any]:
     deadline = time.monotonic() + _ROUND_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
+        # The trainers also exit when the study finishes, so the entry is requested once more after an exit.
+        exited_names = [name for name in ("cluster", "trainer") if workspace.has_exited(name)]
         workspace.check_processes()
         try:
             if (entry := client.get_entry(round_number, _LONG_POLL_SECONDS)) is not None:
@@ -108,5 +110,7 @@ def _wait_for_entry(workspace: Workspace, client: Client, round_number: int) -> 
         except SwarmLedgerError as error:
             if not is_transient(error):
                 raise
+        if exited_names:
+            raise SwarmLedgerError(f"the demo's {exited_names[0]} process was stopped before round {round_number}")
         time.sleep(_POLL_SECONDS)
     raise SwarmLedgerError(f"round {round_number} was not committed within {_ROUND_TIMEOUT_SECONDS:g} s")

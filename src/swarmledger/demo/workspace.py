@@ -44,6 +44,9 @@ class Workspace:
         self.check_processes()
         return (self.directory / f"{name}.out").read_text()
 
+    def has_exited(self, name: str) -> bool:
+        return self._processes[name].poll() is not None
+
     def check_processes(self) -> None:
         """Raise if a child has failed."""
         for name, process in self._processes.items():
