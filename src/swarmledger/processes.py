@@ -6,12 +6,38 @@ import signal
 import sys
 import threading
 import time
+import weakref
+from typing import Protocol
 
 SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
     ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS"), "1"
 )
 _PARENT_POLL_SECONDS = 0.2
 _PR_SET_PDEATHSIG = 1
+
+
+class _Closable(Protocol):
+    def close(self) -> object: ...
+
+
+_UNINHERITED_RESOURCES = weakref.WeakSet[_Closable]()
+
+
+def close_after_fork(resource: _Closable) -> None:
+    """Close each forked child's copy of `resource`, so that its connection ends with this process.
+
+    A DataLoader's worker is such a child, and may outlive the trainer. `close` must only close descriptors.
+    """
+    _UNINHERITED_RESOURCES.add(resource)
+
+
+def _close_inherited_resources() -> None:
+    for resource in _UNINHERITED_RESOURCES:
+        resource.close()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited_resources)
 
 
 def get_core_count() -> int:

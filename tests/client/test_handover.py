@@ -154,11 +154,13 @@ def test_threads_share_a_client(peer):
     assert hashes == {hash_weights(create_weights())}
 
 
-def test_forked_process_does_not_use_the_channel_of_its_parent(peer, monkeypatch):
+def test_forked_process_does_not_use_the_channel_of_its_parent(peer):
     with open_channel(peer) as channel:
         assert channel.is_usable
-        monkeypatch.setattr(os, "getpid", lambda: 1)
-        assert not channel.is_usable
+        if (child_pid := os.fork()) == 0:
+            os._exit(channel.is_usable)
+        assert os.waitpid(child_pid, 0)[1] == 0
+        assert channel.is_usable
 
 
 def test_channel_grants_nothing_without_the_token(peer):

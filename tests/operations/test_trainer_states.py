@@ -21,6 +21,15 @@ for task in swarmledger.Client(sys.argv[1]).iter_tasks():
     print("training", flush=True)
     time.sleep(600)
 """
+FORKING_TRAINER = """
+import os, sys, time, swarmledger
+for task in swarmledger.Client(sys.argv[1]).iter_tasks():
+    if os.fork() == 0:
+        print("forked", flush=True)
+        sys.stdin.read()
+        os._exit(0)
+    time.sleep(600)
+"""
 
 
 @pytest.fixture
@@ -63,6 +72,19 @@ def test_round_waits_for_a_living_trainer_and_not_for_a_killed_one(cluster):
     wait_until_healthy(cluster[:2])
     run_command("end-training", cluster[2].path)
     wait_until_healthy(cluster)
+
+
+def test_forked_child_neither_ends_the_lease_nor_keeps_it(cluster):
+    command = sys.executable, "-c", FORKING_TRAINER, cluster[2].path
+    # The child runs until its standard input closes, at the end of the block.
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as trainer:
+        try:
+            assert trainer.stdout.readline() == b"forked\n"
+            submit_updates(cluster[:2], 1)
+            assert_round_stays_open(cluster, 1)
+        finally:
+            trainer.kill()
+        assert get_reasons(cluster, 1) == ["trainer_lost"]
 
 
 def test_declaration_persists_after_a_restart_until_a_trainer_starts(cluster):

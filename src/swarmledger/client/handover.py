@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmledger import channels
+from swarmledger.processes import close_after_fork
 
 _RECONNECT_SECONDS = 60.0
 
@@ -23,10 +24,10 @@ class Channel:
 
     def __init__(self, channel_id: str, socket_path: Path) -> None:
         self.headers = {channels.CHANNEL_HEADER: channel_id}
-        self._process_id = os.getpid()
         self._slot_index = 0
         self._stream = channels.create_socket()
         self.close = weakref.finalize(self, self._stream.close)
+        close_after_fork(self)
         self._stream.settimeout(channels.CONNECT_TIMEOUT_SECONDS)
         with channels.shorten_socket_path(socket_path) as address:
             self._stream.connect(address)
@@ -37,7 +38,7 @@ class Channel:
 
     @property
     def is_usable(self) -> bool:
-        return self.close.alive and self._process_id == os.getpid() and not channels.is_disconnected(self._stream)
+        return self.close.alive and not channels.is_disconnected(self._stream)
 
     @contextlib.contextmanager
     def receive_descriptor(self) -> Iterator[int]:

@@ -5,6 +5,7 @@ import selectors
 
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.processes import close_after_fork
 
 
 def announce_training(connection: ApiConnection) -> None:
@@ -20,6 +21,7 @@ class TrainerLease:
         self._connection = connection
         self._scope = contextlib.ExitStack()
         self._selector: selectors.BaseSelector | None = None
+        close_after_fork(self)
 
     def renew(self) -> None:
         """Open the request unless it is open. The peer sends no body, so a readable socket means that it has closed."""
