@@ -7,6 +7,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 import safetensors.numpy
@@ -17,6 +18,7 @@ from swarmledger.cluster.sites import find_sites
 from swarmledger.demo.model import create_initial_weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import split_address
+from swarmledger.storage.models import create_layout
 from tests.support.cluster import COMMAND, TIMEOUT_SECONDS, create_weights, run_command, wait_until
 
 INPUTS = ("--study", "study.toml", "--model", "initial.safetensors")
@@ -85,9 +87,33 @@ def test_port_and_file_limit_shortages_are_named_together(create_cluster):
 def test_memory_and_disk_shortages_are_named(create_cluster, monkeypatch):
     cluster = create_cluster(2, start=False)
     monkeypatch.setattr(resources, "PEER_MEMORY_BYTES", 10**15)
-    monkeypatch.setattr(resources, "MODEL_COPY_COUNT", 10**12)
+    monkeypatch.setattr(resources, "estimate_peak_bytes", lambda *_: 10**18)
     with pytest.raises(SwarmLedgerError, match=r"memory: 2000000\.0 GB needed.*; disk: "):
         resources.check_resources(find_sites(cluster.directory, None))
+
+
+def measure_used_bytes(peer):
+    """Include the files that are deleted, but still open."""
+    descriptors = Path(f"/proc/{peer.process.pid}/fd").iterdir()
+    sizes = {}
+    for path in (*peer.data_path.rglob("*"), *descriptors):
+        with contextlib.suppress(OSError):
+            if path.resolve().is_relative_to(peer.data_path.resolve()):
+                status = path.stat()
+                sizes[status.st_ino] = 512 * status.st_blocks
+    return sum(sizes.values())
+
+
+@pytest.mark.parametrize("compression", ["int8", pytest.param("int2", marks=pytest.mark.slow)])
+def test_demanded_disk_space_covers_the_peak(create_cluster, compression):
+    weights = {"matrix": np.ones((2000, 2000), np.float32)}
+    settings = {"compression": compression, "close_early": True, "round_interval_seconds": 600}
+    cluster = create_cluster(2, weights=weights, retention={"keep_last": 1}, **settings)
+    genesis = find_sites(cluster.directory, None)[0].read_genesis()
+    layout, samples = create_layout(genesis), []
+    cluster.start_trainers()
+    wait_until(lambda: samples.append(measure_used_bytes(cluster[0])) or cluster.get_committed_round() >= 6)
+    assert 2 * layout.file_size < max(samples) <= resources.estimate_peak_bytes(layout, genesis.settings, 2)
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -10,12 +10,11 @@ import psutil
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
+from swarmledger.storage.capacity import estimate_peak_bytes
 from swarmledger.storage.models import create_layout
-from swarmledger.storage.reserve import RESERVE_BYTES
 
 PEER_MEMORY_BYTES = 80_000_000
 INCLUDED_MODEL_BYTES = 20_000_000
-MODEL_COPY_COUNT = 3
 _THREADS_PER_PEER = 16
 _CGROUP_PATH = Path("/sys/fs/cgroup")
 
@@ -26,12 +25,12 @@ def check_resources(sites: Sequence[Site]) -> None:
         with site.lock():
             pass
     genesis = sites[0].read_genesis()
-    model_bytes = create_layout(genesis).file_size
+    layout = create_layout(genesis)
     # A peer has two connections to each neighbor, at most 128 neighbors, and models, databases and API clients.
     file_count = 256 + 2 * min(len(genesis.founders), 128)
     shortages = [
-        *_check_memory(len(sites), model_bytes),
-        *_check_disk(sites, model_bytes),
+        *_check_memory(len(sites), layout.file_size),
+        *_check_disk(sites, estimate_peak_bytes(layout, genesis.settings, len(genesis.founders))),
         *_check_ports(sites),
         *_raise_limit(resource.RLIMIT_NOFILE, file_count, "open files per process (ulimit -n)"),
         *_raise_limit(resource.RLIMIT_NPROC, len(sites) * _THREADS_PER_PEER, "threads (ulimit -u)"),
@@ -50,10 +49,10 @@ def _check_memory(peer_count: int, model_bytes: int) -> Iterator[str]:
         yield f"memory: {required_bytes / 1e9:.1f} GB needed, {available_bytes / 1e9:.1f} GB available"
 
 
-def _check_disk(sites: Sequence[Site], model_bytes: int) -> Iterator[str]:
-    stored_counts = (len(list(site.data_path.glob("models/*"))) for site in sites)
-    missing_copy_count = sum(max(0, MODEL_COPY_COUNT - stored_count) for stored_count in stored_counts)
-    required_bytes = missing_copy_count * model_bytes + len(sites) * RESERVE_BYTES
+def _check_disk(sites: Sequence[Site], peak_bytes: int) -> Iterator[str]:
+    """A site that stores more than `peak_bytes` may start on a full disk, so that it can vote for less retention."""
+    used_byte_counts = (sum(path.lstat().st_size for path in site.data_path.rglob("*")) for site in sites)
+    required_bytes = sum(max(0, peak_bytes - used_bytes) for used_bytes in used_byte_counts)
     free_bytes = shutil.disk_usage(sites[0].path).free
     if required_bytes > free_bytes:
         yield f"disk: {required_bytes / 1e9:.1f} GB more needed, {free_bytes / 1e9:.1f} GB free"

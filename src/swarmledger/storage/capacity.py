@@ -1,14 +1,49 @@
-"""When retained models will fill a disk, and the link rate that a study needs."""
+"""The disk space of a round, when retained models will fill a disk, and the link rate that a study needs."""
 
 import bisect
 
+from swarmledger import tuning
 from swarmledger.ledger.history import History
+from swarmledger.ledger.settings import StudySettings
+from swarmledger.merge.codecs import estimate_update_size
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.storage.differences import compute_difference_capacity
+from swarmledger.storage.reserve import RESERVE_BYTES
 
 # About a week at the default interval. A limit in rounds keeps a short trial with fast rounds free of warnings.
 _HORIZON_ROUND_COUNT = 1000
 _HORIZON_SECONDS = 7 * 86400
 # The open round needs space for its update and its merged model.
 _WORKING_MODEL_COUNT = 2
+# The base model stays until the merged one is written, and by then the next round has reserved its file.
+_PEAK_MODEL_COUNT = 3
+# The database and its log in a young study.
+_DATABASE_BYTES = 2 * tuning.MIB
+# A member stores its own masked sums and those of two other owners.
+_MASKED_SUM_COPY_COUNT = 3
+
+
+def estimate_peak_bytes(layout: ModelLayout, settings: StudySettings, member_count: int) -> int:
+    """Return the peak size of a data directory that retains one model, if all members own equal shares."""
+    # The size of a lossless update depends on its values.
+    is_lossless = settings.update_encoding == "lossless"
+    update_bytes = layout.data_size if is_lossless else estimate_update_size(layout, settings.update_encoding)
+    owned_bytes = update_bytes // min(member_count, settings.max_group_size)
+    difference_bytes = compute_difference_capacity(layout, settings.merged_encoding)
+    keeps_all_chunks = settings.merged_encoding != "lossless" and not difference_bytes
+    merged_bytes = estimate_update_size(layout, settings.merged_encoding) if keeps_all_chunks else owned_bytes
+    # The size and the memory budget of each scratch in `round/workspace.py`. The excess goes to a temporary file.
+    memory_bytes = tuning.SCRATCH_MEMORY_BYTES
+    scratches = [(update_bytes, memory_bytes), (update_bytes - owned_bytes, memory_bytes)]
+    scratches += tuning.KEPT_DIFFERENCE_COUNT * [(merged_bytes, min(layout.data_size, memory_bytes) // 8)]
+    sum_bytes = 0
+    if settings.secure_aggregation:
+        scratches[0] = (layout.data_size, memory_bytes)
+        scratches.append((2 * update_bytes, 5 * memory_bytes))
+        sum_bytes = min(member_count, _MASKED_SUM_COPY_COUNT) * owned_bytes
+    scratch_bytes = sum(max(0, byte_count - budget_bytes) for byte_count, budget_bytes in scratches)
+    model_bytes = _PEAK_MODEL_COUNT * layout.file_size + tuning.KEPT_DIFFERENCE_COUNT * difference_bytes
+    return model_bytes + scratch_bytes + sum_bytes + RESERVE_BYTES + _DATABASE_BYTES + tuning.FREE_SPACE_MARGIN_BYTES
 
 
 def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: int, missing_count: int) -> int | None:
