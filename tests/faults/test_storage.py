@@ -3,7 +3,9 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
+import sys
 import uuid
 from pathlib import Path
 
@@ -12,8 +14,16 @@ import pytest
 from tests.support.cluster import create_weights, run_command, wait_until
 from tests.support.faults import get_refusal
 from tests.support.invariants import check_invariants
+from tests.support.mounts import mount_privately
 
 MODEL_PARAMETER_COUNT = 128 * 1024
+KILLED_RUN = """
+import os, signal, sys
+from tests.support.mounts import mount_privately
+with mount_privately(sys.argv[1], "-t", "tmpfs", "tmpfs"):
+    assert os.path.ismount(sys.argv[1])
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 @pytest.fixture
@@ -22,26 +32,22 @@ def mount_small_disk():
 
     List this fixture first, so that it ends last.
     """
-    mounted_paths = []
 
     def mount(peer, size, block_bytes=None):
         original_path = peer.data_path.rename(peer.path / "original")
         peer.data_path.mkdir()
-        command = ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", peer.data_path]
+        options = "-t", "tmpfs", "-o", f"size={size}", "tmpfs"
         if block_bytes and shutil.which("mkfs.ext4"):
             image_path = peer.path / "disk.img"
             subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", str(block_bytes), image_path, size], check=True)
-            command = ["mount", "-o", "loop", image_path, peer.data_path]
+            options = "-o", "loop", image_path
         elif block_bytes:
             pytest.skip("needs mkfs.ext4")
-        if not shutil.which("mount") or subprocess.run(command, capture_output=True).returncode:
-            pytest.skip("needs permission to mount a file system")
-        mounted_paths.append(peer.data_path)
+        mounts.enter_context(mount_privately(peer.data_path, *options))
         shutil.copytree(original_path, peer.data_path, dirs_exist_ok=True)
 
-    yield mount
-    for path in mounted_paths:
-        subprocess.run(["umount", path], check=True)
+    with contextlib.ExitStack() as mounts:
+        yield mount
 
 
 def start_on_small_disks(create_study, mount_small_disk, small_count, size):
@@ -79,6 +85,15 @@ def damage_model(peer, model_hash):
     with (peer.data_path / "models" / f"{model_hash}.safetensors").open("r+b") as file:
         file.seek(-5000, 2)
         file.write(b"damaged")
+
+
+def test_failed_or_killed_run_leaves_no_mount(tmp_path):
+    with contextlib.ExitStack() as files, mount_privately(tmp_path, "-t", "tmpfs", "tmpfs"):
+        files.enter_context((tmp_path / "open-file").open("w"))
+    assert not tmp_path.is_mount()
+    result = subprocess.run([sys.executable, "-c", KILLED_RUN, tmp_path], cwd=Path(__file__).parents[2])
+    assert result.returncode == -signal.SIGKILL
+    assert not tmp_path.is_mount()
 
 
 def test_retention_keeps_the_last_periodic_and_best_models(create_study):
