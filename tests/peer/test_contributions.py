@@ -93,6 +93,30 @@ def test_repeated_updates_are_reweighted_until_no_difference_exposes_the_absent_
     assert [update["sample_count"] for update in following["updates"]] == [100] * 4
 
 
+@pytest.mark.parametrize("repeating_count", [1, 2])
+def test_sites_that_must_stop_repeating_are_named_and_the_remedy_works(create_cluster, repeating_count):
+    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+
+    def run_partly_repeated_round(repeating_peers):
+        number = cluster.get_committed_round() + 1
+        for peer in cluster:
+            if peer in repeating_peers:
+                submit_weights(peer, number, train_deterministically(peer, number))
+            else:
+                submit_weights(peer, number, compute_update(WEIGHTS, peer.name, number))
+        cluster.wait_for_round(number)
+        return cluster[0].get_entry(number)
+
+    # The second attempt is reweighted, and each later one has one repeating site less.
+    for count in (repeating_count, *range(repeating_count, 0, -1)):
+        assert list_reasons(run_partly_repeated_round(cluster[:count])) == ["repeated_update"] * 3
+        names = ", ".join(peer.name for peer in cluster[:count])
+        wait_for_warning(cluster[2], "no_merge", f"repeated_update at {names}: each", "too few for reweighting")
+    assert len(run_partly_repeated_round([])["updates"]) == 3
+
+
 def test_exact_repetition_of_a_whole_sum_is_merged(create_cluster):
     cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
     run_round(cluster, cluster.peers)

@@ -3,14 +3,19 @@
 import dataclasses
 from collections.abc import Sequence
 
-from swarmledger.ledger.contributions import ContributionRule, find_contributors
+from msgspec.structs import replace
+
+from swarmledger.ledger.contributions import CANCELLING_WEIGHT_RATIO, ContributionRule, find_contributors
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import find_dominant_sites
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+
+_SEPARATING_WEIGHT_RATIO = 1.01 * CANCELLING_WEIGHT_RATIO
 
 Exclusions = tuple[tuple[int, ExclusionReason], ...]
 
@@ -32,6 +37,8 @@ class NoMergeReport(Record, frozen=True):
     """The highest lower value of the setting with which these updates would be merged."""
     sufficient_group_size: int | None
     """A higher `max_group_size` with which these updates would be merged."""
+    repeating_indices: tuple[int, ...] = ()
+    """The sites that repeat an earlier update, in a sum with too few contributors for reweighting to hide that."""
 
 
 def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], excluded: Exclusions) -> NoMergeReport:
@@ -57,6 +64,7 @@ def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], exclude
         shortfall=min(counts, key=lambda item: item[2] - item[1], default=None),
         sufficient_min_updates=_find_min_updates(rule, admitted, {item.contributor_count for item in shortfalls}),
         sufficient_group_size=_find_group_size(rule, admitted),
+        repeating_indices=tuple(sorted(indices[key] for key in _find_repeating_sites(rule, admitted))),
     )
 
 
@@ -86,6 +94,21 @@ def _find_group_size(rule: ContributionRule, updates: Sequence[UpdateHeader]) ->
         return None
     members = MemberSet(tuple(rule.members), group_size)
     return group_size if _is_merged(dataclasses.replace(rule, members=members), updates) else None
+
+
+def _find_repeating_sites(rule: ContributionRule, updates: Sequence[UpdateHeader]) -> set[Key]:
+    """Apply the rule to weights that differ so much that a difference of two sums cancels only one update."""
+    reweighted = list(updates)
+    repeating_keys: set[Key] = set()
+    for index, update in enumerate(updates):
+        if any(record.is_repeated for record in update.earlier_sums):
+            ratio = _SEPARATING_WEIGHT_RATIO ** len(repeating_keys)
+            records = tuple(replace(record, weight_ratio=ratio) for record in update.earlier_sums)
+            reweighted[index] = replace(update, earlier_sums=records)
+            repeating_keys.add(update.signer)
+    for selection in map(rule.select_updates, (updates, reweighted)):
+        repeating_keys = {key for key in repeating_keys if selection.get_reason(key) is ExclusionReason.REPEATED_UPDATE}
+    return repeating_keys
 
 
 def _is_merged(rule: ContributionRule, updates: Sequence[UpdateHeader]) -> bool:

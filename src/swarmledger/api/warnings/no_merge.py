@@ -54,6 +54,12 @@ def _create_alert(view: PeerView, subject: str, report: NoMergeReport) -> Alert:
         command = _format_command("max_sample_count_ratio", 0)
         remedy = f"its sample_count would outweigh all others; correct it, or if it is right, run {command}"
         causes["dominant sample_count"] = [*report.dominant_indices], remedy
+    if report.repeating_indices:
+        remedy = (
+            "each of these trainers repeats its weights of an earlier round, and the sites are too few for reweighting "
+            "to hide that; restart each with a random seed derived from the round, or with another learning rate"
+        )
+        causes[ExclusionReason.REPEATED_UPDATE.name.lower()] = [*report.repeating_indices], remedy
     if report.unchanged_indices:
         remedy = "weights that hardly differ from the base model do not count; check that the trainer takes steps"
         causes["unchanged update"] = [*report.unchanged_indices], remedy
