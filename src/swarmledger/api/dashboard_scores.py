@@ -1,6 +1,8 @@
 """The dashboard's model scores and best round, from the functions that `log --best` uses."""
 
 import asyncio
+from collections.abc import Callable, Hashable, Iterable
+from functools import partial
 from typing import Any, Literal, NamedTuple
 
 from swarmledger.api.metric_modes import infer_mode
@@ -12,7 +14,7 @@ from swarmledger.peer.evaluations import create_scoreboard
 from swarmledger.peer.peer import Peer
 
 _MAX_WAIT_SECONDS = 0.5
-_MAX_RANKING_COUNT = 8
+_MAX_RESULT_COUNT = 8
 _EMPTY_FIELDS: dict[str, Any] = {
     "scores": None,
     "selected_score": None,
@@ -21,63 +23,73 @@ _EMPTY_FIELDS: dict[str, Any] = {
     "best": None,
 }
 
+_FieldFunction = Callable[[StudyState, Scoreboard], dict[str, Any]]
+
 
 class Ranking(NamedTuple):
     metric: str
     mode: Literal["max", "min"]
 
 
-class _Summary(NamedTuple):
+class _Result(NamedTuple):
     version: object
     fields: dict[str, Any]
 
 
 class ScoreCache:
+    """The selected round has a cache of its own, because its score is cheap and the user changes it often."""
+
+    def __init__(self) -> None:
+        self._summaries = _FieldCache()
+        self._selections = _FieldCache()
+
+    async def get_fields(
+        self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None
+    ) -> dict[str, Any]:
+        """Return the scores of the newest `round_count` rounds and of `selected_round`, or None until they exist."""
+        summarize_scores = partial(_summarize_scores, peer.history, ranking, round_count)
+        requests = [self._summaries.get_fields(peer, ranking, summarize_scores)]
+        if selected_round is not None:
+            requests.append(self._selections.get_fields(peer, selected_round, partial(_score_round, selected_round)))
+        results = await asyncio.gather(*requests)
+        reverting_rounds = dict(pair for fields in results for pair in fields.get("reverted_by", ()))
+        return _EMPTY_FIELDS | results[0] | results[-1] | {"reverted_by": sorted(reverting_rounds.items())}
+
+
+class _FieldCache:
     """Scoring reads the whole history, so it runs in one thread at a time, and only after the ledger has changed.
 
     A request that would wait long gets the previous result, because a slow response makes the whole page stale.
     """
 
     def __init__(self) -> None:
-        self._summaries: dict[Ranking | None, _Summary] = {}
+        self._results: dict[Hashable, _Result] = {}
         self._task: asyncio.Task[None] | None = None
 
-    async def get_fields(
-        self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None
-    ) -> dict[str, Any]:
-        """Return the scores of the newest `round_count` rounds and of `selected_round`, or None until they exist."""
-        version = peer.history.state.round, peer.gossip.pending.digest, selected_round
-        summary = self._summaries.get(ranking)
-        if self._task is None and peer.history.is_complete and (summary is None or summary.version != version):
-            self._task = asyncio.create_task(self._update_summary(peer, ranking, round_count, selected_round, version))
+    async def get_fields(self, peer: Peer, key: Hashable, compute_fields: _FieldFunction) -> dict[str, Any]:
+        version = peer.history.state.round, peer.gossip.pending.digest
+        result = self._results.get(key)
+        if self._task is None and peer.history.is_complete and (result is None or result.version != version):
+            self._task = asyncio.create_task(self._update_result(peer, key, compute_fields, version))
         if (task := self._task) is not None:
             await asyncio.wait([task], timeout=_MAX_WAIT_SECONDS)
             if task.done():
                 task.result()
-        summary = self._summaries.get(ranking) or next(reversed(self._summaries.values()), None)
-        return summary.fields if summary else _EMPTY_FIELDS
+        result = self._results.get(key) or next(reversed(self._results.values()), None)
+        return result.fields if result else {}
 
-    async def _update_summary(
-        self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None, version: object
-    ) -> None:
-        history, state, scoreboard = peer.history, peer.history.state, create_scoreboard(peer)
+    async def _update_result(self, peer: Peer, key: Hashable, compute_fields: _FieldFunction, version: object) -> None:
         try:
-            fields = await peer.runtime.run_blocking(
-                lambda: _summarize_scores(history, state, scoreboard, ranking, round_count, selected_round)
-            )
+            state, scoreboard = peer.history.state, create_scoreboard(peer)
+            fields = await peer.runtime.run_blocking(lambda: compute_fields(state, scoreboard))
         finally:
             self._task = None
-        other_items = [item for item in self._summaries.items() if item[0] != ranking]
-        self._summaries = dict([*other_items, (ranking, _Summary(version, fields))][-_MAX_RANKING_COUNT:])
+        other_items = [item for item in self._results.items() if item[0] != key]
+        self._results = dict([*other_items, (key, _Result(version, fields))][-_MAX_RESULT_COUNT:])
 
 
 def _summarize_scores(
-    history: History,
-    state: StudyState,
-    scoreboard: Scoreboard,
-    ranking: Ranking | None,
-    round_count: int,
-    selected_round: int | None,
+    history: History, ranking: Ranking | None, round_count: int, state: StudyState, scoreboard: Scoreboard
 ) -> dict[str, Any]:
     names = sorted(scoreboard.index.metric_names)
     if names and (ranking is None or ranking.metric not in names):
@@ -87,22 +99,27 @@ def _summarize_scores(
     scores = scoreboard.compute_scores(state.members, first_round)
     for origin in {origin for _, origin in origin_rounds if origin < first_round}:
         scores |= scoreboard.compute_scores(state.members, origin, origin)
-    selected_score, shown_rounds = None, {round_number for round_number, _ in origin_rounds}
-    if selected_round is not None and selected_round < len(scoreboard.origin_rounds):
-        shown_rounds.add(selected_round)
-        origin = scoreboard.origin_rounds[selected_round]
-        selected_score = selected_round, scoreboard.compute_scores(state.members, origin, origin).get(origin, {})
     return {
-        "selected_score": selected_score,
-        "reverted_by": [
-            (round_number, reverting_round)
-            for round_number in sorted(shown_rounds)
-            if (reverting_round := scoreboard.find_reverting_round(round_number))
-        ],
+        "reverted_by": _list_reverts(scoreboard, range(first_round, len(scoreboard.origin_rounds))),
         "scores": [(round_number, scores[origin]) for round_number, origin in origin_rounds if origin in scores],
         "score_names": names,
         "best": ranking and describe_best_round(history, scoreboard, *ranking),
     }
+
+
+def _score_round(round_number: int, state: StudyState, scoreboard: Scoreboard) -> dict[str, Any]:
+    if round_number >= len(scoreboard.origin_rounds):
+        return {}
+    origin = scoreboard.origin_rounds[round_number]
+    return {
+        "selected_score": (round_number, scoreboard.compute_scores(state.members, origin, origin).get(origin, {})),
+        "reverted_by": _list_reverts(scoreboard, [round_number]),
+    }
+
+
+def _list_reverts(scoreboard: Scoreboard, round_numbers: Iterable[int]) -> list[tuple[int, int]]:
+    """Return each reverted round among `round_numbers` with the round that reverted it."""
+    return [(number, reverting) for number in round_numbers if (reverting := scoreboard.find_reverting_round(number))]
 
 
 def _choose_default_ranking(state: StudyState, names: list[str]) -> Ranking:
