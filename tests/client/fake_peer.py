@@ -113,6 +113,7 @@ class _Handler(BaseHTTPRequestHandler):
             case ["tensor-catalog"]:
                 identity = {"study_id": hash_bytes(peer.models[0]), "member_key": peer.site_directory.name}
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
+                history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 self.send_json(identity | history | {"tensor_catalog": msgspec.to_builtins(peer.catalog)})
             case ["rounds", "latest"]:
                 self.send_json({"round": len(peer.models) - 1})

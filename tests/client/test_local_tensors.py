@@ -139,6 +139,25 @@ def test_restarted_trainer_continues_from_its_local_tensors(found_study, tmp_pat
         restart_trainer()
 
 
+def test_local_tensors_from_an_old_backup_are_refused_until_accepted(found_study, tmp_path):
+    patterns, model = ["2.*"], create_network(0, is_frozen=False)
+    save_model(model, tmp_path / "initial", patterns)
+    site, backups = found_study(tmp_path / "initial")[0].path, []
+
+    def back_up_file(module, round_number):
+        (path,) = site.glob("local-tensors-*")
+        backups.append((path, path.read_bytes(), module[2].bias.detach().clone()))
+
+    train_model(model, site, compute_loss, patterns, on_merged_model=back_up_file)
+    path, content, expected_bias = backups[0]
+    path.write_bytes(content)
+    with pytest.raises(SwarmLedgerError, match=rf"from round 1, but round 2 has merged.*{path.stem}\.accept"):
+        SwarmCallback(model, site, sample_count=1, local_tensors=patterns).on_train_begin()
+    path.with_suffix(".accept").touch()
+    SwarmCallback(model, site, sample_count=1, local_tensors=patterns).on_train_begin()
+    assert torch.equal(model[2].bias, expected_bias)
+
+
 def test_successor_needs_the_local_tensors_of_its_predecessor(found_study, tmp_path):
     patterns, model = ["2.*"], create_network(0, is_frozen=False)
     save_model(model, tmp_path / "initial", patterns)

@@ -133,9 +133,10 @@ def test_optimizer_with_separate_evaluation_weights_is_refused_without_being_pas
 
 def test_renamed_tensor_is_named_in_the_error(peer):
     model = create_model()
+    steps = []
     with pytest.raises(SwarmLedgerError, match="'weight' has left the module's state_dict"):
-        train_study(peer, model, lambda: prune.l1_unstructured(model, "weight", 0.1))
-    assert peer.updates == {}
+        train_study(peer, model, lambda: steps.append(prune.l1_unstructured(model, "weight", 0.1)))
+    assert (len(steps), peer.updates) == (1, {})
 
 
 def test_module_that_does_not_load_its_own_names_is_refused(start_fake_peer, serialize_model):

@@ -109,18 +109,24 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "member_key": key.hex(),
             "format_version": history.genesis.format_version,
             "has_contributed": _has_contributed(history, key),
+            "last_merged_round": _find_last_merged_round(history, key),
             "tensor_catalog": history.genesis.tensor_catalog,
         }
     )
 
 
 def _has_contributed(history: History, key: Key) -> bool:
-    """Count a replaced key of the same name. A founder also counts if its earlier rounds are not in `history`."""
+    """A founder also counts if its earlier rounds are not in `history`."""
     is_founder = any(founder.key == key for founder in history.genesis.founders)
     if is_founder and (history.genesis.predecessor is not None or not history.is_complete):
         return True
-    name = history.find_name(key)
-    return name is not None and name in map(history.find_name, history.last_merged_rounds)
+    return _find_last_merged_round(history, key) > 0
+
+
+def _find_last_merged_round(history: History, key: Key) -> int:
+    """Count a replaced key of the same name. Return 0 if no update of the site was merged."""
+    name, rounds = history.find_name(key), history.last_merged_rounds
+    return max((rounds[other] for other in rounds if name is not None and history.find_name(other) == name), default=0)
 
 
 async def get_metrics(request: web.Request) -> web.Response:

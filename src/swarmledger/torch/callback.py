@@ -249,6 +249,8 @@ class SwarmCallback:
         # An epoch hook that directly follows a synchronization has no training to submit.
         if training.step_count == 0 and self._uses_batch_hook:
             return
+        if not training.has_trained:
+            self._replica.check_tensor_names()
         training.has_trained = True
         self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
@@ -279,7 +281,7 @@ class SwarmCallback:
             return
         self._non_finite_count = 0
         metrics = self._compute_metrics()
-        self._run_session(lambda session: self._keeper.save())
+        self._run_session(lambda session: self._keeper.save(session.model_round + 1))
         self.last_outcome = self._wait_for_peer(lambda session: self._submit_update(session, metrics))
         if self._dry_run:
             self.should_stop = True

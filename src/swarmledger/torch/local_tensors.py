@@ -29,6 +29,8 @@ logger = logging.getLogger("swarmledger.torch")
 STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
 # An operator's file with this suffix makes the trainer ignore the stored tensors, until it has stored new ones.
 _RESET_SUFFIX = ".reset"
+# One with this suffix makes it accept stored tensors that are older than the site's last merged update.
+_ACCEPT_SUFFIX = ".accept"
 
 
 class LocalTensorKeeper:
@@ -65,15 +67,17 @@ class LocalTensorKeeper:
         ranks.run_on_rank_zero(lambda: check_frozen_tensors(self._module, self._selection, catalog, self._stored_names))
         self._is_started = True
 
-    def save(self) -> None:
+    def save(self, round_number: int) -> None:
         """Store the trained local tensors that belong to the update that is about to be submitted."""
         self._stored_names |= self._list_trained_names()
         if self._stored_names and not self._dry_run:
             state = get_state(self._module)
             tensors = {name: state[name].to("cpu", copy=True).contiguous() for name in self._stored_names}
             path = self._get_writable_path()
-            write_file(path, safetensors.torch.save(tensors), SECRET_MODE, overwrite=True)
-            path.with_suffix(_RESET_SUFFIX).unlink(missing_ok=True)
+            metadata = {"study_id": self._study["study_id"], "round": str(round_number)}
+            write_file(path, safetensors.torch.save(tensors, metadata), SECRET_MODE, overwrite=True)
+            for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
+                path.with_suffix(suffix).unlink(missing_ok=True)
 
     def _check_random_tensors(self, catalog: TensorCatalog, file_names: Collection[str]) -> None:
         """An earlier release's study may run correctly on equal seeds, which its sites cannot verify."""
@@ -128,10 +132,25 @@ class LocalTensorKeeper:
             return {}
         try:
             tensors = safetensors.torch.load(path.read_bytes())
+            with safetensors.safe_open(path, "pt") as file:
+                metadata = file.metadata() or {}
         except (OSError, safetensors.SafetensorError) as error:
             raise SwarmLedgerError(f"cannot read {path}: {error}; restore it from a backup, or {advice}") from error
+        self._check_age(path, metadata)
         for name, value in tensors.items():
             if name not in self._selection.matched_names or state[name].shape != value.shape:
                 raise SchemaError(f"{describe_tensor(name)} of {path} is no local tensor of this shape; {advice}")
         logger.warning("restored %d local tensors of this site's last update from %s; %s", len(tensors), path, advice)
         return tensors
+
+    def _check_age(self, path: Path, metadata: dict[str, str]) -> None:
+        """The file is written before each submission. One of a predecessor study precedes every round of this study."""
+        stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
+        merged_round, accept_path = self._study["last_merged_round"], path.with_suffix(_ACCEPT_SUFFIX)
+        if stored_round < merged_round and not (self._dry_run or accept_path.exists()):
+            origin = f"round {stored_round}" if stored_round else "no round of this study"
+            raise SwarmLedgerError(
+                f"{path} is outdated: it is from {origin}, but round {merged_round} has merged an update of this "
+                f"site; copy the site's last file there, or create the empty file {accept_path} to continue from this "
+                "one and lose the later local training"
+            )

@@ -78,6 +78,10 @@ class Replica:
     def get_committed_state_dict(self) -> dict[str, Any]:
         return replace_values(self._module.state_dict(), self._get_committed_state())
 
+    def check_tensor_names(self) -> None:
+        """Raise now, and not after a round of training, if the module has lost a tensor of the study."""
+        self._get_current_state()
+
     def export_update(self) -> Weights:
         """Return arrays with the committed model's names. They share memory with CPU tensors of the module."""
         state = self._get_current_state()
