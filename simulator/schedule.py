@@ -84,6 +84,8 @@ class Schedule:
     """In how many of the first rounds some trainers change no weight."""
     repeating_round_count: int = 0
     """In how many of the first rounds most updates depend only on the site and the base model."""
+    has_small_input_backups: bool = False
+    """Whether groups with as few as two owners have input backups."""
 
 
 def create_schedule(seed: int) -> Schedule:
@@ -130,6 +132,7 @@ def create_schedule(seed: int) -> Schedule:
         settings["max_group_size"] = 8 if founder_count - leaver_count >= _MIN_SECURE_GROUPED_COUNT else 64
         changes = _add_secure_aggregation(secure_generator, settings, changes, window_seconds)
     schedule = Schedule(
+        has_small_input_backups=random.Random(f"{seed}/backups").random() < 0.5,
         seed=seed,
         founder_count=founder_count,
         site_count=site_count,

@@ -46,6 +46,8 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     _configure_logging(loop, should_log)
     if schedule.scratch_memory_bytes is not None:
         tuning.SCRATCH_MEMORY_BYTES = schedule.scratch_memory_bytes
+    if schedule.has_small_input_backups:
+        tuning.MIN_INPUT_BACKUP_OWNER_COUNT = 2
     if schedule.checkpoint_round_count is not None:
         tuning.CHECKPOINT_ROUND_COUNT, tuning.MAX_ENTRY_REPLY_BYTES = schedule.checkpoint_round_count, 1
         # Faults then also hit peers that lack old entries.

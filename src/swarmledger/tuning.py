@@ -63,6 +63,8 @@ LAGGING_PERCENT = 50
 MIN_MOVE_SECONDS = 0.2
 # The part of the other owners' time by which an owner may lag: their spread, and the age of the reports.
 LAG_MARGIN_FRACTION = 1 / 4
+# Input backups are one owner's share of each update, so with fewer owners in a group they cost too much.
+MIN_INPUT_BACKUP_OWNER_COUNT = 16
 # With fewer owners in a group, their reports cannot tell which end of a transfer is slow.
 MIN_REPORTING_OWNER_COUNT = 3
 # An upload may take this many times as long as most others did, plus the grace period.

@@ -49,6 +49,18 @@ def test_exclusion_moves_only_the_chunks_of_the_excluded_owner(arguments, data):
         previous = plan
 
 
+@seeded
+@given(generate_arguments(), st.data())
+def test_inherited_chunks_are_those_that_the_next_exclusion_moves(arguments, data):
+    *excluded, heir = data.draw(st.permutations(MergePlan(*arguments).active_owners))[:3]
+    plan, group = MergePlan(*arguments, excluded), heir % arguments[1]
+    inherited = plan.list_inherited_chunks(heir)
+    assert set(inherited) == {owner for owner in plan.active_owners if owner % arguments[1] == group} - {heir}
+    for owner, indices in inherited.items():
+        pairs = zip(plan.get_owners(group), MergePlan(*arguments, [*excluded, owner]).get_owners(group), strict=True)
+        assert indices == [index for index, pair in enumerate(pairs) if pair == (owner, heir)]
+
+
 @pytest.mark.parametrize(("member_count", "group_count"), [(40, 1), (128, 4), (1024, 32)])
 def test_equal_weights_balance_the_combiners_and_keep_each_chunk_in_one_column(member_count, group_count):
     chunk_count = 2048

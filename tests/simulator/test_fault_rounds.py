@@ -10,6 +10,7 @@ from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
     isolate_site,
+    wait_for_full_round,
     wait_for_leader,
     wait_for_more_rounds,
     wait_for_phase,
@@ -39,6 +40,34 @@ def test_fault_adds_less_than_four_seconds(kind, role, phase, max_group_size):
         assert len(get_latest_entry(study).updates) >= len(study.sites) - 1
 
     assert_scenario_passes(run_scenario, 9, parameter_count=12_000, max_group_size=max_group_size)
+
+
+@pytest.mark.parametrize(
+    ("role", "kind", "member_count", "compression"),
+    [
+        ("owner", "pause", 16, "lossless"),
+        ("leader", "kill", 16, "int8"),
+        pytest.param("owner", "kill", 64, "int2", marks=pytest.mark.slow),
+    ],
+    ids=["owner", "leader", "four_groups"],
+)
+def test_owner_that_fails_after_its_upload_keeps_its_update_and_the_merge(role, kind, member_count, compression):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        await wait_for_phase(study, "committed")
+        leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        victim = leader if role == "leader" else study.sites[study.sites.index(leader) - 1]
+        # The victim uploads its update, but serves no merged chunk.
+        victim.peer.data._serve_model_chunks = lambda source, request: asyncio.sleep(3600)
+        assert await wait_for_phase(study, "sealed") is leader
+        await asyncio.sleep(0.3)
+        assert not any(site.peer.data.session.gather.merge_result for site in study.sites if site is not victim)
+        inject_fault(study, victim, kind)
+        await wait_for_more_rounds(study, 1, timeout_seconds=MAX_ADDED_SECONDS)
+        assert len(get_latest_entry(study).updates) == member_count
+
+    settings = {"compression": compression, "max_group_size": 32, "round_interval_seconds": 4.0}
+    assert_scenario_passes(run_scenario, member_count, parameter_count=12_000, **settings)
 
 
 @pytest.mark.parametrize("merge", ["mean", "clipped_mean"], ids=["merge_before_the_seal", "merge_after_the_seal"])

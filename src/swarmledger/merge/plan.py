@@ -60,6 +60,22 @@ class MergePlan:
             group = groups[rank % len(groups)]
         return self.get_owners(group)[index]
 
+    def list_inherited_chunks(self, heir: int) -> dict[int, list[int]]:
+        """Return, for each other owner in the group of `heir`, the chunks that `heir` gets if only that one fails."""
+        group = heir % self.group_count
+        chunks: dict[int, list[int]] = {
+            member: [] for member in self.active_owners if member % self.group_count == group
+        }
+        for index, owner in enumerate(self.get_owners(group)):
+            chunks[owner].append(index)
+        inherited = {}
+        for owner, indices in chunks.items() if heir in chunks else ():
+            if owner != heir:
+                counts = {member: len(owned) for member, owned in chunks.items() if member != owner}
+                heirs = self._choose_heirs(len(indices), counts)
+                inherited[owner] = [index for index, member in zip(indices, heirs, strict=True) if member == heir]
+        return inherited
+
     def _assign_chunks(self, group: int) -> list[int]:
         members = range(group, len(self._weights), self.group_count)
         chunks: dict[int, list[int]] = {member: [] for member in members if self._weights[member]}
@@ -82,10 +98,17 @@ class MergePlan:
         return owners
 
     def _spread_chunks(self, indices: list[int], chunks: dict[int, list[int]]) -> None:
-        """Give each of `indices` to the owner that then has the lowest load for its weight."""
-        loads = [((len(owned) + 1) / self._weights[member], member) for member, owned in chunks.items()]
-        heapq.heapify(loads)
-        for index in indices:
-            member = loads[0][1]
+        heirs = self._choose_heirs(len(indices), {member: len(owned) for member, owned in chunks.items()})
+        for index, member in zip(indices, heirs, strict=True):
             chunks[member].append(index)
-            heapq.heapreplace(loads, ((len(chunks[member]) + 1) / self._weights[member], member))
+
+    def _choose_heirs(self, chunk_count: int, counts: dict[int, int]) -> list[int]:
+        """Give each chunk to the owner that then has the lowest load for its weight, and add it to `counts`."""
+        loads = [((count + 1) / self._weights[member], member) for member, count in counts.items()]
+        heapq.heapify(loads)
+        heirs = []
+        for _ in range(chunk_count):
+            heirs.append(member := loads[0][1])
+            counts[member] += 1
+            heapq.heapreplace(loads, ((counts[member] + 1) / self._weights[member], member))
+        return heirs

@@ -85,7 +85,8 @@ class Owners:
     ) -> "Owners":
         """Exclude the owners whose delay, in seconds, exceeds the time that `sites` need to upload their chunks again.
 
-        A group with one of `sites` keeps `MIN_OWNER_FRACTION` of its owners. An offline site has no `Progress`.
+        A group with one of `sites` keeps `MIN_OWNER_FRACTION` of its owners. An offline site has no `Progress`, and a
+        move in its group loses its update, so that the whole merge is repeated.
         """
         group_count = self._members.group_count
         counts = self.group_counts.copy()
@@ -95,11 +96,13 @@ class Owners:
         if not upload_seconds and len(self._members) > _MAX_UNSATURATED_LOCAL_PEER_COUNT:
             delays = {index: seconds for index, seconds in delays.items() if seconds == math.inf}
         groups = {index % group_count for index in sites}
+        offline_groups = {index % group_count for index, progress in sites.items() if progress is None}
         for index in sorted(delays.keys() & self.indices, key=lambda index: (-delays[index], index)):
             group = index % group_count
             min_count = tuning.MIN_OWNER_FRACTION * sum(map(bool, self.weights[group::group_count]))
             is_removable = group not in groups or counts[group] - 1 >= min_count
-            if is_removable and delays[index] > (len(moved) + 1) * upload_seconds / self.group_counts[group]:
+            repeated_fraction = 1 if group in offline_groups else (len(moved) + 1) / self.group_counts[group]
+            if is_removable and delays[index] > repeated_fraction * upload_seconds:
                 counts[group] -= 1
                 moved.append(index)
         return self.exclude_owners(moved)

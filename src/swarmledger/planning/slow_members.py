@@ -54,6 +54,7 @@ class SlowMemberHandler:
         self._members = draft.state.members
         self._scattered_at = -math.inf
         """When most owners last lacked some input."""
+        self._next_weights_at = -math.inf
 
     def compute_next_weights(self, next_members: MemberSet) -> bytes:
         """Return the entry's owner weights. They also choose the next leader, so slow members get none."""
@@ -107,12 +108,16 @@ class SlowMemberHandler:
             i for i in draft.owners.indices if members.keys[i] not in table.candidates and awaited.get(i, True)
         )
         groups = {members.get_group_index(key) for key in site_keys if key in self._collector.mergeable}
-        if not (draft.plan.updates or table.announced or table.submitting) or not groups <= owners.group_counts.keys():
+        is_idle = not (draft.plan.updates or table.announced or table.submitting)
+        if (is_idle and draft.now >= self._next_weights_at) or not groups <= owners.group_counts.keys():
             keys = {*table.candidates} - find_slow_machines(self._state, self._detector.online)
             if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
                 keys.discard(self._detector.key)
             weights = compute_owner_weights(members, keys or table.candidates, self._detector.online, self._has_address)
             owners = Owners(members, weights)
+            if members.group_count > 1 and weights != draft.owners.weights:
+                # Members return one by one after a mass failure, and each plan is sent to all of them.
+                self._next_weights_at = draft.now + self._detector.heartbeat_seconds
         draft.set_owners(owners)
 
     def _handle_bottlenecks(self, reports: list[MergeProgress]) -> None:

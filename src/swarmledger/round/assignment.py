@@ -1,8 +1,10 @@
 """One member's part in the leader's assignment of chunks to owners."""
 
 from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.plan import MergePlan
+from swarmledger.protocol.input_backups import has_input_backups
 
 
 class Assignment:
@@ -13,6 +15,7 @@ class Assignment:
     ) -> None:
         self.plan_inputs = weights, excluded
         self._members = members
+        self._key = key
         self._plan = plan = MergePlan(chunk_count, members.group_count, weights, excluded)
         self.owners = self.get_owners(members.get_group_index(key))
         """The owner of each chunk in the member's group. It is empty if the group has no owner."""
@@ -24,6 +27,14 @@ class Assignment:
         self.gather_sources = self.owners or {
             index: members.keys[plan.get_combiner(index)] for index in range(chunk_count if plan.active_groups else 0)
         }
+
+    def list_input_backups(self, settings: StudySettings) -> dict[Key, list[int]]:
+        """Return the chunks of each site's update that the member pulls in case that site fails as an owner."""
+        members = self._members
+        index = members.indices[self._key]
+        owner_count = sum((owner - index) % members.group_count == 0 for owner in self._plan.active_owners)
+        inherited = self._plan.list_inherited_chunks(index) if has_input_backups(settings, owner_count) else {}
+        return {members.keys[owner]: indices for owner, indices in inherited.items()}
 
     def get_owners(self, group_index: int, indices: list[int] | None = None) -> dict[int, Key]:
         """Return the owners in a group of the chunks at `indices`, or of all chunks."""

@@ -57,6 +57,7 @@ class RoundSession:
         self._chunk_count = services.store.files.layout.chunk_count
         self._difference_capacity = compute_difference_capacity(self._store.files.layout, aggregation.merged_encoding)
         self._assignment: Assignment | None = None
+        self._input_backups: Mapping[Key, list[int]] = {}
         self._scattered_ids: Mapping[Key, bytes] | None = None
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
         self._predicted_updates: tuple[PredictedUpdate, ...] = ()
@@ -144,6 +145,7 @@ class RoundSession:
         plan = (directive.owner_weights, directive.excluded_owners) if directive else (self._state.owner_weights, ())
         if self._assignment is None or self._assignment.plan_inputs != plan:
             self._assignment = Assignment(self._state.members, self._key, self._chunk_count, *plan)
+            self._input_backups = self._assignment.list_input_backups(self._state.settings)
             self._scattered_ids = None
             self.own_update.set_owners(self._assignment.owners)
             if self._reducer is not None:
@@ -168,7 +170,8 @@ class RoundSession:
             if site != self._key:
                 object_id = self._aggregation.get_object_id(update_id)
                 chunks = self._inputs.get_chunks(object_id)
-                fetch_specs[object_id] = FetchSpec(Priority.UPDATES, chunks, dict.fromkeys(indices, site), chunk_bytes)
+                sources = dict.fromkeys([*indices, *self._input_backups.get(site, ())], site)
+                fetch_specs[object_id] = FetchSpec(Priority.UPDATES, chunks, sources, chunk_bytes)
         if reducer is not None:
             fetch_specs.update(reducer.fetch_specs)
         self._inputs.set_fetch_specs(fetch_specs)
@@ -226,9 +229,10 @@ class RoundSession:
         encoding = self._aggregation.merged_encoding
         keeps_all_chunks = encoding != "lossless" and not self._difference_capacity
         merged_bytes = estimate_update_size(self._store.files.layout, encoding)
+        backup_bytes = self.update_bytes * sum(map(len, self._input_backups.values())) // self._chunk_count
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
-            input_bytes=owned_bytes * (group_size - 1) + sum_bytes,
+            input_bytes=owned_bytes * (group_size - 1) + backup_bytes + sum_bytes,
             difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes,
         )
         sizes = self._aggregation.prepare_round(expected_sizes)

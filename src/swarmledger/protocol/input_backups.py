@@ -1,0 +1,12 @@
+"""An owner's own update has chunks that only it adds, so its failure would remove the update and restart the merge.
+
+So the members that would inherit those chunks pull them in advance, as *input backups*. See journal/groups.md.
+"""
+
+from swarmledger import tuning
+from swarmledger.ledger.settings import StudySettings
+
+
+def has_input_backups(settings: StudySettings, group_owner_count: int) -> bool:
+    """A secure round gathers nothing before its list is fixed, and from then on it has copies of the sums."""
+    return group_owner_count >= tuning.MIN_INPUT_BACKUP_OWNER_COUNT and not settings.secure_aggregation
