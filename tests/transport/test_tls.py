@@ -1,5 +1,6 @@
 import contextlib
 import gc
+import os
 import socket
 import ssl
 import weakref
@@ -85,7 +86,7 @@ def test_contexts_need_no_temporary_directory(listener, monkeypatch):
 
 @pytest.mark.parametrize("option_number", [None, 9999])
 def test_connection_needs_no_optional_socket_feature(listener, monkeypatch, option_number):
-    monkeypatch.setattr("swarmledger.transport.tls_stream._TCP_NOTSENT_LOWAT", option_number)
+    monkeypatch.setattr("swarmledger.transport.handshake._TCP_NOTSENT_LOWAT", option_number)
     monkeypatch.delattr("termios.TIOCOUTQ")
     connection = listener.dial_address(listener.address)
     listener.call_in_loop(connection.send_frame, b"h")
@@ -95,7 +96,8 @@ def test_connection_needs_no_optional_socket_feature(listener, monkeypatch, opti
 
 def test_both_ends_disable_nagles_algorithm(listener):
     for connection in listener.dial_address(listener.address), listener.get_connection():
-        assert connection._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+        with socket.socket(fileno=os.dup(connection.descriptor)) as duplicate:
+            assert duplicate.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
 
 
 @pytest.mark.parametrize("function_name", ["connect_endpoint", "x509.load_der_x509_certificate"])

@@ -1,99 +1,99 @@
-"""Frames on a TLS stream. A frame is a MessagePack header and an optional bulk payload.
+"""A connection in Python, for installations that cannot use `NativeConnection`.
 
-Each unit on the stream starts with two 32-bit lengths:
-
-| Lengths | Followed by |
-|---|---|
-| header, 0 | A frame without payload |
-| header, payload | The header of the next bulk frame |
-| 0, fragment | The next fragment of that frame's payload |
-
-Frames without payload are sent between two fragments, so control messages never wait for a bulk frame.
+It encrypts and decrypts in slices. The event loop's own TLS layer keeps buffers as large as the largest write and read
+of each connection, which came to over 2 MB per link. See journal/scale.md.
 """
 
 import asyncio
 import collections
 import ssl
-import struct
-from collections.abc import Callable
+from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 
-from swarmledger.ledger.signing import Key
-from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, BufferList, Payload, Traffic
-from swarmledger.transport.tls_stream import TlsStream
+from swarmledger.transport.base_connection import LENGTHS, BaseConnection, Origin
+from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES, Buffer
 from swarmledger.tuning import SLICE_BYTES
 
-_LENGTHS = struct.Struct("<II")
 # With its lengths, a fragment fills whole TLS records. A separate record costs more than the copy.
-_FRAGMENT_BYTES = SLICE_BYTES - _LENGTHS.size
+_FRAGMENT_BYTES = SLICE_BYTES - LENGTHS.size
 _EMPTY = memoryview(b"")
+_SHARED_RECEIVE_BUFFER = memoryview(bytearray(4 * SLICE_BYTES))
 
 
-class FramedConnection(TlsStream):
-    """A `Connection` that allocates a frame only after checking its length against the limit."""
+class FramedConnection(BaseConnection, asyncio.BufferedProtocol):
+    """Takes over the handshake's transport and its TLS object."""
 
     def __init__(
-        self, context: ssl.SSLContext, server_name: str | None, traffic: Traffic, on_handshake: Callable[[bytes], None]
+        self,
+        origin: Origin,
+        transport: asyncio.Transport,
+        tls: ssl.SSLObject,
+        incoming: ssl.MemoryBIO,
+        outgoing: ssl.MemoryBIO,
     ) -> None:
-        """`on_handshake` must set `remote_key` or close the connection."""
-        super().__init__(context, server_name, on_handshake)
-        self.remote_key: Key = b""
+        super().__init__(origin, transport.get_extra_info("socket").fileno())
         self.max_frame_bytes = MAX_UNAUTHORIZED_FRAME_BYTES
-        self._get_time = asyncio.get_running_loop().time
-        self.last_received_at = self._get_time()
-        self._traffic = traffic
-        self._on_frame: Callable[[bytes, Buffer], None] = lambda header, payload: None
-        self._on_close: Callable[[], None] | None = None
+        self.last_received_at = self._loop.time()
+        self.encrypted_byte_count = 0
+        self._transport = transport
+        self._tls = tls
+        self._incoming = incoming
+        self._outgoing = outgoing
         # Sending.
+        self._is_writable = True
         self._bulk_frames: collections.deque[tuple[bytes, list[memoryview]]] = collections.deque()
         """Each frame's unsent prefix, and the unsent buffers of its payload in reverse order."""
         self._bulk_byte_count = 0
-        self._is_drained = asyncio.Event()
-        self._is_drained.set()
         # Receiving.
-        self._prefix = memoryview(bytearray(_LENGTHS.size))
+        self._prefix = memoryview(bytearray(LENGTHS.size))
         self._target = self._prefix
         self._lengths: tuple[int, int] | None = None
         self._header = self._payload = self._unfilled_payload = _EMPTY
         self._bulk_header = b""
+        transport.set_protocol(self)
+        self._loop.call_soon(self._decrypt_input)
 
     @property
     def is_receiving_frame(self) -> bool:
         return self._lengths is not None or bool(self._payload)
 
-    def count_unacknowledged_bytes(self) -> int:
-        return self._bulk_byte_count + super().count_unacknowledged_bytes()
+    @property
+    def queued_byte_count(self) -> int:
+        return 0 if self.is_closed else self._bulk_byte_count + self._transport.get_write_buffer_size()
 
-    def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
-        self._on_frame, self._on_close, self.last_received_at = on_frame, on_close, self._get_time()
+    def close(self) -> None:
+        self.is_closed = True
+        self._transport.abort()
 
-    def send_frame(self, header: bytes, payload: Payload = b"") -> None:
-        if self.is_closed:
-            return
-        prefix = _LENGTHS.pack(len(header), len(payload)) + header
-        self._traffic.bytes_sent += len(prefix) + len(payload)
-        if payload:
-            buffers = payload.buffers if isinstance(payload, BufferList) else [payload]
-            self._bulk_frames.append((prefix, [memoryview(buffer) for buffer in reversed(buffers) if buffer]))
-            self._bulk_byte_count += len(payload)
-            self._write_fragments()
-        else:
-            self.write(prefix)
-        # One frame may wait behind the one that is being sent. More means that the other end does not read.
-        max_queued_bytes = 2 * self.max_frame_bytes
-        if not self.is_writable and self.queued_byte_count + self._bulk_byte_count > max_queued_bytes:
-            self.close()
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_closed = True
+        self.error = self.error or exc
+        self._bulk_frames.clear()
+        self._lengths = None
+        self._payload = _EMPTY
+        self._report_closing()
 
-    async def wait_writable(self) -> None:
-        await self._is_drained.wait()
+    # Sending.
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
 
     def resume_writing(self) -> None:
-        super().resume_writing()
+        self._is_writable = True
         self._write_fragments()
 
+    def _queue_frame(self, prefix: bytes, payload_buffers: Sequence[Buffer]) -> None:
+        if payload_buffers:
+            self._bulk_frames.append((prefix, [memoryview(buffer) for buffer in reversed(payload_buffers) if buffer]))
+            self._bulk_byte_count += sum(map(len, payload_buffers))
+            self._write_fragments()
+        else:
+            self._write(prefix)
+
     def _write_fragments(self) -> None:
-        while self._bulk_frames and self.is_writable and not self.is_closed:
+        while self._bulk_frames and self._is_writable and not self.is_closed:
             prefix, buffers = self._bulk_frames.popleft()
             pieces = []
             free_count = _FRAGMENT_BYTES
@@ -108,26 +108,67 @@ class FramedConnection(TlsStream):
                 self._bulk_frames.appendleft((b"", buffers))
             byte_count = _FRAGMENT_BYTES - free_count
             self._bulk_byte_count -= byte_count
-            self.write(prefix, b"".join([_LENGTHS.pack(0, byte_count), *pieces]))
+            self._write(prefix, b"".join([LENGTHS.pack(0, byte_count), *pieces]))
         if self._bulk_frames and not self.is_closed:
             self._is_drained.clear()
         else:
             self._is_drained.set()
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
-        self._bulk_frames.clear()
-        self._is_drained.set()
-        self._lengths, self._payload = None, _EMPTY
-        on_close, self._on_close, self._on_frame = self._on_close, None, lambda header, payload: None
-        if on_close is not None:
-            on_close()
+    def _write(self, *pieces: Buffer) -> None:
+        for piece in pieces:
+            for offset in range(0, len(piece), SLICE_BYTES):
+                if self._outgoing.pending >= SLICE_BYTES:
+                    self._flush()
+                if not self.is_closed:
+                    self._tls.write(memoryview(piece)[offset : offset + SLICE_BYTES])
+        self._flush()
 
-    def get_read_buffer(self) -> memoryview:
-        return self._target
+    def _flush(self) -> None:
+        if self._outgoing.pending and not self._transport.is_closing():
+            self.encrypted_byte_count += self._outgoing.pending
+            self._transport.write(self._outgoing.read())
+        elif self._outgoing.pending:
+            self.is_closed = True
 
-    def handle_read(self, byte_count: int) -> None:
-        self.last_received_at = self._get_time()
+    # Receiving.
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return _SHARED_RECEIVE_BUFFER
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.encrypted_byte_count += nbytes
+        for offset in range(0, nbytes, SLICE_BYTES):
+            self._incoming.write(_SHARED_RECEIVE_BUFFER[offset : min(offset + SLICE_BYTES, nbytes)])
+            self._decrypt_input()
+
+    def _decrypt_input(self) -> None:
+        try:
+            while not self.is_closed and (self._incoming.pending or self._tls.pending()):
+                self._fill_buffer(self._target)
+        except ssl.SSLWantReadError:
+            self._flush()
+        except ssl.SSLError as error:
+            self.error = error.with_traceback(None)
+            self._flush()
+            self.close()
+        except Exception as error:
+            self._close_after_internal_error(error)
+
+    def _fill_buffer(self, buffer: memoryview) -> None:
+        """OpenSSL returns one record of 16 KiB per call, so this loop does as little as possible."""
+        size, offset, read, incoming = len(buffer), 0, self._tls.read, self._incoming
+        try:
+            while byte_count := cast(int, read(size - offset, buffer[offset:])):
+                offset += byte_count
+                if offset == size or not incoming.pending:
+                    return
+            self.close()
+        finally:
+            if offset and not self.is_closed:
+                self._handle_plaintext(offset)
+
+    def _handle_plaintext(self, byte_count: int) -> None:
+        self.last_received_at = self._loop.time()
         self._traffic.bytes_received += byte_count
         if not self.is_loopback:
             self._traffic.remote_bytes_received += byte_count
@@ -137,7 +178,7 @@ class FramedConnection(TlsStream):
         elif byte_count < len(self._target):
             self._target = self._target[byte_count:]
         elif self._lengths is None:
-            self._start_unit(*_LENGTHS.unpack(self._prefix))
+            self._start_unit(*LENGTHS.unpack(self._prefix))
         else:
             lengths, self._lengths, self._target = self._lengths, None, self._prefix
             self._finish_unit(*lengths)

@@ -1,6 +1,6 @@
 """The narrow interface through which a peer reaches the network."""
 
-import dataclasses
+import ctypes
 import os
 import socket
 from collections.abc import Callable, Sequence
@@ -42,13 +42,16 @@ class InternalError(RefusalError):
         super().__init__(f"internal error in this site's peer ({type(cause).__name__}); its log has the traceback")
 
 
-@dataclasses.dataclass
-class Traffic:
-    """Frame bytes since the start. `remote_bytes_received` leaves out loopback connections."""
+class Traffic(ctypes.Structure):
+    """Frame bytes since the start. `remote_bytes_received` leaves out loopback connections.
 
-    bytes_sent: int = 0
-    bytes_received: int = 0
-    remote_bytes_received: int = 0
+    The thread of the native connections adds to the received bytes in place.
+    """
+
+    bytes_sent: int
+    bytes_received: int
+    remote_bytes_received: int
+    _fields_ = tuple((name, ctypes.c_uint64) for name in ("bytes_sent", "bytes_received", "remote_bytes_received"))
 
 
 class Connection(Protocol):
@@ -61,10 +64,12 @@ class Connection(Protocol):
     is_outbound: bool
     is_loopback: bool
     max_frame_bytes: int
-    last_received_at: float
-    """The event loop's time when the last byte arrived, even of an incomplete frame."""
     error: Exception | None
     """Why the connection closed, if that is known."""
+
+    @property
+    def last_received_at(self) -> float:
+        """The event loop's time when the last byte arrived, even of an incomplete frame."""
 
     @property
     def encrypted_byte_count(self) -> int:

@@ -23,7 +23,9 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from swarmledger import tuning
 from swarmledger.ledger.members import split_address
 from swarmledger.ledger.signing import Key
-from swarmledger.transport.framing import FramedConnection
+from swarmledger.transport.base_connection import Origin
+from swarmledger.transport.handshake import Handshake
+from swarmledger.transport.native_connection import StreamPoller, find_fallback_reason
 from swarmledger.transport.network import Connection, InternalError, RefusalError, Traffic
 from swarmledger.transport.proxy import Proxy
 from swarmledger.transport.sockets import bind_setting, connect_endpoint, encode_host, race_connections, resolve_host
@@ -42,8 +44,9 @@ class TlsNetwork:
         self._listen_address = listen_address
         self._proxy = proxy
         self._server_context, self._client_context = create_contexts(private_key)
-        self._handshakes: dict[FramedConnection, asyncio.TimerHandle] = {}
+        self._handshakes: dict[Handshake, asyncio.TimerHandle] = {}
         self._servers: list[asyncio.Server] = []
+        self._poller = None if find_fallback_reason() else StreamPoller()
 
     async def start(self, on_connection: Callable[[Connection], None]) -> None:
         self._on_connection = on_connection
@@ -91,54 +94,56 @@ class TlsNetwork:
         # RFC 6066, section 3: the server name has no trailing dot and is no IP address. `ssl` omits an IPv4 address.
         host = split_address(address)[0]
         server_name = None if ":" in host else encode_host(host).removesuffix(".")
-        connection = self._create_connection(self._client_context, server_name, expected_key)
+        handshake = self._create_handshake(self._client_context, server_name, expected_key)
         try:
-            await asyncio.get_running_loop().create_connection(lambda: connection, sock=stream_socket)
-            await connection.handshake_ended
+            await asyncio.get_running_loop().create_connection(lambda: handshake, sock=stream_socket)
+            await handshake.ended
         except BaseException:
-            connection.close()
+            handshake.abort()
             raise
-        if isinstance(error := connection.error, ssl.SSLError):
+        if isinstance(error := handshake.error, ssl.SSLError):
             raise RefusalError(f"TLS with {address} fails, as it does behind a proxy that inspects TLS ({error})")
-        if error is not None or not connection.remote_key:
+        if error is not None or not handshake.remote_key:
             raise error or ConnectionError("the connection closed during the TLS handshake")
-        if expected_key not in (None, connection.remote_key):
+        if expected_key not in (None, handshake.remote_key):
             raise RefusalError(
                 f"the peer at {address} has another key than the ledger records (a new key needs `member replace`)"
             )
-        return connection.remote_key
+        return handshake.remote_key
 
-    def _accept_connection(self) -> FramedConnection:
-        connection = self._create_connection(self._server_context, None, None)
-        timer = asyncio.get_running_loop().call_later(tuning.HANDSHAKE_TIMEOUT_SECONDS, connection.close)
-        self._handshakes[connection] = timer
-        connection.handshake_ended.add_done_callback(lambda _: self._end_handshake(connection))
+    def _accept_connection(self) -> Handshake:
+        handshake = self._create_handshake(self._server_context, None, None)
+        timer = asyncio.get_running_loop().call_later(tuning.HANDSHAKE_TIMEOUT_SECONDS, handshake.abort)
+        self._handshakes[handshake] = timer
+        handshake.ended.add_done_callback(lambda _: self._end_handshake(handshake))
         if len(self._handshakes) > 2 * tuning.MAX_PENDING_CONNECTIONS:
             oldest = next(iter(self._handshakes))
             self._end_handshake(oldest)
-            oldest.close()
-        return connection
+            oldest.abort()
+        return handshake
 
-    def _end_handshake(self, connection: FramedConnection) -> None:
-        if timer := self._handshakes.pop(connection, None):
+    def _end_handshake(self, handshake: Handshake) -> None:
+        if timer := self._handshakes.pop(handshake, None):
             timer.cancel()
 
-    def _create_connection(
+    def _create_handshake(
         self, context: ssl.SSLContext, server_name: str | None, expected_key: Key | None
-    ) -> FramedConnection:
-        def authenticate_peer(certificate: bytes) -> None:
-            if connection.is_outbound and self._proxy is not None:
-                connection.is_loopback = False
+    ) -> Handshake:
+        def authenticate_peer(handshake: Handshake, certificate: bytes) -> None:
             public_key = x509.load_der_x509_certificate(certificate).public_key()
             if isinstance(public_key, Ed25519PublicKey):
-                connection.remote_key = public_key.public_bytes_raw()
-            if connection.remote_key and expected_key in (None, connection.remote_key):
-                self._on_connection(connection)
-            else:
-                connection.close()
+                handshake.remote_key = public_key.public_bytes_raw()
+            if handshake.remote_key and expected_key in (None, handshake.remote_key):
+                is_outbound = context is self._client_context
+                is_loopback = is_loopback_host(handshake.remote_host) and not (is_outbound and self._proxy is not None)
+                origin = Origin(handshake.remote_key, is_outbound, is_loopback, self.traffic)
+                self._on_connection(handshake.create_connection(origin))
 
-        connection = FramedConnection(context, server_name, self.traffic, authenticate_peer)
-        return connection
+        return Handshake(context, server_name, self._poller, authenticate_peer)
+
+
+def is_loopback_host(ip_address: str) -> bool:
+    return ip_address == "::1" or ip_address.removeprefix("::ffff:").startswith("127.")
 
 
 def create_contexts(private_key: bytes) -> tuple[ssl.SSLContext, ssl.SSLContext]:
