@@ -32,10 +32,10 @@ class PhaseTrigger(logging.Handler):
 
 
 def treat_links_as_remote():
-    from swarmledger.transport.framing import FramedConnection
+    from swarmledger.transport import tls
 
     # A peer neither measures nor delta-codes loopback traffic.
-    FramedConnection.is_loopback = property(lambda self: False, lambda self, value: None)
+    tls.is_loopback_host = lambda ip_address: False
 
 
 if __name__ == "__main__":

@@ -1,9 +1,14 @@
 import random
 import ssl
+import threading
+import time
 import tracemalloc
+import weakref
 
+import numpy as np
 import pytest
 
+from harness.polling import wait_until
 from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES, BufferList
 from tests.transport.endpoints import CLOSED, LENGTHS, encode_fragment, encode_unit
 
@@ -47,9 +52,9 @@ def read_frames(client):
                     yield bulk_header, bytes(payload)
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_any_split_into_tls_records_and_tcp_segments_gives_the_same_frames(listener, seed):
-    generator, incoming, outgoing = random.Random(seed), ssl.MemoryBIO(), ssl.MemoryBIO()
+def start_handshake(listener):
+    """Return a socket, its TLS object, and the BIO that still has the client's last handshake messages."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
     tls, client = listener.create_client_context().wrap_bio(incoming, outgoing), listener.connect_socket()
     while tls.version() is None:
         try:
@@ -57,6 +62,13 @@ def test_any_split_into_tls_records_and_tcp_segments_gives_the_same_frames(liste
         except ssl.SSLWantReadError:
             client.sendall(outgoing.read())
             incoming.write(client.recv(65536))
+    return client, tls, outgoing
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_split_into_tls_records_and_tcp_segments_gives_the_same_frames(listener, seed):
+    generator = random.Random(seed)
+    client, tls, outgoing = start_handshake(listener)
     plaintext, frames = generate_stream(generator)
     for piece in split_randomly(generator, plaintext):
         tls.write(piece)
@@ -150,3 +162,100 @@ def test_lowered_limit_applies_to_a_frame_in_progress(listener):
     connection.max_frame_bytes = MAX_UNAUTHORIZED_FRAME_BYTES
     client.sendall(encode_fragment(b"x"))
     assert listener.get_event() == CLOSED
+
+
+def test_limit_that_a_frame_handler_raises_applies_to_the_next_frame(listener):
+    def raise_limit_after_first_frame(connection):
+        def handle_frame(header, payload):
+            connection.max_frame_bytes = MAX_FRAME_BYTES
+            listener.events.put((header, len(payload)))
+
+        connection.start(handle_frame, lambda: listener.events.put(CLOSED))
+
+    listener.on_connection = raise_limit_after_first_frame
+    client, payload = listener.connect_client(), bytes(2 * MAX_UNAUTHORIZED_FRAME_BYTES)
+    client.sendall(encode_unit(b"hello") + encode_unit(b"large", len(payload)) + encode_fragment(payload))
+    assert [listener.get_event(), listener.get_event()] == [(b"hello", 0), (b"large", len(payload))]
+
+
+def test_frames_in_the_segment_that_ends_the_handshake_precede_a_corrupt_record(listener):
+    client, tls, outgoing = start_handshake(listener)
+    tls.write(encode_unit(b"valid"))
+    tls.write(encode_unit(b"corrupt"))
+    ciphertext = bytearray(outgoing.read())
+    ciphertext[-1] ^= 1
+    client.sendall(ciphertext)
+    connection = listener.get_connection()
+    assert [listener.get_event(), listener.get_event()] == [(b"valid", b""), CLOSED]
+    assert "bad record mac" in str(connection.error)
+
+
+def test_blocked_event_loop_stops_the_sender_and_loses_no_frame(listener):
+    client, _, is_released = listener.connect_client(), listener.get_connection(), threading.Event()
+    unit, sent_count = encode_unit(bytes(16_000)), 0
+
+    async def block_loop():
+        is_released.wait()
+
+    listener.start_coroutine(block_loop())
+    client.settimeout(0.5)
+    try:
+        with pytest.raises(TimeoutError):
+            while sent_count * len(unit) < MAX_FRAME_BYTES:
+                client.sendall(unit)
+                sent_count += 1
+    finally:
+        is_released.set()
+    assert all(listener.get_event() == (bytes(16_000), b"") for _ in range(sent_count))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_sent_frames_of_any_size_keep_their_order(listener, seed):
+    client, connection = listener.connect_client(), listener.get_connection()
+    connection.max_frame_bytes = MAX_FRAME_BYTES
+    generator, sizes = random.Random(seed), [1, 100, *range(65_510, 65_540), 200_000]
+    frames = [
+        (generator.randbytes(generator.choice(sizes)), generator.randbytes(generator.choice([0, *sizes[seed::16]])))
+        for _ in range(300)
+    ]
+
+    def send_frames():
+        for frame in frames:
+            connection.send_frame(*frame)
+
+    listener.call_in_loop(send_frames)
+    received = [frame for _, frame in zip(frames, read_frames(client), strict=False)]
+    # The sort is stable, so it keeps the order among the control frames and among the bulk frames.
+    assert sorted(received, key=lambda frame: not frame[1]) == sorted(frames, key=lambda frame: not frame[1])
+
+
+def test_control_frame_is_sent_before_an_immediate_close(listener):
+    def send_and_close(connection):
+        connection.send_frame(b"last")
+        connection.close()
+
+    listener.on_connection = send_and_close
+    assert next(read_frames(listener.connect_client())) == (b"last", b"")
+
+
+@pytest.mark.parametrize("is_read", [True, False])
+def test_payload_is_released_when_it_was_sent_or_the_connection_closes(listener, is_read):
+    client, connection = listener.connect_client(), listener.get_connection()
+    connection.max_frame_bytes = MAX_FRAME_BYTES
+    payload = np.zeros(16 * 2**20, np.uint8)
+    reference = weakref.ref(payload)
+    listener.call_in_loop(connection.send_frame, b"h", payload.data)
+    del payload
+    assert reference() is not None
+    next(read_frames(client)) if is_read else client.close()
+    wait_until(lambda: reference() is None, "the payload to be released")
+
+
+def test_traffic_counts_a_frame_before_it_is_complete(listener):
+    client, connection = listener.connect_client(), listener.get_connection()
+    data, opened_at = encode_unit(b"h", 4) + encode_fragment(b"abc"), connection.last_received_at
+    client.sendall(data)
+    wait_until(lambda: listener.network.traffic.bytes_received == len(data), "the bytes to be counted")
+    wait_until(lambda: connection.is_receiving_frame, "the frame to be in progress")
+    assert listener.network.traffic.remote_bytes_received == 0
+    assert opened_at <= connection.last_received_at <= time.monotonic()

@@ -13,7 +13,7 @@ from harness.polling import poll_until
 from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.links import Links
 from swarmledger.transport.router import Router
-from swarmledger.transport.rpc import BulkReply, Rpc
+from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
 from swarmledger.transport.tls import TlsNetwork
 from tests.support.ports import PortReservations
 from tests.transport.endpoints import TIMEOUT_SECONDS, generate_keys
@@ -109,8 +109,12 @@ def test_link_that_cannot_be_renewed_closes_at_the_key_limit(run_pair, monkeypat
     monkeypatch.setattr("swarmledger.transport.links._MAX_ENCRYPTED_BYTES", len(PAYLOAD))
 
     async def check_connection(client, server):
-        await client.fetch_payload(server)
+        connections = client.connections[0], server.connections[0]
+        # The reply itself exceeds the limit, so the link may close before the caller has it.
+        with contextlib.suppress(RpcError):
+            await client.fetch_payload(server)
         assert await poll_until(lambda: client.closed_count, TIMEOUT_SECONDS)
+        assert max(connection.encrypted_byte_count for connection in connections) > len(PAYLOAD)
 
     run_pair(check_connection)
 
@@ -122,7 +126,7 @@ def test_silent_link_is_replaced_only_if_its_bytes_are_unacknowledged(
     async def check_connection(client, server):
         link = client.links.by_key[server.key]
         link.connection.count_unacknowledged_bytes = lambda: unacknowledged_byte_count
-        server.connections[0]._transport.pause_reading()
+        server.connections[0]._on_frame = lambda *frame: None
         server.connections[0].send_frame = lambda *frame: None
         server.links.check_links = lambda timeout_seconds: None
         # A replacement opens in the step that closes the old link. The dialer's reconnection comes later.

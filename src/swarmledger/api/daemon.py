@@ -20,6 +20,7 @@ from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
 from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import LocalDisk
+from swarmledger.transport.native_connection import find_fallback_reason
 from swarmledger.transport.tls import TlsNetwork
 
 logger = logging.getLogger(__name__)
@@ -31,6 +32,8 @@ def run_peer(site: Site, *, is_restored: bool) -> None:
     """Block until SIGTERM or SIGINT."""
     configure_logging()
     site.check_addresses()
+    if reason := find_fallback_reason():
+        logger.info("TLS records are processed in Python, which slows links above 500 Mbit/s: %s", reason)
     with site.lock():
         if cause := find_bind_error(site.config.api_listen):
             raise SwarmLedgerError(f"cannot listen on {site.config.api_listen} (api_listen in peer.toml): {cause}")
