@@ -51,9 +51,9 @@ def test_connections_are_native_and_leave_no_thread_or_descriptor():
 @pytest.mark.parametrize("object_count", [0, 2])
 def test_stream_refuses_an_ambiguous_tls_object(object_count):
     assert find_fallback_reason() is None
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     with pytest.raises(RuntimeError, match="did not create one SSL"):
-        create_stream(lambda: [context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO()) for _ in range(object_count)])
+        create_stream(lambda: [context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), True) for _ in range(object_count)])
 
 
 @pytest.mark.slow

@@ -6,6 +6,7 @@ whole frames. See journal/native-streams.md.
 
 import _ssl
 import asyncio
+import contextlib
 import functools
 import os
 import ssl
@@ -28,11 +29,11 @@ def find_fallback_reason() -> str | None:
     if not _IS_BUILT:
         return "the package was installed without its native modules"
     if ssl.OPENSSL_VERSION.startswith("OpenSSL") and _streams.load_libssl(getattr(_ssl, "__file__", None)):
-        try:
-            _streams.Stream(lambda: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO()))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        # The functions may be those of a second OpenSSL in the process, which does not see this connection.
+        with contextlib.suppress(RuntimeError):
+            create_stream(lambda: context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_side=True))
             return None
-        except RuntimeError:
-            pass
     return f"this Python does not load {ssl.OPENSSL_VERSION} as a shared library"
 
 
