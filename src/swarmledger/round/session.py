@@ -219,6 +219,9 @@ class RoundSession:
         if self._is_prepared or self._reducer or not state.is_training or not self._store.get_model(state.model_hash):
             return
         self._is_prepared = True
+        # Until this peer has reported the base model, the leader gives it no chunks.
+        if assignment.plan_inputs != (state.owner_weights, ()):
+            assignment = Assignment(state.members, self._key, self._chunk_count, state.owner_weights, ())
         group_size = len(state.members.get_group(state.members.get_group_index(self._key)))
         owned_bytes = self.update_bytes * len(assignment.owned_chunks) // self._chunk_count
         # An owner stores its own partial sums, and pulls the other groups' for one in `group_count` of its chunks.
@@ -229,7 +232,8 @@ class RoundSession:
         encoding = self._aggregation.merged_encoding
         keeps_all_chunks = encoding != "lossless" and not self._difference_capacity
         merged_bytes = estimate_update_size(self._store.files.layout, encoding)
-        backup_bytes = self.update_bytes * sum(map(len, self._input_backups.values())) // self._chunk_count
+        backup_count = sum(map(len, assignment.list_input_backups(state.settings).values()))
+        backup_bytes = self.update_bytes * backup_count // self._chunk_count
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
             input_bytes=owned_bytes * (group_size - 1) + backup_bytes + sum_bytes,
