@@ -35,6 +35,12 @@ Measured once each, with four peers on one machine:
 - The other sites report a lost trainer for 20 rounds. Its own site, which alone can act, reports it until the trainer
   starts or the end is declared.
 
+## Forked children
+
+A forked child inherited the lease's socket, so a DataLoader's worker that outlived its trainer kept the rounds waiting.
+Close-on-exec does not cover a fork. A handler of `os.register_at_fork` now closes the child's copy of the lease and of
+the shared-memory channel. Calling `shutdown` in the parent was rejected, because a killed trainer runs no code.
+
 ## A hung upload
 
 With two members, a trainer that hung in its upload held the commit for 59.7 s, until the peer's read timeout. The cause

@@ -42,3 +42,23 @@ The second row also stopped re-reading each `peer.toml`. Hard links would save t
 Importing ml_dtypes only for bfloat16 models was the alternative. It would have put a lazy dtype table into the merge rules to work around one release.
 
 Commands are imported on demand, so `status` loads no NumPy and took 0.3 s.
+
+## Disk space
+
+`cluster up` demanded three models and the reserve, 61 MiB for 20 MB. The demand now adds the difference files, the
+scratch beyond its memory budgets, the masked sums and the database. The first guess counted two difference files and
+was 4 MiB short for `int8`: the third is deleted, but stays open for peers that fetch it. The second used the expected
+size of a lossless update, and was 54 MiB short for 240 MB, so it now uses the model's size.
+
+The peaks are the allocated blocks of the fullest data directory, with its deleted open files, sampled during five
+rounds of `benchmarks.close_round`. All figures are MiB.
+
+| Model, peers | Encoding | Peak | Demand |
+|---|---|--:|--:|
+| 20 MB, 6 | `lossless` | 62 | 67 |
+| 20 MB, 6 | `int2` | 66 | 69 |
+| 20 MB, 6 | `int8` | 80 | 83 |
+| 20 MB, 6 | Secure | 85 | 87 |
+| 240 MB, 4 | `lossless` | 896 | 962 |
+| 240 MB, 4 | `int8` | 909 | 912 |
+| 240 MB, 4 | Secure | 1,137 | 1,137 |

@@ -47,6 +47,11 @@ calculation, and a permitted sum of three gives 71%. So the bound in sites holds
 three equal sites do. With deterministic trainers, 14 of the 15 rounds after the revert merged, where none had before.
 
 No weights help if the two sums have exactly *k* sites together: two equations always eliminate one of them.
+So with three real peers of which one or two repeat themselves, every round after the revert commits without a merge,
+also the reweighted ones. A peer cannot end that: the difference is safe only if the repeating site adds new randomness
+as large as its update, which would be noise in the model. The remedy of a new seed works in the next round, but only
+once every repeating site has applied it. The warning used to name all sites and to promise the reweighting. It now
+applies the rule to perfectly separated weights, and if they fail too, names only the sites that repeat.
 
 ## Upgrade
 

@@ -18,8 +18,8 @@ masked sums. Only the timers for a stalled round ended it. The simulator had slo
 The probe is one byte and an fsync. It also queues for a worker thread, so it finds a pool that hung jobs have filled.
 A write that hangs on the event loop stops the heartbeats, which was always handled like a pause.
 
-Like a late member, a stalled one is suspected only while the others keep a quorum without it and are the majority. So
-a machine whose disk is slow for all its peers excludes nobody.
+Like a late member, a stalled one is suspected only while the others keep a quorum without it and are the majority. That
+was expected to protect a machine whose disk is slow for all its peers, and [did not](#slow-disks).
 
 A probe can queue behind the peer's own model file: 6 s for 763 MB at 125 MiB/s. While a peer uploads, gathers or
 catches up, the probe therefore gets the model's size at 50 MiB/s in addition. That rate is a guess with a margin, and
@@ -40,3 +40,28 @@ are virtual seconds until the next commit, which takes 3.8 s without a fault.
 A crash during training is noticed before the round needs the member, and a hang only at the first write. So a hang
 costs about one failure timeout more, once. With five real peers, rounds of 2 s and the leader's ext4 volume frozen,
 the next commit came after 1.3 s in a plain study and 4.4 s in a secure one (one run each).
+
+## Slow disks
+
+With 250 peers on one disk of 125 MiB/s, probes were overdue at a changing minority of the peers. The leader dropped
+their updates, and each new list restarted the gather ([slow-second-round.md](slow-second-round.md)).
+
+| Option | Result |
+|---|---|
+| A longer timeout, or a lower assumed rate | Not built. Any constant fails for some number of peers, and delays every real detection. |
+| Count the peer's own completed jobs as progress | Not built. A peer that waits for one fsync behind 249 others completes nothing. |
+| **The device's completed writes, from `/sys/dev/block`** | Kept. The disk is stalled only if that counter stands still too. Reads do not count, because a frozen volume serves them. Btrfs, ZFS and overlays have no such counter. |
+| **Compare the probe's wait with the median member's** | Kept, with a factor of 4. A real hang exceeds any median in time. A reported wait makes the others probe too, because an idle member would report 0. |
+| Remember a wait for two rounds | Failed in the simulator: two quick commits erased the majority's waits, and the slowest members went offline. A peer now reports the longest of its last three probes. |
+
+`python -m benchmarks.close_round --peers 250 --max-group-size 16 --compression int2 --rounds 3` on one VM with 8 cores
+and an ext4 disk capped at 125 MiB/s, one run per row. Writing 250 models and differences takes at least 41 s there.
+
+| Code | Commit, by round | Merged updates | Stall reports |
+|---|---|---|--:|
+| fdbec3e, both tests | 65, 63, 61 s | All | 0 |
+| fdbec3e without the device's counter | 63, 62, 63 s | All | 1,594 |
+
+With a frozen ext4 volume under the leader of five peers, the next commit still came after 1.3 s in a plain study and
+4.5 s in a secure one (one run each). The cost: a write that hangs while other processes still write to the same
+device, as under a cgroup's throttle, counts as slow, and only the timers of a stalled round end that wait.

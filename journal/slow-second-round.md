@@ -36,7 +36,7 @@ No `int2` run stalled on an unlimited disk. With 250 peers the last adoptions to
 
 The benchmark prints a round only after it has checked the model. Its NumPy reference takes 3.8 to 4.6 CPU seconds per block of 1,000 `int2` updates, against 0.13 to 0.18 for `lossless`, and the model has 39 blocks. The rounds were 25 s apart with 250 peers, and 66 to 75 s with 1,000. Start-up, two rounds and two checks can therefore exceed 185 s. This is an inference, because that run left no logs.
 
-## Not fixed: one slow disk for hundreds of peers
+## One slow disk for hundreds of peers
 
 `int2`, 250 peers, 6d138a8, one run per row:
 
@@ -48,8 +48,8 @@ The benchmark prints a round only after it has checked the model. Its NumPy refe
 
 The probe of a hung disk ([hung-disks.md](hung-disks.md)) allows for the peer's own writes at 50 MiB/s, but here each peer gets 0.5 MiB/s. While fewer than half of the members report a stall, the leader counts them as offline and drops their updates as `upload_incomplete`. Each new list restarts the gather, which writes the model files again: round 2 had ten lists. Every peer committed all three rounds, but the run was ended before its last check.
 
-A fix must tell a busy disk from a hung one, for example by the device's completed writes. It was not built.
+The probe now [tells a busy disk from a hung one](hung-disks.md#slow-disks).
 
 ## Disk space is an unlikely cause
 
-Per peer, 24 `int2` peers on one file system peak at 66 MiB, because the base model stays until the new one is written. `lossless` peaks at 53 MiB. With 64 MiB per peer the rounds were normal. With 58 MiB three sites were excluded as `disk_full`, and with 50 MiB the second round stalled with that warning. `cluster up` refuses to start below 61 MiB; limits between 61 and 64 MiB were not tried.
+Per peer, 24 `int2` peers on one file system peak at 66 MiB, because the base model stays until the new one is written. `lossless` peaks at 53 MiB. With 64 MiB per peer the rounds were normal. With 58 MiB three sites were excluded as `disk_full`, and with 50 MiB the second round stalled with that warning. `cluster up` then demanded 61 MiB, and now [derives the peak](cluster-launcher.md#disk-space).

@@ -55,4 +55,6 @@ study's model for plain PyTorch modules, where the shape alone finds the other n
 
 A site that had contributed and lacked its file first got a warning, and then submitted updates from a newly initialized head. After `member replace` and in a successor study it got no warning, because the key and the study ID are new. The callback now refuses all three cases. The operator copies the file, or creates an empty `.reset` file. An environment variable or an argument was rejected: it would stay set, and hide the next loss.
 
-Two cases remain. A file from an old backup is not recognized as old. A site that joined after the founding is not known to have contributed while its wiped peer still fetches the entries before a checkpoint.
+A file from an old backup silently discarded the later local training. The file now records its round, and is refused if a later round has merged an update of the site. An empty `.accept` file overrides that until the next update.
+
+One case remains. A site that joined after the founding is not known to have contributed while its wiped peer still fetches the entries before a checkpoint.
