@@ -154,8 +154,8 @@ WINDOW_GAIN = 2.0
 MIN_WINDOW_BYTES = 1 * MIB
 # Requests that a source holds fill a priority's window but not the link, so each lower priority keeps this part.
 MIN_LANE_WINDOW_FRACTION = 1 / 4
-# The least backfill in flight. It takes a sixth of a second at 3 Mbit/s, and holds 16 tiny models.
-MIN_BACKFILL_WINDOW_BYTES = 64 * KIB
+# The smallest batch of old entries. It takes a sixth of a second at 3 Mbit/s.
+MIN_ENTRY_BATCH_BYTES = 64 * KIB
 # The backfill's window shrinks if a reply queues for longer, because a round's chunks would wait as long behind it.
 MAX_BACKFILL_QUEUE_SECONDS = 0.25
 # Bounds the memory for chunks in flight, and that for chunks that wait to be hashed.
@@ -164,7 +164,7 @@ MAX_WINDOW_BYTES = 64 * MIB
 EFFICIENT_REQUEST_BYTES = 256 * KIB
 # The gather trails the last upload by one request of each owner. See journal/link-utilization.md.
 MIN_REQUESTS_PER_SHARE = 8
-# No share is split into smaller requests, whose processor time would exceed what their overlap saves.
+# Smaller requests cost more processor time, headers and round trips than their overlap saves.
 MIN_REQUEST_BYTES = 16 * KIB
 # Nor into requests whose bytes take a smaller part of a round trip.
 MIN_REQUEST_ROUND_TRIPS = 1 / 10
@@ -172,6 +172,9 @@ MIN_REQUEST_ROUND_TRIPS = 1 / 10
 MIN_SOURCE_REQUEST_COUNT = 2
 # Enough to finish a download past a stalled source, and too few to fill a link.
 MAX_DUPLICATE_REQUEST_COUNT = 4
+# The rest of a committed model that is hedged after two round trips. Both limits bound the duplicated bytes.
+MAX_TAIL_FRACTION = 1 / 4
+MAX_TAIL_BYTES = 256 * KIB
 # How often overdue requests and new holders are looked for.
 SCHEDULER_TICK_SECONDS = 0.1
 # A failed transfer is retried after a delay that doubles within this range.
@@ -179,7 +182,7 @@ RETRY_SECONDS_RANGE = 0.025, 1.0
 
 # The smallest window holds the requests that keep one source busy.
 assert MIN_SOURCE_REQUEST_COUNT * EFFICIENT_REQUEST_BYTES <= MIN_WINDOW_BYTES < MAX_WINDOW_BYTES
-assert SLICE_BYTES <= MIN_BACKFILL_WINDOW_BYTES <= MIN_WINDOW_BYTES
+assert MIN_REQUEST_BYTES <= MIN_ENTRY_BATCH_BYTES <= MAX_TAIL_BYTES <= MIN_WINDOW_BYTES
 assert PACING_GAIN_RANGE[0] < 1 < PACING_GAIN_RANGE[1]
 # A probe has several samples, and a sample is longer than the bursts that the pacer allows.
 assert QUEUE_SECONDS < RATE_SAMPLE_SECONDS < PROBE_SECONDS / 2

@@ -16,7 +16,7 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.transport.frames import Neighbors, decode_frame
 from swarmledger.transport.rpc import Rpc
-from swarmledger.tuning import MIN_BACKFILL_WINDOW_BYTES
+from swarmledger.tuning import MIN_ENTRY_BATCH_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_latest_round import request_latest_round
 
@@ -64,6 +64,11 @@ async def stop_for_rounds(study, round_count, is_wiped=False):
     return site
 
 
+def create_partial_file(study, site):
+    """A download of the newest model then resumes, for which it needs the manifest."""
+    site.disk.open_file(f"partial/{study.checker.state.model_hash.hex()}", create=True)
+
+
 def has_newest_model(study, site):
     return site.peer and study.checker.state.model_hash in site.peer.store.held
 
@@ -86,6 +91,8 @@ def test_two_unresponsive_peers_cost_less_than_a_failure_timeout(request_type, m
     async def run_scenario(study):
         site = await stop_for_rounds(study, missed_round_count, is_wiped=request_type is CheckpointRequest)
         unresponsive_keys = withhold_replies(study, site, request_type)
+        if request_type is ModelManifestRequest:
+            create_partial_file(study, site)
         study.start_site(site)
         await wait_until(study, lambda: has_newest_model(study, site), "the model", FAILURE_TIMEOUT_SECONDS - 1)
         assert len(unresponsive_keys) == 2
@@ -175,7 +182,7 @@ def test_old_entries_wait_for_the_newest_model_and_start_with_a_small_batch():
         intercept_requests(study, site, record_request)
         study.start_site(site)
         await wait_until(study, lambda: requests and site.peer.history.is_complete, "the old entries")
-        assert requests[0] == (True, MIN_BACKFILL_WINDOW_BYTES)
+        assert requests[0] == (True, MIN_ENTRY_BATCH_BYTES)
 
     assert_scenario_passes(run_scenario, 5, checkpoint_round_count=2, round_interval_seconds=20.0)
 
@@ -191,6 +198,8 @@ def test_download_of_a_pruned_model_is_abandoned_without_a_failure_timeout(reque
                 await asyncio.Event().wait()
 
         intercept_requests(study, site, withhold_pruned_model)
+        if request_type is ModelManifestRequest:
+            create_partial_file(study, site)
         await asyncio.sleep(18.5)
         study.start_site(site)
         await wait_until(study, lambda: site.peer and site.peer.data.catch_up.download, "the download", 1)
@@ -222,6 +231,7 @@ def test_backfill_sends_no_request_while_the_catch_up_waits_for_a_manifest():
         # A process that sleeps through two commits needs a second catch-up.
         site.process.is_paused = True
         await wait_for_more_rounds(study, 3)
+        create_partial_file(study, site)
         study.loop.resume_process(site.process)
         await wait_until(study, lambda: has_newest_model(study, site), "the model")
         assert [time for time in backfill_times if manifest_times[0] < time < manifest_times[0] + 1] == []
@@ -238,7 +248,6 @@ def test_overtaken_catch_up_skips_the_intermediate_differences():
         requested_hashes = []
 
         async def delay_first_chunk(destination, request):
-            # A manifest request does not show whether the backfill sent it.
             if isinstance(request, ModelChunkRequest) and not request.is_backfill:
                 requested_hashes.append(request.model_hash)
             if isinstance(request, ModelChunkRequest) and 0 in request.indices:

@@ -1,10 +1,11 @@
 """Fetches the newest committed model while rounds keep closing. journal/catch-up.md has the reason for each rule."""
 
+import math
+
 from swarmledger import tuning
 from swarmledger.archive.download import Download, DownloadState
 from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.protocol.messages import ModelId
 from swarmledger.runtime.context import TaskContext
@@ -29,8 +30,8 @@ class CatchUp:
         self._chunk_count = store.files.layout.chunk_count
         self._downloader = downloader
         self._context = context
-        self._recent_models: dict[int, ModelId] = {}
-        """The models of the last two rounds."""
+        self._skipped_at = -math.inf
+        """When a download last progressed while the models of two or more rounds were missing."""
         self._retry_at = 0.0
         self._discarded_chunk_count = 0
 
@@ -38,6 +39,14 @@ class CatchUp:
     def is_progressing(self) -> bool:
         download = self.download
         return download is not None and download.idle_seconds <= self._context.get_timeout_seconds()
+
+    @property
+    def is_rejoining(self) -> bool:
+        """Whether an outage ended so recently that its end may still fill the link.
+
+        This peer's first round follows, and other peers behind the same link are catching up too.
+        """
+        return self._context.get_time() < self._skipped_at + self._context.get_timeout_seconds()
 
     @property
     def is_link_too_slow(self) -> bool:
@@ -51,12 +60,8 @@ class CatchUp:
         model_count = 1 if download.target == self._get_newest_model() else 2
         return self.download_seconds * (model_count - download.received_chunk_count / self._chunk_count)
 
-    def handle_commit(self, entry: Entry, download: Download | None) -> None:
+    def take_download(self, download: Download | None) -> None:
         """Take over `download`, the committed round's unfinished download of its model."""
-        self._recent_models = {
-            number: item for number, item in self._recent_models.items() if number == entry.round - 1
-        }
-        self._recent_models[entry.round] = ModelId(entry.model_hash, entry.manifest_hash)
         if download is not None:
             self._replace_download(download)
 
@@ -75,29 +80,30 @@ class CatchUp:
             self._discarded_chunk_count = 0
         if download is not None:
             self._measure_download(download)
+            if self.is_progressing and self._store.newest_round < state.round - 1:
+                self._skipped_at = self._context.get_time()
             if is_current or (is_far_behind and not download.received_chunk_count):
                 download.cancel()
         if is_current or is_far_behind or self._context.get_time() < self._retry_at:
             return
         if download is None or self._should_switch(download):
             self._discarded_chunk_count += download.received_chunk_count if download else 0
-            if is_first_download and self._is_intermediate_round(state.round - 1):
-                round_number, target = state.round - 1, self._recent_models[state.round - 1]
-            else:
-                round_number, target = state.round, self._get_newest_model()
-            self._replace_download(self._downloader.start_model_download(round_number, target))
+            previous = self._history.previous_state
+            if is_first_download and self._is_intermediate_round(previous.round, received_chunk_count=0):
+                state = previous
+            target = ModelId(state.model_hash, state.manifest_hash)
+            self._replace_download(self._downloader.start_model_download(state.round, target))
 
     def _get_newest_model(self) -> ModelId:
         return ModelId(self._history.state.model_hash, self._history.state.manifest_hash)
 
-    def _is_intermediate_round(self, round_number: int) -> bool:
-        """Return whether the quantized differences of `round_number` and the next round give the newest model.
-
-        The two are smaller than one model.
-        """
-        is_next = round_number == self._store.newest_round + 1 and round_number in self._store.missing
-        is_quantized = self._history.state.settings.compression != "lossless"
-        return is_next and is_quantized and round_number in self._recent_models
+    def _is_intermediate_round(self, round_number: int, received_chunk_count: int) -> bool:
+        """Return whether the rest of that round's model and one quantized difference are smaller than a model."""
+        state = self._history.state
+        if round_number != state.round - 1 or state.settings.compression == "lossless":
+            return False
+        is_difference = round_number == self._store.newest_round + 1 and round_number in self._store.missing
+        return is_difference or received_chunk_count > tuning.MAX_STORED_DIFFERENCE_FRACTION * self._chunk_count
 
     def _should_switch(self, download: Download) -> bool:
         """Leave an outdated model if the newest one will arrive within its round, until too much was discarded."""
@@ -107,7 +113,8 @@ class CatchUp:
             return True
         is_fast = self.download_seconds is not None and not self.is_link_too_slow
         may_discard = self._discarded_chunk_count < tuning.MAX_DISCARDED_FRACTION * self._chunk_count
-        return is_fast and may_discard and not self._is_intermediate_round(download.round_number)
+        is_intermediate = self._is_intermediate_round(download.round_number, download.received_chunk_count)
+        return is_fast and may_discard and not is_intermediate
 
     def _is_unavailable(self, download: Download) -> bool:
         """Return whether no holder is expected to deliver the outdated model of `download`.

@@ -142,6 +142,7 @@ class Download:
     def mark_committed(self) -> None:
         assert self.target is not None, f"the download of round {self.round_number} has no target"
         self.is_committed = True
+        self._transfer.is_urgent = self.priority is Priority.MODEL
 
     def assign_sources(self, sources: Mapping[int, Key]) -> None:
         """Pull the missing chunks from `sources`, which may name this peer, and the others from any holder."""

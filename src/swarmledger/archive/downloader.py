@@ -1,4 +1,4 @@
-"""Starts downloads, and has the plan for a model whose hash is known: its manifest, then its chunks from any holder."""
+"""Starts downloads, and has the plan for a model whose hash is known: its chunks come from any holder."""
 
 import asyncio
 import functools
@@ -17,7 +17,11 @@ from swarmledger.transport.rpc import RpcError
 
 
 class _ModelPlan:
-    """The chunks may be encoded against this peer's newest model."""
+    """The chunks may be encoded against this peer's newest model.
+
+    A first attempt needs no manifest: each chunk has its sender's digest, and the result must be the target. An attempt
+    that finds a partial file checks the stored and the new chunks against the manifest, so it replaces any wrong one.
+    """
 
     def __init__(self, target: ModelId, client: DataClient, services: DownloadServices) -> None:
         self.merge_id: bytes | None = None
@@ -32,13 +36,15 @@ class _ModelPlan:
             # Without a verified base model, the holders would send plain bytes instead of a difference.
             if services.store.get_newest_model() is None:
                 await services.store.wait_for_newest_model()
-            download.begin_manifest()
-            manifest = await call_any_source(
-                self._fetch_manifest,
-                download.list_holders,
-                services.scheduler.reply_seconds,
-                services.context.runtime.random,
-            )
+            manifest = b""
+            if download.file_name in await services.context.runtime.run_blocking(services.store.files.list_partials):
+                download.begin_manifest()
+                manifest = await call_any_source(
+                    self._fetch_manifest,
+                    download.list_holders,
+                    services.scheduler.reply_seconds,
+                    services.context.runtime.random,
+                )
             await download.store_model(await download.assemble_model(manifest))
 
     async def fetch_batch(self, download: Download, source: Key, indices: list[int]) -> int:

@@ -73,7 +73,8 @@ class History:
         self, state: StudyState, departures: Mapping[Key, Departure], rows: RowStore | None = None
     ) -> None:
         """Forget everything but `state`."""
-        self.state = self._previous_state = state
+        self.state = self.previous_state = state
+        """`previous_state` is the one before `last_entry`, with that entry's decisions."""
         self.last_entry: Entry | None = None
         self.first_round = state.round + 1 if state.round else 0
         self.rows = rows or RowStore()
@@ -124,8 +125,8 @@ class History:
 
     def restore_snapshot(self, snapshot: Snapshot, entry: Entry) -> None:
         """Advance an empty history to `entry`, the last one that `snapshot` includes."""
-        self._previous_state = restore_state(snapshot.checkpoint, entry.decisions)
-        self.state = apply_entry(self._previous_state, entry)
+        self.previous_state = restore_state(snapshot.checkpoint, entry.decisions)
+        self.state = apply_entry(self.previous_state, entry)
         self.last_entry = entry
         for name in _PLAIN_FIELDS:
             setattr(self, name, getattr(snapshot, name))
@@ -149,7 +150,7 @@ class History:
         if revert and self.model_hashes[revert.round] not in (revert.model_hash, b""):
             raise LedgerError(f"entry {entry.round} reverts to a model that round {revert.round} does not have")
         next_state = next_state or apply_entry(self.state, entry)
-        previous = self._previous_state = apply_decisions(self.state, entry)
+        previous = self.previous_state = apply_decisions(self.state, entry)
         self.state = next_state
         self.last_entry = entry
         self.model_hashes.append(entry.model_hash)
@@ -167,7 +168,7 @@ class History:
     def get_checkpoint(self, round_number: int) -> Checkpoint:
         """Return the checkpoint of the newest entry, or of one of `membership_rounds`."""
         if round_number == self.state.round:
-            return create_checkpoint(self._previous_state)
+            return create_checkpoint(self.previous_state)
         return _decode_checkpoint(self.rows.get_row(f"checkpoint/{round_number}"))
 
     def get_members(self, round_number: int) -> MemberSet:
@@ -204,7 +205,7 @@ class History:
             for items in self.recent_divergences:
                 items[:] = [item for item in items if item.round <= revert.round]
         if entry.updates or entry.excluded_updates:
-            max_ratio = self._previous_state.settings.effective_sample_count_ratio
+            max_ratio = self.previous_state.settings.effective_sample_count_ratio
             divergences = find_divergences(entry.updates, entry.excluded_updates, self.sample_counts, max_ratio)
             self.recent_divergences.append(list(divergences))
         for update in entry.updates:

@@ -116,7 +116,7 @@ class DataPath:
         self._avoid_busy_relays(directive)
         self.catch_up.update_download(is_far_behind)
         is_catching_up = is_far_behind or self.catch_up.is_progressing
-        self._services.scheduler.is_backfill_suspended = is_catching_up
+        self._services.scheduler.is_backfill_suspended = is_catching_up or self.catch_up.is_rejoining
         self.session.advance_round(directive, self._list_announcements(), is_catching_up)
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
@@ -125,7 +125,7 @@ class DataPath:
         """Call after the history and the model store have taken `entry`."""
         state = self._history.state
         download = self.session.close(entry, has_next_merge=state.is_training and self._links.key in state.members)
-        self.catch_up.handle_commit(entry, download)
+        self.catch_up.take_download(download)
         self.bandwidth.open_round()
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)

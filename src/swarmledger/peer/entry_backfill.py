@@ -68,7 +68,7 @@ class EntryBackfill:
         self._on_complete = on_complete
         self._job = context.create_job()
         self._prefix: History | None = None
-        self._window = BackfillWindow()
+        self._window = BackfillWindow(tuning.MIN_ENTRY_BATCH_BYTES)
 
     def start_job(self) -> None:
         if not self._history.is_complete and self._job.is_idle and self._replica.replication.fork is None:

@@ -6,7 +6,7 @@ because a source holds a request until the earlier stages have produced its chun
 A request that takes much longer than the window allows is overdue. It no longer counts against the window, its
 source gets fewer requests, and its chunks are hedged (`protocol/hedging.py`). A transfer that receives nothing has no
 queue to wait for, so its requests are *stalled*, and overdue, after about two round trips. So a slow or failed source
-delays only its own chunks.
+delays only its own chunks. The *tail* of an urgent transfer is so small that it is hedged without being overdue.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ from swarmledger.protocol.messages import get_max_request_chunks
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator
-from swarmledger.transfer.windows import BackfillWindow, compute_request_bytes, compute_window_bytes
+from swarmledger.transfer.windows import BackfillWindow, compute_request_bytes, compute_window_bytes, is_transfer_tail
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import RpcError
@@ -54,6 +54,14 @@ class _Source:
     overdue_count: int = 0
     retry_seconds: float = 0.0
     retry_at: float = 0.0
+    replied_at: float = -math.inf
+
+    def can_take_request(self, now: float) -> bool:
+        return self.request_count < self.request_limit and self.retry_at <= now
+
+    def get_hedge_rank(self) -> tuple[float, ...]:
+        """The lowest rank has just replied, so it is running and its connection is in no retransmission backoff."""
+        return self.overdue_count, self.retry_seconds, self.request_count, -self.replied_at, self.tie_breaker
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -77,13 +85,15 @@ class Transfer:
     """The expected encoded size of a chunk."""
     fetch_chunks: FetchChunks
     find_holders: Callable[[], Sequence[Key]] = tuple
+    is_urgent: bool = False
+    """Whether the object is a committed model that this peer needs for the open round. A majority can serve it."""
     progressed_at: float = 0.0
     delivered_at: float | None = None
     mean_gap_seconds: float = 0.0
     """The moving average of the time between two replies."""
     holders: Sequence[Key] = ()
     chunks_per_source: float = math.inf
-    """The mean share of an assigned source. The merge's next stage waits for a whole request of each source."""
+    """The mean share of a source. The merge's next stage waits for a whole request of each source."""
     missing: dict[int, Key | None] = dataclasses.field(default_factory=dict)
     queues: dict[Key | None, collections.deque[int]] = dataclasses.field(default_factory=dict)
     requests: dict[int, list[_Request]] = dataclasses.field(default_factory=dict)
@@ -147,7 +157,7 @@ class TransferScheduler:
         """Leaves out the backfill, so that it shows the progress of rounds."""
         self.is_backfill_suspended = False
         """Set while a catch-up needs the link, also between its requests."""
-        self._backfill_window = BackfillWindow()
+        self._backfill_window = BackfillWindow(tuning.MIN_REQUEST_BYTES)
         self._layout = layout
         self._router = router
         self._traffic = traffic
@@ -171,7 +181,7 @@ class TransferScheduler:
             if not any(request.source == source for request in transfer.requests.get(index, ())):
                 transfer.queues.setdefault(source, collections.deque()).append(index)
         transfer.holders = transfer.find_holders()
-        if source_count := len({*sources.values()} - {None}):
+        if source_count := len({*sources.values()} - {None} or transfer.holders):
             transfer.chunks_per_source = len(sources) / source_count
         self._lanes[transfer.priority].transfers[transfer] = None
         self._timer = self._timer or self._context.tasks.loop.call_later(
@@ -228,6 +238,7 @@ class TransferScheduler:
                     transfer.progressed_at = now
             elif lane.transfers and lane.bytes_in_flight < lane_bytes:
                 self._fill_window(lane, lane_bytes, now)
+                self._hedge_requests(lane, lane_bytes, now)
             used_bytes += lane.bytes_in_flight
 
     def _fill_window(self, lane: _Lane, window_bytes: float, now: float) -> None:
@@ -236,20 +247,19 @@ class TransferScheduler:
             for key in dict.fromkeys((*transfer.queues, *transfer.holders)) if transfer.missing else ():
                 if key is not None:
                     source = lane.sources.get(key) or lane.sources.setdefault(key, _Source(self._random.random()))
-                    if source.request_count < source.request_limit and source.retry_at <= now:
+                    if source.can_take_request(now):
                         rank = source.request_count, transfer.issued_counts[key], source.tie_breaker, len(candidates)
                         candidates.append((*rank, key, transfer))
         heapq.heapify(candidates)
         while candidates and lane.bytes_in_flight < window_bytes:
             _, _, tie_breaker, number, key, transfer = heapq.heappop(candidates)
             source = lane.sources[key]
-            if source.request_count < source.request_limit and (indices := self._choose_chunks(transfer, key, now)):
-                byte_count = int(len(indices) * transfer.chunk_bytes)
-                self._start_request(_Request(transfer, key, indices, byte_count, now, indices[0] in transfer.requests))
+            if source.request_count < source.request_limit and (indices := self._choose_chunks(transfer, key)):
+                self._start_request(transfer, key, indices, now)
                 rank = source.request_count, transfer.issued_counts[key], tie_breaker, number
                 heapq.heappush(candidates, (*rank, key, transfer))
 
-    def _choose_chunks(self, transfer: Transfer, key: Key, now: float) -> list[int]:
+    def _choose_chunks(self, transfer: Transfer, key: Key) -> list[int]:
         """Prefer the source's own chunks, then unassigned ones, then those of a source that is failing or slow."""
         lane, batch_size = self._lanes[transfer.priority], self._get_batch_size(transfer, key)
         if (indices := transfer.take_indices(key, batch_size)) or key not in transfer.holders:
@@ -260,27 +270,36 @@ class TransferScheduler:
             is_degraded = other is None or other.retry_seconds > 0 or is_slower
             if is_degraded and (indices := transfer.take_indices(other_key, batch_size)):
                 return indices
-        if lane.duplicate_count < tuning.MAX_DUPLICATE_REQUEST_COUNT:
-            for index, requests in transfer.requests.items():
-                if index in transfer.missing and self._should_hedge(requests, key, now):
-                    return [index for index in requests[-1].indices if index in transfer.missing]
         return []
 
-    def _should_hedge(self, requests: list[_Request], key: Key, now: float) -> bool:
-        """Return whether to ask `key` for a chunk for which `requests` are unanswered."""
-        if not requests[-1].is_overdue or any(request.source == key for request in requests):
-            return False
-        if all(request.is_stalled for request in requests):
-            expected_seconds = self.reply_seconds
-        elif len(requests) == 1:
-            expected_seconds = self._lanes[requests[0].transfer.priority].mean_latency_seconds
-        else:
-            # The link is busy, so a third request would only queue behind the others.
-            return False
-        return now > compute_hedge_time([request.started_at for request in requests], expected_seconds)
+    def _hedge_requests(self, lane: _Lane, window_bytes: float, now: float) -> None:
+        for transfer in lane.transfers:
+            for index, requests in list(transfer.requests.items()) if transfer.holders else ():
+                if lane.duplicate_count >= tuning.MAX_DUPLICATE_REQUEST_COUNT or lane.bytes_in_flight >= window_bytes:
+                    return
+                if index in transfer.missing and now > self._compute_hedge_time(transfer, requests):
+                    asked_keys = {request.source for request in requests}
+                    keys = [key for key in transfer.holders if key not in asked_keys]
+                    if keys := [key for key in keys if lane.sources[key].can_take_request(now)]:
+                        key = min(keys, key=lambda key: lane.sources[key].get_hedge_rank())
+                        indices = [index for index in requests[-1].indices if index in transfer.missing]
+                        self._start_request(transfer, key, indices, now)
 
-    def _start_request(self, request: _Request) -> None:
-        transfer, lane = request.transfer, self._lanes[request.transfer.priority]
+    def _compute_hedge_time(self, transfer: Transfer, requests: list[_Request]) -> float:
+        """Return when to ask another holder for a chunk for which `requests` are unanswered."""
+        is_tail = transfer.is_urgent and is_transfer_tail(self._layout, len(transfer.missing), transfer.chunk_bytes)
+        if is_tail or all(request.is_stalled for request in requests):
+            expected_seconds = self.reply_seconds
+        elif len(requests) == 1 and requests[0].is_overdue:
+            expected_seconds = self._lanes[transfer.priority].mean_latency_seconds
+        else:
+            # The link is busy, so a further request would only queue behind the others.
+            return math.inf
+        return compute_hedge_time([request.started_at for request in requests], expected_seconds)
+
+    def _start_request(self, transfer: Transfer, key: Key, indices: list[int], now: float) -> None:
+        lane, byte_count = self._lanes[transfer.priority], int(len(indices) * transfer.chunk_bytes)
+        request = _Request(transfer, key, indices, byte_count, now, is_duplicate=indices[0] in transfer.requests)
         for index in request.indices:
             transfer.requests.setdefault(index, []).append(request)
         transfer.issued_counts[request.source] += len(request.indices)
@@ -303,6 +322,7 @@ class TransferScheduler:
             raise
         transfer.record_reply(request.indices, byte_count, get_time())
         source.retry_seconds = 0.0
+        source.replied_at = get_time()
         source.request_limit += not request.is_overdue and source.request_count >= source.request_limit
         latency_seconds = get_time() - request.started_at
         lane.mean_latency_seconds += (latency_seconds - lane.mean_latency_seconds) / 16

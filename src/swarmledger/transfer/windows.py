@@ -17,8 +17,15 @@ def compute_request_bytes(share_bytes: float, download_rate: float, round_trip_s
     """Return the size of one request to a source that has to send `share_bytes` of the object in all."""
     path_bytes = download_rate * (tuning.QUEUE_SECONDS + round_trip_seconds)
     efficient_bytes = max(tuning.QUEUE_SECONDS / 2 * download_rate, min(path_bytes / 2, tuning.EFFICIENT_REQUEST_BYTES))
-    min_bytes = max(tuning.MIN_REQUEST_BYTES, tuning.MIN_REQUEST_ROUND_TRIPS * round_trip_seconds * download_rate)
-    return min(efficient_bytes, max(share_bytes / tuning.MIN_REQUESTS_PER_SHARE, min_bytes))
+    min_bytes = tuning.MIN_REQUEST_ROUND_TRIPS * round_trip_seconds * download_rate
+    byte_count = min(efficient_bytes, max(share_bytes / tuning.MIN_REQUESTS_PER_SHARE, min_bytes))
+    return max(byte_count, tuning.MIN_REQUEST_BYTES)
+
+
+def is_transfer_tail(layout: ModelLayout, missing_count: int, chunk_bytes: float) -> bool:
+    """Return whether duplicates of the `missing_count` chunks cost less than waiting for a retransmission."""
+    is_small_part = missing_count <= tuning.MAX_TAIL_FRACTION * layout.chunk_count
+    return is_small_part and missing_count * chunk_bytes <= tuning.MAX_TAIL_BYTES
 
 
 class BackfillWindow:
@@ -27,10 +34,15 @@ class BackfillWindow:
     On a slow link, the minimum of `compute_window_bytes` would queue several rounds' worth of old models.
     """
 
-    def __init__(self) -> None:
-        self.byte_count: float = tuning.MIN_BACKFILL_WINDOW_BYTES
+    def __init__(self, min_byte_count: int) -> None:
+        self.byte_count: float = min_byte_count
+        self._min_byte_count = min_byte_count
 
     def record_reply(self, byte_count: int, queue_seconds: float, max_byte_count: float) -> None:
-        """The window doubles per round trip while `queue_seconds` is within the limit, and otherwise halves."""
-        change = byte_count if queue_seconds < tuning.MAX_BACKFILL_QUEUE_SECONDS else -byte_count / 2
-        self.byte_count = min(max(self.byte_count + change, tuning.MIN_BACKFILL_WINDOW_BYTES), max_byte_count)
+        """The window doubles per round trip while `queue_seconds` is within the limit, and each late reply halves it.
+
+        A link with a short queue drops packets instead of delaying them, so only the retransmitted replies are late.
+        """
+        is_timely = queue_seconds < tuning.MAX_BACKFILL_QUEUE_SECONDS
+        next_byte_count = self.byte_count + byte_count if is_timely else self.byte_count / 2
+        self.byte_count = min(max(next_byte_count, self._min_byte_count), max_byte_count)
