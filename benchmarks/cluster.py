@@ -9,6 +9,8 @@ import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
+import psutil
+
 from benchmarks.workload import Workload
 from harness import HarnessError
 from harness.cluster import StudyDirectory, map_in_parallel
@@ -93,6 +95,13 @@ class LocalCluster(StudyDirectory):
         for site in sites:
             self.attach_peer(site, self._launcher) if self._launcher else site.start(wait=False)
         self.wait_for_status(self.sites, lambda status: status["state"] == "ready", timeout_seconds)
+
+    def start_training(self) -> psutil.Process:
+        """Start `cluster up --train`, and return its launcher."""
+        self._launcher = self.start_launcher(list(self.sites.values()), "--train")
+        for site in self.sites.values():
+            self.attach_peer(site, self._launcher)
+        return psutil.Process(self._launcher.pid)
 
     def wait_for_status(self, site_indices: Iterable[int], is_done: Callable, timeout_seconds: float) -> None:
         pending = set(site_indices)

@@ -69,11 +69,12 @@ class StudyDirectory:
         arguments = self.genesis_path, "--model", self.model_path
         map_in_parallel(lambda site: run_command("join", site.path, *arguments, command=self.command), sites)
 
-    def start_launcher(self, sites: Sequence[Site], **options: Any) -> subprocess.Popen[Any]:
+    def start_launcher(self, sites: Sequence[Site], *arguments: str, **options: Any) -> subprocess.Popen[Any]:
         """Start `cluster up` on the parent directory of `sites`. Its forked peers share memory, and die with it."""
         for site in sites:
             (site.path / "peer.pid").unlink(missing_ok=True)
-        return start_process([*self.command, "cluster", "up", sites[0].path.parent], self.launcher_log_path, **options)
+        words = [*self.command, "cluster", "up", sites[0].path.parent, *arguments]
+        return start_process(words, self.launcher_log_path, **options)
 
     def attach_peer(self, site: Site, launcher: subprocess.Popen[Any]) -> None:
         """Wait until `launcher` has forked the peer of `site`, and make that the site's process."""
