@@ -29,6 +29,8 @@ def is_straggler(site_name: str, round_number: int, straggler_fraction: float) -
 class PooledSite:
     def __init__(self, site_directory: Path, straggler_fraction: float) -> None:
         self.is_finished = False
+        self.committed_round = 0
+        self.polled_at = 0.0
         self._site_directory = site_directory
         self._client = Client(site_directory)
         self._straggler_fraction = straggler_fraction
@@ -37,9 +39,13 @@ class PooledSite:
         self._next_check_time = 0.0
         self._overdue_since: tuple[int, float] | None = None
 
+    def is_waiting(self, committed_round: int) -> bool:
+        """Return whether the site has nothing to do before a round after `committed_round` is committed."""
+        return self._completed_round > committed_round and time.monotonic() < self._next_check_time
+
     def train_if_ready(self) -> bool:
         """Return whether an update was submitted."""
-        start_time = time.monotonic()
+        start_time = self.polled_at = time.monotonic()
         if start_time < self._next_poll_time:
             return False
         try:
@@ -56,10 +62,11 @@ class PooledSite:
 
     def _train_open_round(self, status: Status) -> bool:
         self.is_finished = status["state"] in TERMINAL_STATES
-        open_round = status["committed_round"] + 1
+        self.committed_round = status["committed_round"]
+        open_round = self.committed_round + 1
         if status["state"] != "ready" or self._is_delayed(status, open_round):
             return False
-        if open_round == self._completed_round and time.monotonic() < self._next_check_time:
+        if self.is_waiting(self.committed_round):
             return False
         task = self._client.poll_task()
         if task is not None:
@@ -79,12 +86,21 @@ class PooledSite:
         return bool(time.monotonic() < self._overdue_since[1] + status["round_interval_seconds"] / 2)
 
 
+def _select_polled_sites(sites: list[PooledSite]) -> list[PooledSite]:
+    """The sites that wait for a commit take turns, because a status costs their peers more than the wait does."""
+    committed_round = max(site.committed_round for site in sites)
+    waiting_sites = {site for site in sites if site.is_waiting(committed_round)}
+    watcher = min(waiting_sites, key=lambda site: site.polled_at, default=None)
+    return [site for site in sites if site is watcher or site not in waiting_sites]
+
+
 def serve_sites(sites: list[PooledSite]) -> None:
     """Return when the study has finished for all `sites`."""
     idle_since = time.monotonic()
     while sites := [site for site in sites if not site.is_finished]:
-        if sum(site.train_if_ready() for site in sites):
+        polled_sites = _select_polled_sites(sites)
+        if sum(site.train_if_ready() for site in polled_sites):
             idle_since = time.monotonic()
         else:
-            delay_seconds = max((time.monotonic() - idle_since) / 10, MIN_DELAY_SECONDS * len(sites))
+            delay_seconds = max((time.monotonic() - idle_since) / 10, MIN_DELAY_SECONDS * len(polled_sites))
             time.sleep(min(delay_seconds, MAX_DELAY_SECONDS))
