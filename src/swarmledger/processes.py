@@ -2,7 +2,9 @@
 
 import ctypes
 import os
+import platform
 import signal
+import struct
 import sys
 import threading
 import time
@@ -14,6 +16,9 @@ SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(
 )
 _PARENT_POLL_SECONDS = 0.2
 _PR_SET_PDEATHSIG = 1
+_SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
+# struct sched_attr: size, policy, flags, nice, priority, runtime, deadline and period.
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
 
 
 class _Closable(Protocol):
@@ -48,6 +53,18 @@ def set_parent_death_signal(signal_number: int) -> None:
     """Make Linux send `signal_number` when the parent exits. This needs no thread, and stays in effect after exec."""
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal_number))
+
+
+def set_batch_scheduling(slice_seconds: float) -> None:
+    """Make Linux run this thread and its later ones without preempting others, for up to `slice_seconds` at a time.
+
+    Kernels before 6.12 ignore the slice. A failure costs only speed.
+    """
+    if sys.platform == "linux" and (number := _SCHED_SETATTR_NUMBERS.get(platform.machine())):
+        attributes = _SCHED_ATTR.pack(
+            _SCHED_ATTR.size, os.SCHED_BATCH, 0, os.nice(0), 0, round(slice_seconds * 1e9), 0, 0
+        )
+        ctypes.CDLL(None).syscall(ctypes.c_long(number), ctypes.c_long(0), attributes, ctypes.c_long(0))
 
 
 def terminate_with_parent(parent_pid: int) -> None:

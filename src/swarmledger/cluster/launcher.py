@@ -20,7 +20,7 @@ from types import FrameType
 from swarmledger.api.daemon import run_peer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.processes import set_parent_death_signal
+from swarmledger.processes import get_core_count, set_batch_scheduling, set_parent_death_signal
 from swarmledger.site.directory import Site
 from swarmledger.text import format_message
 
@@ -30,6 +30,11 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _STOP_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.1
 _PROGRESS_INTERVAL_SECONDS = 2.0
+# A peer that is preempted resumes with cold caches, so crowded peers get long time slices. See journal/idle-peers.md.
+_MIN_CROWDED_PEERS_PER_CORE = 8
+_MAX_SLICE_SECONDS = 0.05
+# The longest wait for a core if every peer uses its whole slice. It is half of the shortest failure timeout.
+_MAX_RUN_QUEUE_SECONDS = 1.0
 
 
 class Launcher:
@@ -71,10 +76,11 @@ class Launcher:
     def _start_peers(self) -> None:
         # A collection in a child would write to every shared object's header, and so copy its page.
         gc.freeze()
+        slice_seconds = _choose_slice_seconds(len(self._sites))
         for site in self._sites:
             if self._is_stopping:
                 return
-            pid = _fork_child(partial(_run_logged_peer, site), signal.SIGKILL)
+            pid = _fork_child(partial(_run_logged_peer, site, slice_seconds), signal.SIGKILL)
             self._sites_by_pid[pid] = site
             (site.path / PID_NAME).write_text(f"{pid}\n")
 
@@ -177,12 +183,18 @@ def _fork_child(run_child: Callable[[], object], parent_death_signal: int) -> in
         os._exit(exit_code)
 
 
-def _run_logged_peer(site: Site) -> None:
+def _choose_slice_seconds(peer_count: int) -> float:
+    """Return 0, which selects the kernel's default, unless the peers would evict each other from the caches."""
+    peers_per_core = peer_count / get_core_count()
+    if peers_per_core < _MIN_CROWDED_PEERS_PER_CORE:
+        return 0.0
+    return min(_MAX_SLICE_SECONDS, _MAX_RUN_QUEUE_SECONDS / peers_per_core)
+
+
+def _run_logged_peer(site: Site, slice_seconds: float) -> None:
     with open(os.devnull, "rb") as null_file, open(site.path / LOG_NAME, "ab") as log_file:
         for descriptor, file in enumerate([null_file, log_file, log_file]):
             os.dup2(file.fileno(), descriptor)
-    if hasattr(os, "SCHED_BATCH"):
-        # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
-        with contextlib.suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
+    set_batch_scheduling(slice_seconds)
     run_peer(site, is_restored=False)
