@@ -114,7 +114,9 @@ class Replication:
                 return
         known_keys = [key for key in self._sources if self._is_participant(key)]
         self._behind_since = (self._behind_since or now) if known_keys else None
-        is_waiting = is_commit_expected and now - (self._behind_since or now) < self._detector.tick_seconds
+        # On an overloaded machine the `Commit` waits at the leader and at a relay. A fetch would add to that load.
+        commit_delay_seconds = self._detector.tick_seconds + 3 * self._detector.lag_seconds
+        is_waiting = is_commit_expected and now - (self._behind_since or now) < commit_delay_seconds
         if not is_waiting or self.highest_known_round > state.round + 1:
             self._start_fetch(self._select_sources(known_keys, now), now)
         if now >= self._next_unknown_fetch_at:

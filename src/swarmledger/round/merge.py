@@ -73,6 +73,8 @@ class Merge:
         """The chunks whose partial sum this peer computes. `set_assignment` changes the list in place."""
         self.fetch_specs: dict[bytes, FetchSpec] = {}
         """What the assignment needs from other groups."""
+        self._equal_updates = updates
+        """The last list for which `has_updates` was true. Every step asks again."""
         self._max_distance = math.inf
         self._combined_chunks: list[int] = []
         self._backlog_count = 0
@@ -85,9 +87,11 @@ class Merge:
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
         """Return whether this is the merge of `updates`. A predicted list equals the sealed one with the same IDs."""
-        if self.updates is updates:
-            return True
-        return [update.update_id for update in self.updates] == [update.update_id for update in updates]
+        if updates is not self._equal_updates:
+            if [update.update_id for update in self.updates] != [update.update_id for update in updates]:
+                return False
+            self._equal_updates = updates
+        return True
 
     def set_max_distance(self, max_distance: float) -> None:
         """Add no chunks while an update's `matrix_distance` is at least `max_distance`."""
