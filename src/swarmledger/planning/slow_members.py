@@ -31,6 +31,10 @@ from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import MergeProgress, Progress
 
+# A moved chunk waits for an event loop this often: for the report, the directive, and a request and a reply in each of
+# the four stages.
+_MOVE_MESSAGE_COUNT = 10
+
 
 class SlowMemberHandler:
     """Chooses the owners, and tells the collector which updates to drop."""
@@ -208,4 +212,7 @@ class SlowMemberHandler:
         return delays
 
     def _move_chunks(self, delays: Mapping[int, float]) -> None:
-        self._draft.set_owners(self._draft.owners.move_chunks(delays, self._list_sites(), self._update_bytes))
+        """On saturated machines a move is slow whatever the links' rates are, and a lag says little about the owner."""
+        queue_seconds = _MOVE_MESSAGE_COUNT * self._detector.lag_seconds
+        gains = {index: seconds - queue_seconds for index, seconds in delays.items()}
+        self._draft.set_owners(self._draft.owners.move_chunks(gains, self._list_sites(), self._update_bytes))
