@@ -171,6 +171,15 @@ def test_awaited_owner_loses_its_chunks_when_the_wait_exceeds_the_cost(slowest_l
     assert leader.run_until(move_time).excluded_owners == (3,)
 
 
+def test_awaited_owner_keeps_its_chunks_longer_while_the_event_loop_lags():
+    leader = create_sealed_leader()
+    leader.report_merge(missing_chunks={(3, index) for index in ALL})
+    while not leader.planner.plan.excluded_owners:
+        leader.now += 0.25
+        leader.run_tick(lag_seconds=0.5)
+    assert 6.5 < leader.now < 8
+
+
 @pytest.mark.parametrize(
     ("missing_inputs", "missing_chunks"),
     [((), set(itertools.product(ALL, ALL))), ((), set(itertools.product(ALL, [6, 7, 8, 9])))],

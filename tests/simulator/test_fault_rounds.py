@@ -42,6 +42,21 @@ def test_fault_adds_less_than_four_seconds(kind, role, phase, max_group_size):
     assert_scenario_passes(run_scenario, 9, parameter_count=12_000, max_group_size=max_group_size)
 
 
+def test_repeated_pause_of_an_owner_is_found_as_soon_as_its_first():
+    async def run_scenario(study):
+        owner = study.sites[0]
+        for _ in range(3):
+            await wait_for_full_round(study)
+            await wait_for_phase(study, "sealed")
+            inject_fault(study, owner, "pause")
+            await wait_for_more_rounds(study, 1, timeout_seconds=2.6)
+            await asyncio.sleep(1)
+            study.loop.resume_process(owner.process)
+
+    settings = {"merge": "clipped_mean", "clip_distance": 1e6, "close_early": True}
+    assert_scenario_passes(run_scenario, 9, parameter_count=12_000, **settings)
+
+
 @pytest.mark.parametrize(
     ("role", "kind", "member_count", "compression"),
     [

@@ -23,7 +23,6 @@ These are the other terms for a slow peer, here and in `planning/`:
 | Bottleneck | Lagging in the first stage of the merge in which any member lags | Its chunks move |
 """
 
-import dataclasses
 import itertools
 import math
 import statistics
@@ -38,9 +37,8 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_reports import FailureReports
 from swarmledger.protocol.messages import Heartbeat, LeaderFailure, Progress, Status
 from swarmledger.protocol.pings import LinkActivity, PingMonitor
+from swarmledger.protocol.senders import Sender
 
-# Linux changes a clock's rate by at most 500 ppm to follow NTP, and two clocks may do so in opposite directions.
-_MAX_CLOCK_DRIFT = 0.001
 _MIN_CONGESTION_SECONDS = tuning.MAX_HEARTBEAT_SECONDS / 4
 # The least time between two reviews that a silence causes, in ticks. It bounds the work after a mass failure.
 _MIN_REVIEW_GAP_TICKS = 1 / 4
@@ -59,21 +57,6 @@ class Observation(msgspec.Struct, frozen=True, gc=False):
     @property
     def process_id(self) -> bytes:
         return self.heartbeat.process_id
-
-
-@dataclasses.dataclass(slots=True)
-class _Sender:
-    """The arrival history of one process. It outlives the observation, so that a late member stays late."""
-
-    process_id: bytes
-    heard_at: float
-    """When any byte last arrived, moved forward by this peer's own stalls."""
-    longest_gap_seconds: float = 0.0
-    clock_offset_seconds: float = math.inf
-    """The lowest `received_at - sent_at`. Delays are measured against it, so the clocks need not agree."""
-    link_closed_at: float = math.inf
-    probed_at: float = -math.inf
-    is_late: bool = False
 
 
 def _find_stalled_keys(observed: Mapping[Key, Observation]) -> set[Key]:
@@ -127,7 +110,7 @@ class FailureDetector:
         self.slow_disk_reported_at = -math.inf
         """When an online peer last reported a stalled disk, or a longer wait for its disk than before."""
         self._has_quorum = has_quorum
-        self._senders: dict[Key, _Sender] = {}
+        self._senders: dict[Key, Sender] = {}
         self._change_versions: dict[Key, int] = {}
         self._slack_seconds = 0.0
         self._reviewed_at = -math.inf
@@ -170,16 +153,12 @@ class FailureDetector:
         """Return whether the status of an online peer changed."""
         previous, sender = self.observations.get(key), self._senders.get(key)
         if sender is None or sender.process_id != heartbeat.process_id:
-            previous, sender = None, _Sender(heartbeat.process_id, now)
+            previous, sender = None, Sender(heartbeat.process_id, now)
             self._senders[key] = sender
         if previous is not None:
             if heartbeat.counter < previous.heartbeat.counter:
                 return False
-            if (round_count := status.committed_round - previous.status.committed_round) > 0:
-                # A link is busy once per round, so a gap halves in two rounds and not in a fixed time.
-                sender.longest_gap_seconds *= 0.5 ** (round_count / 2)
-            sender.longest_gap_seconds = max(now - sender.heard_at, sender.longest_gap_seconds)
-            sender.clock_offset_seconds += _MAX_CLOCK_DRIFT * (now - previous.received_at)
+            sender.record_gap(status.committed_round - previous.status.committed_round, previous.received_at, now)
         sender.heard_at, sender.link_closed_at = now, math.inf
         sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
         self.observations[key] = observation = Observation(heartbeat, status, progress, now)
@@ -303,7 +282,7 @@ class FailureDetector:
         self, members: MemberSet, links: Mapping[Key, LinkActivity], now: float, *, is_round_closing: bool
     ) -> set[Key]:
         """Return the members that have not answered. An overloaded peer sends no pings, which would gain little."""
-        is_active = is_round_closing and self.heartbeat_seconds > max(tuning.MAX_HEARTBEAT_SECONDS, self.lag_seconds)
+        is_active = is_round_closing and self.heartbeat_seconds >= max(tuning.MAX_HEARTBEAT_SECONDS, self.lag_seconds)
         keys = self.pings.update_pings(links, self._slack_seconds, now, is_active=is_active)
         self._schedule_silence_review(self.pings.next_review_at)
         # A heartbeat through a relay shows that only the link has stalled.
@@ -415,7 +394,7 @@ class FailureDetector:
             if key in self.congested_keys or status.is_link_too_slow or status.model_round < status.committed_round - 1:
                 self.delayed_keys.add(key)
 
-    def _compute_silence_time(self, sender: _Sender, link: LinkActivity | None) -> float:
+    def _compute_silence_time(self, sender: Sender, link: LinkActivity | None) -> float:
         """Return when the silence is twice as long as the sender's recent gaps, which a busy link lengthens."""
         if link is not None:
             sender.heard_at = max(sender.heard_at, link.last_received_at)

@@ -1,6 +1,6 @@
 """Finds a silent member sooner than its heartbeats can, while a round closes and everybody waits for that member.
 
-A large study has long heartbeat intervals to save processor time. See journal/groups.md.
+A large study has long heartbeat intervals, and one outage lengthens a member's tolerated gap. See journal/groups.md.
 """
 
 import math
@@ -33,6 +33,12 @@ class _Ping(NamedTuple):
     expires_at: float
 
 
+def _compute_reply_seconds(link: LinkActivity) -> float:
+    """Ignore the round trips that span an outage, which must not delay finding the next one."""
+    round_trips = (seconds for seconds in link.round_trips if seconds < _MIN_REPLY_SECONDS)
+    return max(_MIN_REPLY_SECONDS, 2 * max(round_trips, default=0.0))
+
+
 class PingMonitor:
     """Any byte answers a ping. A member is silent from the expiry of a ping until its next byte."""
 
@@ -62,7 +68,7 @@ class PingMonitor:
             self._reviewed_at = now
             for key, link in links.items():
                 if key not in pings and now - link.last_received_at > _REVIEW_SECONDS:
-                    reply_seconds = max(_MIN_REPLY_SECONDS, 2 * max(link.round_trips, default=0.0))
+                    reply_seconds = _compute_reply_seconds(link)
                     earliest_at = link.last_received_at + tuning.MIN_FAILURE_TIMEOUT_SECONDS
                     pings[key] = _Ping(now, max(now + reply_seconds, earliest_at) + slack_seconds)
                     self.due_keys.append(key)
