@@ -298,11 +298,12 @@ class Replica:
         )
 
     def _is_round_closing(self, now: float) -> bool:
-        """Return whether the members merge, or are about to. A follower may sleep for a heartbeat interval."""
+        """Return whether the commit is due, or is about to be. A follower may sleep for a heartbeat interval."""
         directive = self.election.directive
-        if directive is not None and (directive.sealed_updates or directive.predicted_updates):
+        settings = self.history.state.settings
+        if directive and (directive.sealed_updates or (directive.predicted_updates and settings.close_early)):
             return True
-        lead_seconds = get_margin_seconds(self.history.state.settings) + self.detector.heartbeat_seconds
+        lead_seconds = get_margin_seconds(settings) + self.detector.heartbeat_seconds
         is_near_deadline = -lead_seconds < now - self.clock.deadline < self.detector.timeout_seconds
         return is_near_deadline and self.history.state.is_training
 
