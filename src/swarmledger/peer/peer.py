@@ -280,7 +280,11 @@ class Peer:
         self.rpc.check_calls(detector.timeout_seconds)
         activities = {
             key: LinkActivity(
-                link.connection.last_received_at, link.connection.is_receiving_frame, link.neighbors, link.round_trips
+                link.connection.last_received_at,
+                link.connection.is_receiving_frame,
+                link.neighbors,
+                link.round_trips,
+                link.connection.is_loopback,
             )
             for key, link in links.by_key.items()
         }

@@ -26,6 +26,7 @@ class LinkActivity(msgspec.Struct, frozen=True, gc=False):
     neighbors: Collection[Key]
     round_trips: Collection[float] = ()
     """Those of the last pings, in seconds."""
+    is_loopback: bool = False
 
 
 class _Ping(NamedTuple):
@@ -59,6 +60,8 @@ class PingMonitor:
     ) -> set[Key]:
         """Choose the quiet links if `is_active`, and return the peers whose ping has expired."""
         self.due_keys = []
+        # Peers on one machine lose neither their network nor their power alone, and may be hundreds.
+        is_active = is_active and not all(link.is_loopback for link in links.values())
         pings = self._unanswered = {
             key: ping
             for key, ping in self._unanswered.items()
