@@ -186,9 +186,11 @@ class SimulatedNetwork:
         self._on_connection = on_connection
         self.host.listener = self
 
-    async def dial(self, address: str, expected_key: bytes | None, retry_seconds: float = 1.0) -> bytes:
+    async def dial(
+        self, address: str, expected_key: bytes | None, retry_seconds: float = 1.0, defer_seconds: float = 0.0
+    ) -> bytes:
         fabric, host = self.fabric, self.fabric.hosts[address]
-        for _ in range(math.ceil(_DIAL_TIMEOUT_SECONDS / retry_seconds)):
+        for attempt_index in range(math.ceil(_DIAL_TIMEOUT_SECONDS / retry_seconds)):
             await asyncio.sleep(4 * fabric.draw_delay(self.host, host))
             if host.has_power and (self.host, host) not in fabric.blocked and (host, self.host) not in fabric.blocked:
                 if host.listener is None:
@@ -196,6 +198,9 @@ class SimulatedNetwork:
                 if expected_key not in (None, host.key):
                     raise RefusalError("the peer at this address has another key")
                 if not host.listener.process.is_paused:
+                    if attempt_index and defer_seconds:
+                        await asyncio.sleep(defer_seconds)
+                        return await self.dial(address, expected_key, retry_seconds)
                     self._connect_to(host.listener)
                     return host.key
             await asyncio.sleep(retry_seconds)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from simulator.disk import SimulatedDisk
-from simulator.network import SimulatedConnection
+from simulator.network import SimulatedConnection, SimulatedNetwork
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.protocol.messages import (
     CheckpointRequest,
@@ -17,7 +17,7 @@ from swarmledger.protocol.messages import (
 from swarmledger.transport.frames import Neighbors, decode_frame
 from swarmledger.transport.rpc import Rpc
 from swarmledger.tuning import MIN_ENTRY_BATCH_BYTES
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_latest_round import request_latest_round
 
 FAILURE_TIMEOUT_SECONDS = 5
@@ -119,6 +119,28 @@ def test_reconnection_announces_only_the_changes_of_the_neighbors():
         for other in others:
             for key, link in other.peer.links.by_key.items():
                 assert link.neighbors == {item.key for item in study.sites} - {key}
+
+    assert_scenario_passes(run_scenario, 8)
+
+
+@pytest.mark.parametrize("outage_seconds", [8, 25], ids=["stalled_links", "closed_links"])
+def test_repaired_link_gets_one_handshake_per_neighbor(outage_seconds):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site = sorted(study.sites, key=lambda site: site.key)[len(study.sites) // 2]
+        paths = isolate_site(study, site)
+        await asyncio.sleep(outage_seconds)
+        connect_to, pairs = SimulatedNetwork._connect_to, []
+
+        def record_handshake(network, listener):
+            pairs.append(frozenset([network.host.key, listener.host.key]))
+            connect_to(network, listener)
+
+        SimulatedNetwork._connect_to = record_handshake
+        study.fabric.unblock_paths(paths)
+        await wait_for_more_rounds(study, 3)
+        assert len(site.peer.links.by_key) == len(study.sites) - 1
+        assert len(pairs) == len(set(pairs)) > 0
 
     assert_scenario_passes(run_scenario, 8)
 

@@ -1,4 +1,9 @@
-"""Keeps links open to a set of peers, and opens further ones on demand."""
+"""Keeps links open to a set of peers, and opens further ones on demand.
+
+Both ends of a link between neighbors dial, and the lower key's connection wins (`links.py`). So the higher key defers
+its dial, and cancels it once the other's has arrived. A second handshake would cost bytes when a repaired link is
+busiest, and would fail the calls on the first connection.
+"""
 
 import asyncio
 import dataclasses
@@ -83,6 +88,12 @@ class Dialer:
         self._request_times = {
             key: times for key, times in self._request_times.items() if now - times[1] < 2 * max_retry_seconds
         }
+        for state in self.states.values():
+            remote_key = state.remote_key
+            if state.task and remote_key in usable_keys and self._is_deferring(remote_key):
+                if not self._links.by_key[remote_key].connection.is_outbound:
+                    state.task.cancel()
+                    state.task = None
         self.states = {
             address: state
             for address, state in self.states.items()
@@ -93,10 +104,8 @@ class Dialer:
         # Addresses that failed before go last, so that hundreds of dead members cannot crowd out the live ones.
         for address, expected_key in sorted(targets.items(), key=lambda item: self._count_attempts(item[0])):
             if address not in self.states:
-                # The higher key waits briefly, because the other end is likely to dial too. A request lasts for
-                # one call, so it cannot wait.
-                is_neighbor = expected_key is not None and expected_key not in requested_keys
-                is_deferred = is_neighbor and self._links.key > (expected_key or b"")
+                # A request lasts for one call, so it cannot wait.
+                is_deferred = self._is_deferring(expected_key) and expected_key not in requested_keys
                 delay_seconds = is_deferred * self._generator.random() * max_retry_seconds / 4
                 self.states[address] = DialState(now + delay_seconds, expected_key)
             state = self.states[address]
@@ -126,13 +135,20 @@ class Dialer:
             if state.task:
                 state.task.cancel()
 
+    def _is_deferring(self, key: Key | None) -> bool:
+        own_key = self._links.key
+        return key is not None and key < own_key and key in self._neighbor_keys and bool(self._get_address(own_key))
+
     def _count_attempts(self, address: str) -> int:
         return self.states[address].attempt_count if address in self.states else 0
 
     async def _dial(self, address: str, expected_key: Key | None, state: DialState, max_retry_seconds: float) -> None:
         started_at = self._loop.time()
+        retry_seconds = max_retry_seconds / 4
+        # The other end's next SYN takes up to `retry_seconds`, and its handshake gets twice that.
+        defer_seconds = 3 * retry_seconds if self._is_deferring(expected_key) else 0.0
         try:
-            state.remote_key = await self._network.dial(address, expected_key, max_retry_seconds / 4)
+            state.remote_key = await self._network.dial(address, expected_key, retry_seconds, defer_seconds)
             # The link exists only after the hello arrives.
             started_at, delay_seconds, state.is_refused = self._loop.time(), max_retry_seconds, False
         except OSError as error:

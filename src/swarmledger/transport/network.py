@@ -99,8 +99,13 @@ class Network(Protocol):
     async def start(self, on_connection: Callable[[Connection], None]) -> None:
         """Listen, unless this peer only dials out. `on_connection` gets each accepted and each dialed connection."""
 
-    async def dial(self, address: str, expected_key: Key | None, retry_seconds: float = 1.0) -> Key:
-        """Connect and return the remote key, or raise OSError. Repeat an unanswered SYN every `retry_seconds`."""
+    async def dial(
+        self, address: str, expected_key: Key | None, retry_seconds: float = 1.0, defer_seconds: float = 0.0
+    ) -> Key:
+        """Connect and return the remote key, or raise OSError. Repeat an unanswered SYN every `retry_seconds`.
+
+        If a SYN was unanswered, wait `defer_seconds` between the connection and its handshake.
+        """
 
     def close(self) -> None: ...
 

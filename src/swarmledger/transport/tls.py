@@ -54,10 +54,12 @@ class TlsNetwork:
         for listener in bind_setting("listen", self._listen_address) if self._listen_address else ():
             self._servers.append(await loop.create_server(self._accept_connection, sock=listener, backlog=backlog))
 
-    async def dial(self, address: str, expected_key: Key | None, retry_seconds: float = 1.0) -> Key:
+    async def dial(
+        self, address: str, expected_key: Key | None, retry_seconds: float = 1.0, defer_seconds: float = 0.0
+    ) -> Key:
         try:
             async with asyncio.timeout(tuning.HANDSHAKE_TIMEOUT_SECONDS):
-                return await self._dial_endpoints(address, expected_key, retry_seconds)
+                return await self._dial_endpoints(address, expected_key, retry_seconds, defer_seconds)
         except TimeoutError:
             route = f" through the proxy {self._proxy.address}" if self._proxy else ""
             raise TimeoutError(f"no TLS handshake{route} within {tuning.HANDSHAKE_TIMEOUT_SECONDS:.0f} s") from None
@@ -71,17 +73,26 @@ class TlsNetwork:
         for server in self._servers:
             server.close()
 
-    async def _dial_endpoints(self, address: str, expected_key: Key | None, retry_seconds: float) -> Key:
+    async def _dial_endpoints(
+        self, address: str, expected_key: Key | None, retry_seconds: float, defer_seconds: float
+    ) -> Key:
         """Another service may answer at one IP address of a host name, so a failed handshake excludes only that."""
         (host, port), proxy = split_address(address), self._proxy
         endpoints = await (proxy.resolve_endpoints() if proxy else resolve_host(host, port))
         connect = functools.partial(proxy.open_tunnel, host, port) if proxy else connect_endpoint
         handshake_error: OSError | None = None
+        get_time = asyncio.get_running_loop().time
         while True:
+            started_at = get_time()
             try:
                 endpoint, stream_socket = await race_connections(endpoints, connect, retry_seconds)
             except OSError as error:
                 raise handshake_error or error from None
+            if defer_seconds and get_time() > started_at + retry_seconds:
+                with contextlib.ExitStack() as rollback:
+                    rollback.enter_context(stream_socket)
+                    await asyncio.sleep(defer_seconds)
+                    rollback.pop_all()
             try:
                 return await self._run_handshake(stream_socket, address, expected_key)
             except OSError as error:
