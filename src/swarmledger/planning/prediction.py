@@ -7,6 +7,9 @@
 
 A predicted merge reveals no sum that the contribution rule would refuse. Its signed updates satisfy the rule by
 themselves, and the owners add no part of an unsigned one that would make those negligible. See journal/groups.md.
+
+With secure aggregation the members only add, copy and save masked sums, which reveal nothing until their list is
+decided. So that prediction needs no signed update, and the copies travel beside the whole scatter.
 """
 
 import math
@@ -24,7 +27,7 @@ _MAX_PREDICTION_COUNT = 2
 
 
 class ListPredictor:
-    """Serves one planner. With secure aggregation, the members only add, copy and save the masked sums of its list."""
+    """Serves one planner."""
 
     def __init__(self, draft: PlanDraft, table: MemberTable) -> None:
         self._draft = draft
@@ -42,9 +45,8 @@ class ListPredictor:
         draft = self._draft
         table = self._table
         is_in_margin = draft.now >= draft.deadline - get_margin_seconds(self._state.settings)
-        # An earlier prediction did not shorten secure rounds (journal/secure-aggregation.md).
-        is_masked = self._state.settings.secure_aggregation
-        if not (is_in_margin or (not is_masked and table.streaming.keys() >= table.training)):
+        lacks_scale = self._state.settings.secure_aggregation and not draft.plan.scale
+        if lacks_scale or not (is_in_margin or table.streaming.keys() >= table.training):
             return
         if selection is not self._selection or table.streaming_version != self._streaming_version:
             self._selection = selection
@@ -61,7 +63,7 @@ class ListPredictor:
 
     def _compute_max_distance(self, selection: Selection) -> float:
         """Return the least `matrix_distance` of an unsigned update at which too few signed ones contribute."""
-        if not self._table.streaming:
+        if not self._table.streaming or self._state.settings.secure_aggregation:
             return math.inf
         distances = sorted((update.matrix_distance for update in selection.updates), reverse=True)
         distance = distances[self._state.min_updates - 1]
@@ -72,22 +74,29 @@ class ListPredictor:
         state = self._state
         streaming = self._table.streaming
         needs_distances = state.settings.merge == "clipped_mean"
-        if not selection.updates or (streaming and needs_distances) or not self._compute_max_distance(selection):
+        if streaming and needs_distances:
             return ()
-        # An unsigned update is assumed to be as far as a typical signed one. Its sample count is known.
+        # The contribution rule can judge the signed updates of a secure round only once enough of them exist.
+        is_rule_deferred = bool(streaming) and state.settings.secure_aggregation
+        if not is_rule_deferred and not self._is_mergeable(selection):
+            return ()
+        updates = {
+            item.signer: (item.update_id, item.sample_count, item.distance if needs_distances else 0.0)
+            for item in (self._table.announced.values() if is_rule_deferred else selection.updates)
+        }
+        updates |= {key: (item.update_id, item.sample_count, 0.0) for key, item in streaming.items()}
+        if len(updates) < state.min_updates:
+            return ()
+        keys = sorted(updates, key=state.members.get_merge_position)
+        return tuple(PredictedUpdate(state.members.indices[key], *updates[key]) for key in keys)
+
+    def _is_mergeable(self, selection: Selection) -> bool:
+        """An unsigned update is assumed to be as far as a typical signed one. Its sample count is known."""
+        if not selection.updates or not self._compute_max_distance(selection):
+            return False
         typical = sorted(selection.updates, key=lambda update: update.distance)[len(selection.updates) // 2]
-        updates = selection.updates + [
+        unsigned_updates = [
             replace(typical, signer=key, update_id=item.update_id, sample_count=item.sample_count)
-            for key, item in streaming.items()
+            for key, item in self._table.streaming.items()
         ]
-        if streaming and state.find_outliers(updates):
-            return ()
-        return tuple(
-            PredictedUpdate(
-                member_index=state.members.indices[update.signer],
-                update_id=update.update_id,
-                sample_count=update.sample_count,
-                distance=update.distance if needs_distances else 0.0,
-            )
-            for update in sorted(updates, key=lambda update: state.members.get_merge_position(update.signer))
-        )
+        return not (unsigned_updates and self._state.find_outliers(selection.updates + unsigned_updates))
