@@ -24,6 +24,8 @@ from swarmledger.protocol.messages import PredictedUpdate
 
 # A wrong prediction costs every member up to one gather.
 _MAX_PREDICTION_COUNT = 2
+# Before the margin. The members keep the masked sums of a wrong prediction, because a successor may still decide it.
+_MAX_EARLY_MASKED_PREDICTION_COUNT = 1
 
 
 class ListPredictor:
@@ -45,8 +47,8 @@ class ListPredictor:
         draft = self._draft
         table = self._table
         is_in_margin = draft.now >= draft.deadline - get_margin_seconds(self._state.settings)
-        lacks_scale = self._state.settings.secure_aggregation and not draft.plan.scale
-        if lacks_scale or not (is_in_margin or table.streaming.keys() >= table.training):
+        is_masked = self._state.settings.secure_aggregation
+        if (is_masked and not draft.plan.scale) or not (is_in_margin or table.streaming.keys() >= table.training):
             return
         if selection is not self._selection or table.streaming_version != self._streaming_version:
             self._selection = selection
@@ -57,7 +59,8 @@ class ListPredictor:
                 draft.predict_updates((), 0.0)
         is_settled = not self._prediction_count or draft.now >= self._changed_at + settle_seconds
         is_new = bool(self._expected_updates) and not draft.plan.predicted_updates
-        if is_new and is_settled and self._prediction_count < _MAX_PREDICTION_COUNT:
+        max_count = _MAX_EARLY_MASKED_PREDICTION_COUNT if is_masked and not is_in_margin else _MAX_PREDICTION_COUNT
+        if is_new and is_settled and self._prediction_count < max_count:
             self._prediction_count += 1
             draft.predict_updates(self._expected_updates, self._compute_max_distance(selection))
 
