@@ -16,7 +16,6 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
-from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
@@ -24,10 +23,7 @@ from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, h
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
 from swarmledger.storage.scratch import Scratch
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
-
-# The batches in flight are then a small part of a small model.
-_MIN_BATCH_COUNT = 32
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, choose_batch_bytes
 
 EncodeChunks = Callable[[Mapping[int, Buffer], Mapping[int, Buffer], int, str], Mapping[int, tuple[Buffer, float]]]
 """Has the arguments and the result of `Codec.encode_chunks`."""
@@ -141,12 +137,6 @@ async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
     async for block in read_blocks(body, tuning.WORK_BATCH_BYTES):
         await runtime.run_blocking(functools.partial(hash_block, body_hash, block))
     return body_hash.digest()
-
-
-def choose_batch_bytes(layout: ModelLayout) -> int:
-    """Return the size of one job's input, in whole chunks."""
-    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, tuning.WORK_BATCH_BYTES)
-    return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
 async def _read_header(body: AsyncIterator[Buffer]) -> tuple[bytes, bytes]:

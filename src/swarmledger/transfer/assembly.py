@@ -6,11 +6,11 @@ import hashlib
 import itertools
 from collections.abc import Callable
 
-from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job, Signal
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
+from swarmledger.transfer.chunks import choose_batch_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
 # A job takes this many batches if the SHA-256 is behind, because each job waits for the busy event loop.
@@ -83,7 +83,7 @@ class ModelAssembly:
     async def _read_batches(self, first_index: int) -> tuple[int, list[Buffer]]:
         """Wait for one batch of chunks, and start its writeback. Return the end index and the bytes of each batch."""
         run_blocking = self._context.runtime.run_blocking
-        batch_size = max(1, tuning.WORK_BATCH_BYTES // self._layout.chunk_size)
+        batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
         indices = range(first_index, self._layout.chunk_count)[: _MAX_JOB_BATCH_COUNT * batch_size]
         candidates = [indices[offset : offset + batch_size] for offset in range(0, len(indices), batch_size)]
         await self._chunks_written.wait_until(lambda: self._has_chunks(candidates[0]))

@@ -25,12 +25,12 @@ from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.masks import PairMasks, apply_masks
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
-from swarmledger.round.submit import Submission, UpdateRequest, choose_batch_bytes
+from swarmledger.round.submit import Submission, UpdateRequest
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, choose_batch_bytes
 
 
 class MaskedUpdate:
