@@ -152,6 +152,8 @@ GATHER_LAG_FRACTION = 1.0
 WINDOW_GAIN = 2.0
 # Keeps several sources busy on a slow link.
 MIN_WINDOW_BYTES = 1 * MIB
+# A catch-up over several rounds starts with this much in flight, because reconnections still fill the link.
+INITIAL_CATCH_UP_WINDOW_BYTES = 48 * KIB
 # Requests that a source holds fill a priority's window but not the link, so each lower priority keeps this part.
 MIN_LANE_WINDOW_FRACTION = 1 / 4
 # The smallest batch of old entries. It takes a sixth of a second at 3 Mbit/s.

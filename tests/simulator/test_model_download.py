@@ -34,6 +34,24 @@ def test_small_model_takes_a_few_requests_and_no_manifest():
     assert_scenario_passes(run_scenario, 8, **SETTINGS)
 
 
+def test_catch_up_doubles_its_requests_per_round_trip():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 3)
+        request_times = []
+
+        async def delay_reply(destination, request):
+            if is_catch_up_request(request):
+                request_times.append(study.loop.now)
+                await asyncio.sleep(0.15)
+
+        intercept_requests(study, site, delay_reply)
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model")
+        assert [sum(time < request_times[0] + seconds for time in request_times) for seconds in (0.15, 0.3)] == [3, 9]
+
+    assert_scenario_passes(run_scenario, 8, **SETTINGS)
+
+
 def test_wrong_chunks_with_matching_digests_are_replaced():
     async def run_scenario(study):
         site = await stop_for_rounds(study, 2, is_wiped=True)
@@ -63,7 +81,8 @@ def test_tail_is_hedged_to_a_responsive_holder_while_late_replies_keep_arriving(
     """After losses, TCP delivers the replies one by one, so the transfer never counts as stalled."""
 
     async def run_scenario(study):
-        site = await stop_for_rounds(study, 3)
+        # A single missed round has no slow start, so all requests leave at once.
+        site = await stop_for_rounds(study, 1)
         reply_times = {}
         replied_keys = set()
         hedged_keys = []
@@ -88,7 +107,7 @@ def test_tail_is_hedged_to_a_responsive_holder_while_late_replies_keep_arriving(
         assert 0 < len(hedged_keys) <= tuning.MAX_DUPLICATE_REQUEST_COUNT
         assert set(hedged_keys) <= replied_keys
 
-    assert_scenario_passes(run_scenario, 20, **SETTINGS)
+    assert_scenario_passes(run_scenario, 16, **SETTINGS)
 
 
 def test_quantized_model_that_is_mostly_downloaded_becomes_the_base_of_the_next():

@@ -92,7 +92,10 @@ class CatchUp:
             if is_first_download and self._is_intermediate_round(previous.round, received_chunk_count=0):
                 state = previous
             target = ModelId(state.model_hash, state.manifest_hash)
-            self._replace_download(self._downloader.start_model_download(state.round, target))
+            download = self._downloader.start_model_download(state.round, target)
+            if self._store.newest_round < state.round - 1:
+                download.use_slow_start()
+            self._replace_download(download)
 
     def _get_newest_model(self) -> ModelId:
         return ModelId(self._history.state.model_hash, self._history.state.manifest_hash)

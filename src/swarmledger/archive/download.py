@@ -10,6 +10,7 @@ import functools
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.signing import Key
 from swarmledger.merge.manifest import hash_manifest
@@ -143,6 +144,10 @@ class Download:
         assert self.target is not None, f"the download of round {self.round_number} has no target"
         self.is_committed = True
         self._transfer.is_urgent = self.priority is Priority.MODEL
+
+    def use_slow_start(self) -> None:
+        """TCP limits each holder's connection, but not their sum, which would overflow the link's queue at once."""
+        self._transfer.window_bytes = tuning.INITIAL_CATCH_UP_WINDOW_BYTES
 
     def assign_sources(self, sources: Mapping[int, Key]) -> None:
         """Pull the missing chunks from `sources`, which may name this peer, and the others from any holder."""

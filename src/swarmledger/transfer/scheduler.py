@@ -87,6 +87,9 @@ class Transfer:
     find_holders: Callable[[], Sequence[Key]] = tuple
     is_urgent: bool = False
     """Whether the object is a committed model that this peer needs for the open round. A majority can serve it."""
+    window_bytes: float = math.inf
+    """A further limit on `bytes_in_flight`. Timely replies double it per round trip, as in TCP's slow start."""
+    bytes_in_flight: int = 0
     progressed_at: float = 0.0
     delivered_at: float | None = None
     mean_gap_seconds: float = 0.0
@@ -140,6 +143,10 @@ class _Lane:
     bytes_in_flight: int = 0
     duplicate_count: int = 0
     mean_latency_seconds: float = 0.0
+
+    def add_bytes_in_flight(self, transfer: Transfer, byte_count: int) -> None:
+        self.bytes_in_flight += byte_count
+        transfer.bytes_in_flight += byte_count
 
 
 class TransferScheduler:
@@ -254,7 +261,8 @@ class TransferScheduler:
         while candidates and lane.bytes_in_flight < window_bytes:
             _, _, tie_breaker, number, key, transfer = heapq.heappop(candidates)
             source = lane.sources[key]
-            if source.request_count < source.request_limit and (indices := self._choose_chunks(transfer, key)):
+            has_capacity = source.can_take_request(now) and transfer.bytes_in_flight < transfer.window_bytes
+            if has_capacity and (indices := self._choose_chunks(transfer, key)):
                 self._start_request(transfer, key, indices, now)
                 rank = source.request_count, transfer.issued_counts[key], tie_breaker, number
                 heapq.heappush(candidates, (*rank, key, transfer))
@@ -305,7 +313,7 @@ class TransferScheduler:
         transfer.issued_counts[request.source] += len(request.indices)
         lane.sources[request.source].request_count += 1
         lane.duplicate_count += request.is_duplicate
-        lane.bytes_in_flight += request.byte_count
+        lane.add_bytes_in_flight(transfer, request.byte_count)
         self._requests[request] = self._context.tasks.start_task(self._run_request(request, lane))
         self._requests[request].add_done_callback(lambda _: self._finish_request(request, lane))
 
@@ -321,6 +329,7 @@ class TransferScheduler:
             source.request_limit = tuning.MIN_SOURCE_REQUEST_COUNT
             raise
         transfer.record_reply(request.indices, byte_count, get_time())
+        transfer.window_bytes += 0 if request.is_overdue else request.byte_count
         source.retry_seconds = 0.0
         source.replied_at = get_time()
         source.request_limit += not request.is_overdue and source.request_count >= source.request_limit
@@ -340,7 +349,7 @@ class TransferScheduler:
         del self._requests[request]
         source.request_count -= 1
         source.overdue_count -= request.is_overdue
-        lane.bytes_in_flight -= 0 if request.is_overdue else request.byte_count
+        lane.add_bytes_in_flight(transfer, 0 if request.is_overdue else -request.byte_count)
         lane.duplicate_count -= request.is_duplicate and not request.is_stalled
         for index in reversed(request.indices):
             transfer.requests[index].remove(request)
@@ -372,7 +381,7 @@ class TransferScheduler:
                 lane.duplicate_count -= request.is_duplicate
             if not request.is_overdue and (is_stalled or now - request.started_at > overdue_seconds):
                 request.is_overdue = True
-                lane.bytes_in_flight -= request.byte_count
+                lane.add_bytes_in_flight(transfer, -request.byte_count)
                 source = lane.sources[request.source]
                 source.overdue_count += 1
                 source.request_limit = max(source.request_limit - 1, tuning.MIN_SOURCE_REQUEST_COUNT)
