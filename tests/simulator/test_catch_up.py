@@ -166,6 +166,31 @@ def test_entries_that_are_arriving_are_not_requested_again():
     assert_scenario_passes(run_scenario, 6)
 
 
+def test_entries_that_stop_arriving_are_requested_again():
+    """A connection in TCP's retransmission backoff stays in the middle of its frame."""
+
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 20, is_wiped=True)
+        sources = []
+
+        async def record_request(destination, request):
+            if isinstance(request, EntriesRequest):
+                sources.append(next(other for other in study.sites if other.key == destination))
+
+        intercept_requests(study, site, record_request)
+        study.fabric.set_bandwidth(site.host, 12_000)
+        study.start_site(site)
+        await wait_until(study, lambda: sources, "the request")
+        await asyncio.sleep(0.6)
+        assert site.peer.links.by_key[sources[0].key].connection.is_receiving_frame
+        study.fabric.block_paths([(sources[0].host, site.host)])
+        await wait_until(
+            study, lambda: len(sources) > 1, "the hedge", 1.5 * site.peer.replica.detector.heartbeat_seconds
+        )
+
+    assert_scenario_passes(run_scenario, 6)
+
+
 def test_unresponsive_reporter_does_not_delay_the_latest_round():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)

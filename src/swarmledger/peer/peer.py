@@ -220,7 +220,7 @@ class Peer:
             get_pending=lambda: self.gossip.pending,
             get_linked_keys=lambda: self.links.by_key,
             has_route=lambda key: key not in self.replica.detector.reported_keys and bool(self.router.find_route(key)),
-            is_receiving_from=lambda key: self.links.is_receiving_from(key),
+            is_receiving_from=lambda key: self.links.is_receiving_from(key, self.replica.detector.heartbeat_seconds),
             has_tried_every_address=lambda: self.dialer.has_tried_every_address,
             has_model_file=lambda model_hash: model_hash in self.store.held,
             holds_model=lambda model: self.store.holds_model(model),

@@ -84,7 +84,7 @@ class Environment(NamedTuple):
     get_linked_keys: Callable[[], Collection[Key]]
     has_route: Callable[[Key], bool]
     is_receiving_from: Callable[[Key], bool]
-    """Whether a part of a frame has arrived on the direct link."""
+    """Whether a part of a frame has arrived on the direct link within the last heartbeat interval."""
     has_tried_every_address: Callable[[], bool]
     has_model_file: Callable[[bytes], bool]
     """Also true for a file that awaits verification."""

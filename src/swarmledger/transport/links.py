@@ -152,8 +152,11 @@ class Links:
         for link in list(self._all_links):
             self.close_link(link)
 
-    def is_receiving_from(self, key: Key) -> bool:
-        return key in self.by_key and self.by_key[key].connection.is_receiving_frame
+    def is_receiving_from(self, key: Key, max_gap_seconds: float) -> bool:
+        """A connection in TCP's retransmission backoff is in the middle of a frame too, but gets no bytes."""
+        if (link := self.by_key.get(key)) is None or not link.connection.is_receiving_frame:
+            return False
+        return self._get_time() - link.connection.last_received_at < max_gap_seconds
 
     def refresh_authorization(self) -> None:
         self._record_change()
