@@ -127,7 +127,8 @@ class Peer:
             self.stepper.request_tick,
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
-        self.links.on_change = self.stepper.request_tick
+        # A route around a failed relay takes one tick to dial, and another to repeat the calls.
+        self.links.on_change = lambda: self.stepper.request_tick(is_urgent=bool(detector.reported_keys))
         self.dialer: Dialer = Dialer(
             network, self.links, lambda key: self.gossip.pending.get_address(key), runtime.random
         )

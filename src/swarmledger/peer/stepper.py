@@ -15,6 +15,7 @@ from swarmledger.runtime.tasks import RETRY_SECONDS, Signal, Tasks
 _STEP_GAP_SECONDS_PER_PEER = 25e-6
 # Keeps a timer with millisecond resolution from firing before a deadline.
 _TIMER_MARGIN_SECONDS = 0.001
+_URGENT_GAP_TICKS = 1 / 4
 
 
 class StepResult(NamedTuple):
@@ -44,6 +45,7 @@ class Stepper:
         self._tick_handle: asyncio.Handle | None = None
         self._next_step_at = 0.0
         self._earliest_tick_at = 0.0
+        self._earliest_urgent_tick_at = 0.0
         self._changed_at = -math.inf
 
     def start(self) -> None:
@@ -59,11 +61,12 @@ class Stepper:
             delay_seconds = max(0, self._next_step_at - self._tasks.loop.time())
             self._wake_handle = self._tasks.loop.call_later(delay_seconds, self._run_wake)
 
-    def request_tick(self) -> None:
-        """Run a tick within the tick interval, for a change that can wait so long."""
+    def request_tick(self, *, is_urgent: bool = False) -> None:
+        """Run a tick within the tick interval, or within a part of it if `is_urgent`."""
         if self._is_running:
             self._changed_at = self._tasks.loop.time()
-            self._schedule_tick(max(self._changed_at, self._earliest_tick_at))
+            earliest_at = self._earliest_urgent_tick_at if is_urgent else self._earliest_tick_at
+            self._schedule_tick(max(self._changed_at, earliest_at))
 
     def is_sleeping(self, seconds: float) -> bool:
         """Return whether no step is scheduled within `seconds`."""
@@ -99,6 +102,7 @@ class Stepper:
         else:
             self._next_tick_at = math.inf
             self._earliest_tick_at = now + result.tick_seconds
+            self._earliest_urgent_tick_at = now + _URGENT_GAP_TICKS * result.tick_seconds
         deadline = now if now < self._changed_at + RETRY_SECONDS else result.deadline
         self._schedule_tick(max(now, min(result.exact_deadline, max(deadline, self._earliest_tick_at))))
 
