@@ -85,6 +85,46 @@ def test_owner_that_fails_after_its_upload_keeps_its_update_and_the_merge(role, 
     assert_scenario_passes(run_scenario, member_count, parameter_count=12_000, **settings)
 
 
+def test_sites_upload_again_only_the_chunks_that_a_failed_owner_had_not_served(monkeypatch):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        await wait_for_phase(study, "committed")
+        victim = next(site for site in study.sites if site.key != study.checker.state.next_leader)
+        data, served_indices, withheld_indices, uploaded_indices = victim.peer.data, set(), set(), set()
+        serve_chunks = data._serve_model_chunks
+
+        async def serve_first_half(source, request):
+            is_withheld = request.indices[-1] >= victim.peer.layout.chunk_count // 2
+            (withheld_indices if is_withheld else served_indices).update(request.indices)
+            await asyncio.sleep(3600 * is_withheld)
+            return await serve_chunks(source, request)
+
+        data._serve_model_chunks = serve_first_half
+        await wait_for_phase(study, "sealed")
+        await asyncio.sleep(0.3)
+        inject_fault(study, victim, "kill")
+        for site in study.sites:
+            if site is not victim:
+                record_update_requests(site, uploaded_indices)
+        await wait_for_more_rounds(study, 1, timeout_seconds=MAX_ADDED_SECONDS)
+        assert served_indices and withheld_indices and uploaded_indices == withheld_indices
+
+    # Each request then has one chunk.
+    monkeypatch.setattr("swarmledger.transfer.scheduler.get_max_request_chunks", lambda layout: 1)
+    assert_scenario_passes(run_scenario, 16, parameter_count=12_000)
+
+
+def record_update_requests(site, indices):
+    session = site.peer.data.session
+    serve_chunks = session.serve_chunks
+
+    def record_request(recipient, request, timeout_seconds):
+        indices.update(request.indices)
+        return serve_chunks(recipient, request, timeout_seconds)
+
+    session.serve_chunks = record_request
+
+
 @pytest.mark.parametrize("merge", ["mean", "clipped_mean"], ids=["merge_before_the_seal", "merge_after_the_seal"])
 def test_successor_keeps_a_merge_that_the_members_have_finished(merge):
     async def run_scenario(study):

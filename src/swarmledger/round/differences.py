@@ -2,7 +2,7 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from swarmledger import tuning
 from swarmledger.archive.model_server import ModelServer
@@ -31,21 +31,27 @@ class Difference:
     """Set once the gather has opened that file."""
     model_hash: bytes | None = None
     """Set once the merged model is stored."""
+    backup_indices: Container[int] = ()
+    """The chunks that this peer may inherit. It keeps them in any encoding, so that no site uploads them again."""
 
     def keep_chunks(self, chunks: Mapping[int, EncodedChunk]) -> None:
         """Keep the quantized chunks, which cannot be computed from the two models. Failing to costs only traffic.
 
-        The difference file gets a chunk in any encoding, and then also serves the quantized one.
+        The difference file gets a chunk in any encoding, and then also serves the kept one.
         """
         writer = self.writer
         offsets = writer.add_chunks({index: chunk[:3] for index, chunk in chunks.items()}) if writer else {}
-        quantized = {index: chunk for index, chunk in chunks.items() if chunk.encoding not in ("", "lossless")}
-        written = {index: quantized.pop(index) for index in offsets if index in quantized}
+        kept = {
+            index: chunk
+            for index, chunk in chunks.items()
+            if chunk.encoding not in ("", "lossless") or index in self.backup_indices
+        }
+        written = {index: kept.pop(index) for index in offsets if index in kept}
         with contextlib.suppress(OSError, ScratchReleasedError):
             if writer and written:
                 self.chunks.share_chunks(written, writer.file, offsets)
-            if quantized:
-                self.chunks.store_chunks(quantized, is_rarely_read=True)
+            if kept:
+                self.chunks.store_chunks(kept, is_rarely_read=True)
 
     def set_model_hash(self, model_hash: bytes) -> None:
         self.model_hash = model_hash

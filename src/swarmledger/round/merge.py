@@ -104,6 +104,7 @@ class Merge:
         self.summed_chunks[:] = assignment.owned_chunks
         self._combined_chunks[:] = assignment.combined_chunks
         difference = self.difference
+        difference.backup_indices = set().union(*assignment.list_input_backups(self._state.settings).values())
         sum_bytes = estimate_sum_bytes(self._store.files.layout)
         self.fetch_specs = {
             sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._inputs.get_chunks(sum_id), sources, sum_bytes)

@@ -237,7 +237,7 @@ class RoundSession:
         expected_sizes = BufferSizes(
             update_bytes=0 if self.own_update.was_announced else self.update_bytes,
             input_bytes=owned_bytes * (group_size - 1) + backup_bytes + sum_bytes,
-            difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes,
+            difference_bytes=merged_bytes if keeps_all_chunks else owned_bytes + backup_bytes,
         )
         sizes = self._aggregation.prepare_round(expected_sizes)
         self._prepare_job.start(self._services.workspace.prepare_round(sizes, self._difference_capacity))
