@@ -45,11 +45,9 @@ class Fetching(NamedTuple):
 class _MergePlan:
     """Knows the model only by its merge ID, until the download has a target. This peer may be a source itself."""
 
-    def __init__(self, merge: Merge, services: RoundServices) -> None:
-        difference = merge.difference
+    def __init__(self, difference: Difference, services: RoundServices) -> None:
         self.merge_id: bytes | None = difference.merge_id
         self.chunk_bytes = difference.chunk_bytes
-        self._merge = merge
         self._difference = difference
         self._services = services
         self._writeback_job = Job(services.context.tasks)
@@ -90,7 +88,6 @@ class _MergePlan:
             model_hash = download.target.model_hash if download.target else b""
             request = ModelChunkRequest(difference.merge_id, model_hash, indices, base.model_hash if base else b"")
             chunks = await self._services.client.fetch_chunks(source, request)
-        await self._merge.wait_for_reduce()
         byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks))
         difference.chunks.changed.notify()
         writer = difference.writer
@@ -153,7 +150,7 @@ class Gather:
         """Gather the difference of `merge`, unless that has begun. A peer without the base model catches up first."""
         is_started = isinstance(self._state, Merging) and self._state.merge is merge
         if not is_started and self._may_start() and self._store.get_model(self._base_hash):
-            plan = _MergePlan(merge, self._services)
+            plan = _MergePlan(merge.difference, self._services)
             file_name = self._services.workspace.get_file_name()
             download = self._downloader.start_download(self._round_number, file_name, plan)
             download.assign_sources(self._sources)

@@ -19,7 +19,7 @@ from swarmledger.round.assignment import Assignment
 from swarmledger.round.differences import Difference
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
-from swarmledger.runtime.tasks import Signal, run_until_first
+from swarmledger.runtime.tasks import run_until_first
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets
 from swarmledger.transfer.scheduler import Priority
@@ -77,9 +77,6 @@ class Merge:
         """The last list for which `has_updates` was true. Every step asks again."""
         self._max_distance = math.inf
         self._combined_chunks: list[int] = []
-        self._backlog_count = 0
-        """How many stages have more ready chunks than one job takes."""
-        self._backlog_ended = Signal()
         self._state = state
         self._inputs = inputs
         self._store = services.store
@@ -114,10 +111,6 @@ class Merge:
         self.fetch_specs[difference.merge_id] = FetchSpec(
             Priority.COMBINED_CHUNKS, difference.chunks, assignment.other_combiners, difference.chunk_bytes
         )
-
-    async def wait_for_reduce(self) -> None:
-        """Return when the reduce has no backlog. All members wait for it, but not for this peer's gather."""
-        await self._backlog_ended.wait_until(lambda: not self._backlog_count)
 
     def list_unmerged_chunks(self) -> list[int]:
         """An inherited chunk that this peer has already gathered needs no inputs, except for a partial sum."""
@@ -186,16 +179,12 @@ class Merge:
             if not (ready := list_ready_indices(_MAX_JOB_COUNT * job_chunk_count)):
                 continue
             jobs = [ready[start : start + job_chunk_count] for start in range(0, len(ready), job_chunk_count)]
-            self._backlog_count += len(jobs) > 1
             try:
                 await asyncio.gather(*(run_job(job_indices, batch_count) for job_indices in jobs))
             except CorruptModelError as error:
                 if error.model_hash in self._store.held:
                     self._store.verify_model(base.model_hash)
                 raise
-            finally:
-                self._backlog_count -= len(jobs) > 1
-                self._backlog_ended.notify()
             self._inputs.changed.notify()
             if indices is self.summed_chunks and output.has_chunks(indices):
                 log_phase(self._state.round + 1, "reduced")
