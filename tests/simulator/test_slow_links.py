@@ -1,11 +1,13 @@
 """One member on a slow link does not set the pace of the rounds, and a delay that is bounded deposes nobody."""
 
+import asyncio
 import math
 
 import msgspec
 import pytest
 
 from swarmledger.protocol.messages import Heartbeat
+from swarmledger.round.upload import Upload
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
 
 
@@ -146,3 +148,33 @@ def test_update_of_a_silent_owner_is_dropped_once_its_chunks_have_moved():
         await wait_for_more_rounds(study, 1, timeout_seconds=15)
 
     assert_scenario_passes(run_scenario, 5, parameter_count=40_000, close_early=True)
+
+
+@pytest.mark.parametrize("is_secure", [False, True], ids=["plain", "secure"])
+def test_upload_that_queues_for_longer_than_a_call_waits_sends_each_chunk_once(is_secure):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1, timeout_seconds=1000)
+        site = study.sites[-1]
+        await wait_until(study, lambda: site.peer.history.state.round == study.checker.state.round, "the commit")
+        link_lock = asyncio.Lock()
+        sent_indices = []
+
+        async def acquire_slowly(rank, byte_count):
+            """The link sends one reply per failure timeout, in the order of the requests."""
+            await link_lock.acquire()
+            study.loop.call_later(site.peer.replica.detector.timeout_seconds, link_lock.release)
+
+        def record_chunks(upload, indices, *arguments):
+            sent_indices.extend(indices if study.get_current_site() is site else [])
+            record_sent_chunks(upload, indices, *arguments)
+
+        record_sent_chunks = Upload.record_sent_chunks
+        Upload.record_sent_chunks = record_chunks
+        site.peer.data._services.pacer.acquire_send_budget = acquire_slowly
+        own_update = site.peer.data.session.own_update
+        await wait_until(study, lambda: own_update.header, "the update", timeout_seconds=1000)
+        await asyncio.sleep(10 * site.peer.replica.detector.timeout_seconds)
+        assert len(sent_indices) == len(set(sent_indices)) > 0
+
+    settings = {"round_interval_seconds": 600.0, "secure_aggregation": is_secure}
+    assert_scenario_passes(run_scenario, 8, parameter_count=12_000, **settings)

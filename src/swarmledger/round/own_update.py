@@ -1,5 +1,6 @@
 """This site's update in one round, from the trainer's request until the owners have pulled it."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
 
@@ -14,7 +15,7 @@ from swarmledger.round.submit import Submission
 from swarmledger.round.upload import Upload
 from swarmledger.transfer.pacer import compute_rank
 from swarmledger.transport.network import Payload
-from swarmledger.transport.rpc import BulkReply
+from swarmledger.transport.rpc import BulkReply, RpcError
 
 
 class OwnUpdate:
@@ -108,9 +109,21 @@ class OwnUpdate:
         return self._submission is not None and object_id == self._aggregation.get_object_id(self._submission.update_id)
 
     async def pace_reply(self, reply: BulkReply, recipient: Key, indices: list[int], byte_count: int) -> BulkReply:
-        """Wait for the link's send budget, and return `reply` so that sending it counts as progress of the upload."""
+        """Wait for the link's send budget, and return `reply` so that sending it counts as progress of the upload.
+
+        On a slow link the requests of all owners can queue for longer than a call waits. Such a request is refused,
+        and its owner repeats it, because a reply to an abandoned call would use the link in vain.
+        """
         upload = self._upload
-        await self._services.pacer.acquire_send_budget(compute_rank(indices[0], self._state.members), byte_count)
+        timeout_seconds = self._services.context.get_timeout_seconds()
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                rank = compute_rank(indices[0], self._state.members)
+                await self._services.pacer.acquire_send_budget(rank, byte_count)
+        except TimeoutError:
+            raise RpcError(
+                f"the link had no capacity for the chunks {indices} within {timeout_seconds:.1f} s"
+            ) from None
 
         async def send_update_chunks() -> tuple[object, Payload]:
             header, payload = await reply.produce()
