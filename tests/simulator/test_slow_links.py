@@ -173,7 +173,7 @@ def test_upload_that_queues_for_longer_than_a_call_waits_sends_each_chunk_once(i
         site.peer.data._services.pacer.acquire_send_budget = acquire_slowly
         own_update = site.peer.data.session.own_update
         await wait_until(study, lambda: own_update.header, "the update", timeout_seconds=1000)
-        await asyncio.sleep(10 * site.peer.replica.detector.timeout_seconds)
+        await asyncio.sleep(20 * site.peer.replica.detector.timeout_seconds)
         assert len(sent_indices) == len(set(sent_indices)) > 0
 
     settings = {"round_interval_seconds": 600.0, "secure_aggregation": is_secure}
