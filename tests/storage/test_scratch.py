@@ -38,7 +38,7 @@ def create_chunks(scratch, values):
 
 
 def test_derived_view_keeps_its_bytes_into_later_rounds_and_its_space_is_then_reused(scratch):
-    view = np.frombuffer(create_chunks(scratch, [1, 2, 3, 4]).load_chunk(2).data[8:], np.uint8)
+    view = np.frombuffer(create_chunks(scratch, [1, 2, 3, 4]).load_chunks([2])[0].data[8:], np.uint8)
     scratch = scratch.reuse_buffers()
     scratch.prepare_space(8 * CHUNK_BYTES)
     assert create_chunks(scratch, [5] * 4).count_spilled_bytes(range(4)) == CHUNK_BYTES
@@ -62,7 +62,7 @@ def test_released_chunks_cannot_be_loaded_or_stored(scratch):
     scratch.reuse_buffers()
     for chunks in (released_chunks, other_chunks):
         with pytest.raises(ScratchReleasedError):
-            chunks.load_chunk(0)
+            chunks.load_chunks([0])
         with pytest.raises(ScratchReleasedError):
             chunks.store_chunk(1, EncodedChunk(b"a", b""))
         assert not chunks.has_chunks([0])

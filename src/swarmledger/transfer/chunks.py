@@ -124,9 +124,6 @@ class ChunkSet:
             references.append(ChunkReference(self._scratch.get_chunk(entry[0]), *entry[1:]))
         return references
 
-    def load_chunk(self, index: int) -> EncodedChunk:
-        return self.load_chunks([index])[0]
-
     def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
         return load_chunk_sets([self], indices)[0]
 
