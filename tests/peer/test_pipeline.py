@@ -44,28 +44,6 @@ def test_first_error_is_raised_after_the_started_jobs_end():
     assert ended == list(range(MAX_JOB_COUNT))
 
 
-def test_cancellation_interrupts_the_jobs_and_waits_for_them():
-    async def run_and_cancel():
-        interruption = asyncio.Event()
-        ended = []
-
-        async def run_job(index):
-            await interruption.wait()
-            ended.append(index)
-
-        async def iterate_jobs():
-            for index in range(3):
-                yield run_job(index)
-
-        task = asyncio.ensure_future(anext(run_pipeline(iterate_jobs(), interruption.set)))
-        await asyncio.sleep(0.01)
-        task.cancel()
-        await asyncio.wait([task])
-        return ended
-
-    assert asyncio.run(run_and_cancel()) == [0, 1, 2]
-
-
 def test_threads_consume_every_item_in_order_with_a_bounded_queue():
     items = []
     lags = []

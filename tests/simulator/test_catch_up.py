@@ -278,7 +278,14 @@ def test_backfill_sends_no_request_while_the_catch_up_waits_for_a_manifest():
         # A process that sleeps through two commits needs a second catch-up.
         site.process.is_paused = True
         await wait_for_more_rounds(study, 3)
-        create_partial_file(study, site)
+        start_download = site.peer.data.downloader.start_download
+
+        def start_with_partial_file(*arguments, **options):
+            """The sweep would remove a file that exists before the peer knows its model."""
+            create_partial_file(study, site)
+            return start_download(*arguments, **options)
+
+        site.peer.data.downloader.start_download = start_with_partial_file
         study.loop.resume_process(site.process)
         await wait_until(study, lambda: has_newest_model(study, site), "the model")
         assert [time for time in backfill_times if manifest_times[0] < time < manifest_times[0] + 1] == []

@@ -28,7 +28,7 @@ def check_guard(is_effective, message):
 
 
 async def check_corrupt_reply_is_fetched_again(study, request_type):
-    """Flip one bit in the first reply that a site gets to such a request."""
+    """Flip one bit in the first reply that a site gets to such a request. Any holder may serve the chunk again."""
     await wait_for_more_rounds(study, 1)
     client = study.sites[0].peer.data.client
     fetch_chunks = client.fetch_chunks
@@ -37,7 +37,7 @@ async def check_corrupt_reply_is_fetched_again(study, request_type):
     async def fetch_and_corrupt(source, request):
         chunks = await fetch_chunks(source, request)
         if isinstance(request, request_type):
-            requested_chunks.append((source, request.indices[0], chunks[0].digest))
+            requested_chunks.append((request.indices[0], chunks[0].digest))
             if len(requested_chunks) == 1:
                 data = bytearray(chunks[0].data)
                 data[len(data) // 2] ^= 1

@@ -7,7 +7,6 @@ and hashes the queued blocks unless another thread is doing so. The SHA-256 is s
 import abc
 import asyncio
 import collections
-import contextlib
 import functools
 import hashlib
 import itertools
@@ -17,7 +16,7 @@ from typing import Any, TypeAlias
 
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import Buffer
-from swarmledger.runtime.pipeline import OrderedConsumer, run_pipeline
+from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
 from swarmledger.runtime.threads import Runtime
 
 Block: TypeAlias = list[Buffer]
@@ -88,10 +87,20 @@ class BlockPipeline:
         """`on_progress` runs on the event loop after each block. However this ends, no job is running afterwards."""
         report_progress = functools.partial(asyncio.get_running_loop().call_soon_threadsafe, on_progress)
         jobs = self._source.iterate_jobs(functools.partial(self._process_block, report_progress))
-        async with contextlib.aclosing(run_pipeline(jobs, self._source.interrupt_jobs)) as results:
-            async for _ in results:
+        running: set[asyncio.Task[object]] = set()
+        try:
+            async for job in jobs:
+                running = {asyncio.create_task(job), *(task for task in running if not task.done())}
+                # Any job's end makes room, because the oldest one may be hashing for all.
+                if len(running) == MAX_JOB_COUNT:
+                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
                 if self._errors:
                     break
+            await asyncio.wait(running)
+        except BaseException:
+            self._source.interrupt_jobs()
+            await asyncio.gather(*running, return_exceptions=True)
+            raise
         if self._errors:
             # The later errors are those of the interruption. Popping keeps this frame out of a reference cycle.
             del self._errors[1:]

@@ -18,10 +18,8 @@ ResultT = TypeVar("ResultT")
 MAX_JOB_COUNT = 6
 
 
-async def run_pipeline(
-    jobs: AsyncIterable[Coroutine[Any, Any, ResultT]], interrupt_jobs: Callable[[], None] = lambda: None
-) -> AsyncGenerator[ResultT, None]:
-    """Yield the results in the order of `jobs`. If this ends early, it interrupts the running jobs and awaits them."""
+async def run_pipeline(jobs: AsyncIterable[Coroutine[Any, Any, ResultT]]) -> AsyncGenerator[ResultT, None]:
+    """Yield the results in the order of `jobs`. However this ends, it waits for the jobs that have started."""
     tasks = collections.deque[asyncio.Task[ResultT]]()
     try:
         async for job in jobs:
@@ -32,8 +30,6 @@ async def run_pipeline(
         for task in tasks:
             yield await asyncio.shield(task)
     finally:
-        if not all(task.done() for task in tasks):
-            interrupt_jobs()
         await asyncio.gather(*tasks, return_exceptions=True)
 
 

@@ -3,22 +3,30 @@
 import asyncio
 import functools
 import hashlib
-import itertools
+import threading
 from collections.abc import Callable
 
+from swarmledger import tuning
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.context import TaskContext
-from swarmledger.runtime.tasks import Job, Signal
+from swarmledger.runtime.pipeline import OrderedConsumer
+from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
 from swarmledger.transfer.chunks import choose_batch_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
-# A job takes this many batches if the SHA-256 is behind, because each job waits for the busy event loop.
-_MAX_JOB_BATCH_COUNT = 3
+# The reading runs this far ahead of the SHA-256.
+_MAX_UNHASHED_BATCH_COUNT = 3
+# A job starts with at least this many batches, because starting it costs as much as hashing a small one.
+_MIN_JOB_BATCH_COUNT = 3
 
 
 class ModelAssembly:
-    """SHA-256 needs the chunks in order, so they are read back from the page cache and verified again."""
+    """SHA-256 needs the chunks in order, so they are read back from the page cache and verified again.
+
+    Two jobs do that for as long as the next chunks are written: one hashes, and the other reads ahead. Neither returns
+    to the event loop in between, because the SHA-256 is the gather's slowest stage.
+    """
 
     def __init__(
         self, content: ChunkFile, digests: dict[int, bytes], context: TaskContext, defers_writeback: bool = False
@@ -31,10 +39,16 @@ class ModelAssembly:
         self._context = context
         self._writes: set[asyncio.Task[None]] = set()
         self._defers_writeback = defers_writeback
-        self._writeback_job = Job(context.tasks)
-        self._writeback_offset = 0
         self._is_closed = False
-        self._chunks_written = Signal()
+        self._progressed = Signal()
+        self._batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
+        self._written_count = 0
+        """The end of the first chunks that are all written."""
+        self._read_count = 0
+        self._read_lock = threading.Lock()
+        self._file_hash = hashlib.sha256(self._layout.header)
+        self._hasher = OrderedConsumer(self._hash_batch, _MAX_UNHASHED_BATCH_COUNT)
+        self._record_chunks({})
 
     async def add_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         """Run `decode_chunks` through `Runtime.run_compute`, and write its result."""
@@ -51,23 +65,10 @@ class ModelAssembly:
 
     async def hash_model(self) -> StoredModel:
         """Return the model when all its chunks are written."""
-        layout = self._layout
-        runtime = self._context.runtime
-        file_hash = hashlib.sha256(layout.header)
-        start_task = self._context.tasks.start_task
-        reading = start_task(self._read_batches(0))
-        try:
-            while self.hashed_count < layout.chunk_count:
-                end_index, blocks = await reading
-                if end_index < layout.chunk_count:
-                    # Reading ahead leaves only the SHA-256 itself sequential.
-                    reading = start_task(self._read_batches(end_index))
-                await runtime.run_blocking(functools.partial(_hash_blocks, file_hash, blocks))
-                self.hashed_count = end_index
-        finally:
-            reading.cancel()
-        manifest = b"".join(self.digests[index] for index in range(layout.chunk_count))
-        return StoredModel(file_hash.digest(), manifest, self._content)
+        steps = [self._run_hash_jobs(), self._run_hash_jobs()]
+        await run_until_first(*steps, *([] if self._defers_writeback else [self._run_writeback()]))
+        manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
+        return StoredModel(self._file_hash.digest(), manifest, self._content)
 
     async def _write_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         def decode_and_write() -> dict[int, bytes]:
@@ -77,35 +78,52 @@ class ModelAssembly:
             return {index: digest for index, (_, digest) in chunks.items()}
 
         byte_count = chunk_count * self._layout.chunk_size
-        self.digests.update(await self._context.runtime.run_compute(byte_count, decode_and_write))
-        self._chunks_written.notify()
+        self._record_chunks(await self._context.runtime.run_compute(byte_count, decode_and_write))
 
-    async def _read_batches(self, first_index: int) -> tuple[int, list[Buffer]]:
-        """Wait for one batch of chunks, and start its writeback. Return the end index and the bytes of each batch."""
-        run_blocking = self._context.runtime.run_blocking
-        batch_size = choose_batch_bytes(self._layout) // self._layout.chunk_size
-        indices = range(first_index, self._layout.chunk_count)[: _MAX_JOB_BATCH_COUNT * batch_size]
-        candidates = [indices[offset : offset + batch_size] for offset in range(0, len(indices), batch_size)]
-        await self._chunks_written.wait_until(lambda: self._has_chunks(candidates[0]))
-        batches = list(itertools.takewhile(self._has_chunks, candidates))
-        end_index = batches[-1].stop
-        if not self._defers_writeback and self._writeback_job.is_idle:
-            end_offset = end_index * self._layout.chunk_size
-            byte_range = self._writeback_offset, end_offset - self._writeback_offset
-            self._writeback_job.start(run_blocking(functools.partial(self._content.file.start_writeback, *byte_range)))
-            self._writeback_offset = end_offset
-        return end_index, await run_blocking(lambda: [self._read_chunks(batch) for batch in batches])
+    def _record_chunks(self, digests: dict[int, bytes]) -> None:
+        self.digests.update(digests)
+        while self._written_count in self.digests:
+            self._written_count += 1
+        self._progressed.notify()
 
-    def _has_chunks(self, indices: range) -> bool:
-        return all(map(self.digests.__contains__, indices))
+    async def _run_hash_jobs(self) -> None:
+        while self.hashed_count < self._layout.chunk_count:
+            await self._progressed.wait_until(lambda: self._list_unread_chunks(_MIN_JOB_BATCH_COUNT))
+            await self._context.runtime.run_blocking(self._hash_written_batches)
+
+    async def _run_writeback(self) -> None:
+        """Start writing the first chunks to the disk as they arrive, until cancelled."""
+        offset = 0
+
+        def count_new_bytes() -> int:
+            return self._written_count * self._layout.chunk_size - offset
+
+        while await self._progressed.wait_until(lambda: count_new_bytes() >= tuning.WRITEBACK_WINDOW_BYTES):
+            start_writeback = functools.partial(self._content.file.start_writeback, offset, count_new_bytes())
+            offset += count_new_bytes()
+            await self._context.runtime.run_blocking(start_writeback)
+
+    def _list_unread_chunks(self, batch_count: int) -> range:
+        """Return the next `batch_count` batches if they are written, and otherwise an empty range."""
+        indices = range(self._read_count, self._layout.chunk_count)[: batch_count * self._batch_size]
+        return indices if indices.stop <= self._written_count else range(0)
+
+    def _hash_written_batches(self) -> None:
+        while not self._is_closed:
+            with self._read_lock:
+                if not (indices := self._list_unread_chunks(1)):
+                    return
+                self._hasher.add_item((indices.stop, self._read_chunks(indices)))
+                self._read_count = indices.stop
+            self._hasher.consume_items()
+
+    def _hash_batch(self, batch: tuple[int, Buffer]) -> None:
+        end_index, data = batch
+        self._file_hash.update(data)
+        self.hashed_count = end_index
 
     def _read_chunks(self, indices: range) -> Buffer:
         _, digests, blocks = self._content.read_chunk_list(indices, with_digests=True)
         if digests != [self.digests[index] for index in indices]:
             raise CorruptModelError(None, f"a chunk from {indices[0]} to {indices[-1]} changed after it was written")
         return blocks[0] if len(blocks) == 1 else b"".join(blocks)
-
-
-def _hash_blocks(file_hash: "hashlib._Hash", blocks: list[Buffer]) -> None:
-    for block in blocks:
-        file_hash.update(block)
