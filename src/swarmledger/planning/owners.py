@@ -59,8 +59,10 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> 
     median_seconds = statistics.median(seconds.values())
 
     def is_slow(key: Key) -> bool:
-        factor = tuning.SLOW_OWNER_FACTOR if state.owner_weights[members.indices[key]] else 1
-        return seconds[key] > max(factor * median_seconds, median_seconds + tuning.MIN_SLOW_SUBMISSION_SECONDS)
+        if not state.owner_weights[members.indices[key]]:
+            return seconds[key] > median_seconds + tuning.RETURNING_OWNER_MARGIN_SECONDS
+        min_seconds = median_seconds + tuning.MIN_SLOW_SUBMISSION_SECONDS
+        return seconds[key] > max(tuning.SLOW_OWNER_FACTOR * median_seconds, min_seconds)
 
     max_count = int(tuning.MAX_SLOW_MACHINE_FRACTION * len(seconds))
     return set(heapq.nlargest(max_count, filter(is_slow, seconds), key=seconds.__getitem__))
