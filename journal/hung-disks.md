@@ -65,3 +65,21 @@ and an ext4 disk capped at 125 MiB/s, one run per row. Writing 250 models and di
 With a frozen ext4 volume under the leader of five peers, the next commit still came after 1.3 s in a plain study and
 4.5 s in a secure one (one run each). The cost: a write that hangs while other processes still write to the same
 device, as under a cgroup's throttle, counts as slow, and only the timers of a stalled round end that wait.
+
+### Not fixed: a slow disk without free memory
+
+The same command with `lossless` nearly fills the VM's 32 GB: a peer has 87 to 100 MB of its own, before the page cache.
+No disk was reported as stalled in the first run. But event loops stopped, so that sites went offline like paused ones.
+
+| Code | Commit, by round | Merged updates |
+|---|---|---|
+| fdbec3e | 76, 102, 233 s | 250, 250, 246 |
+| fdbec3e, with every file job in a worker thread after a slow probe, and a thread that logs a blocked loop's stack | 103 s; a driver process died after round 2 | 250, 239 |
+
+The guess was that jobs below `INLINE_WORK_BYTES` block the loop on the disk. The variant did not help and was dropped.
+The long blocks, of up to 106 s, were in TLS and signing calls that use no file. They probably waited for evicted code
+pages or for memory, which was not confirmed.
+
+The stacks did show one bug, with 39 blocks of up to 6 s. With several groups, fetched merged chunks spilled to a file on
+the event loop at any size, because the test for free memory read the wrong scratch. That is fixed, but was not measured
+again. A batch of at most 1 MiB is still written on the loop.

@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from simulator.runtime import SimulatedRuntime
+from swarmledger.storage import scratch
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
@@ -112,3 +114,31 @@ def test_slow_disks_make_nobody_offline(delays, has_device_counter):
         study.sites[0].hardware.is_disk_hung = False
 
     assert_scenario_passes(run_scenario, 5, parameter_count=4000)
+
+
+def test_fetched_chunks_that_spill_count_as_work_for_a_thread(monkeypatch):
+    """`run_compute` runs a job of 0 bytes on the event loop, which a write to a slow disk would block."""
+    job_byte_counts, spilling_job_byte_counts = [], []
+
+    async def run_compute(runtime, byte_count, function, run=SimulatedRuntime.run_compute):
+        def run_job():
+            job_byte_counts.append(byte_count)
+            try:
+                return function()
+            finally:
+                job_byte_counts.pop()
+
+        return await run(runtime, byte_count, run_job)
+
+    def write_ranges(*arguments, write=scratch.write_ranges):
+        spilling_job_byte_counts.extend(job_byte_counts)
+        write(*arguments)
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        assert spilling_job_byte_counts
+        assert 0 not in spilling_job_byte_counts
+
+    monkeypatch.setattr(SimulatedRuntime, "run_compute", run_compute)
+    monkeypatch.setattr(scratch, "write_ranges", write_ranges)
+    assert_scenario_passes(run_scenario, 9, parameter_count=40_000, max_group_size=4)

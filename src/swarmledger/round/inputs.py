@@ -157,7 +157,7 @@ class Inputs:
             fetch_spec.chunks.store_chunks(dict(zip(indices, chunks, strict=True)))
 
         byte_count = sum(len(chunk.data) for chunk in chunks)
-        await self._runtime.run_compute(0 if self._scratch.has_memory_for(byte_count) else byte_count, store_chunks)
+        await self._runtime.run_compute(0 if fetch_spec.chunks.has_memory_for(byte_count) else byte_count, store_chunks)
         fetch_spec.chunks.changed.notify()
         self.changed.notify()
         return byte_count

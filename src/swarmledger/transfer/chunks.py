@@ -98,6 +98,9 @@ class ChunkSet:
     def count_spilled_bytes(self, indices: Iterable[int]) -> int:
         return sum(entry[0].byte_count for entry in map(self._entries.get, indices) if entry and entry[0].is_spilled)
 
+    def has_memory_for(self, byte_count: int) -> bool:
+        return self._scratch.has_memory_for(byte_count)
+
     def store_chunk(self, index: int, chunk: EncodedChunk) -> None:
         self.store_chunks({index: chunk})
 
