@@ -40,7 +40,7 @@ from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
 from swarmledger.runtime.context import TaskContext
-from swarmledger.runtime.tasks import Tasks
+from swarmledger.runtime.tasks import RETRY_SECONDS, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import open_data_directory
 from swarmledger.storage.disk import Disk, is_disk_full
@@ -182,6 +182,7 @@ class Peer:
         self._disk_watchdog = DiskWatchdog(disk, detector, context)
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
+        self._maintained_at = -math.inf
 
     @property
     def now(self) -> float:
@@ -240,7 +241,10 @@ class Peer:
         """
         replica, quorum = self.replica, self.replica.quorum
         if lag_seconds is not None:
-            self._maintain_links(lag_seconds)
+            replica.detector.update_timeouts(self.history.state, self.links.round_trip_seconds, lag_seconds, self.now)
+            if (deadline := self._postpone_tick()) > self.now:
+                return self._finish_step(deadline)
+            self._maintain_links()
             self._check_disk()
         replica.advance(self.now)
         self.driver.start_actions()
@@ -252,11 +256,27 @@ class Peer:
         self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
+        return self._finish_step(-math.inf if lag_seconds is None else None)
+
+    def _postpone_tick(self) -> float:
+        """Return the deadline of a tick that only has to send a heartbeat, or -inf if it must do all of its work.
+
+        The work without a deadline is still done twice per failure timeout.
+        """
+        now, timeout_seconds = self.now, self.replica.detector.timeout_seconds
+        is_unchanged = self.stepper.changed_at + RETRY_SECONDS < self._maintained_at
+        if is_unchanged and now < self._maintained_at + timeout_seconds / 2 and self.replica.is_only_heartbeat_due(now):
+            self.links.postpone_check(timeout_seconds)
+            return self._compute_deadline()
+        return -math.inf
+
+    def _finish_step(self, deadline: float | None) -> StepResult:
+        """Send the status. If `deadline` is None, compute it afterwards."""
+        replica, detector = self.replica, self.replica.detector
         if replica.publish_status(self.create_status(), self._create_progress, self.now):
             self.stepper.wake()
         self.driver.start_actions()
-        deadline = -math.inf if lag_seconds is None else self._compute_deadline()
-        detector = replica.detector
+        deadline = self._compute_deadline() if deadline is None else deadline
         return StepResult(deadline, replica.get_exact_deadline(self.now), detector.tick_seconds, len(detector.online))
 
     def _compute_deadline(self) -> float:
@@ -273,9 +293,9 @@ class Peer:
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
         )
 
-    def _maintain_links(self, lag_seconds: float) -> None:
+    def _maintain_links(self) -> None:
         links, detector, quorum = self.links, self.replica.detector, self.replica.quorum
-        detector.update_timeouts(self.history.state, links.round_trip_seconds, lag_seconds, self.now)
+        self._maintained_at = self.now
         links.check_links(detector.timeout_seconds)
         links.announce_neighbors()
         self.rpc.check_calls(detector.timeout_seconds)

@@ -46,7 +46,8 @@ class Stepper:
         self._next_step_at = 0.0
         self._earliest_tick_at = 0.0
         self._earliest_urgent_tick_at = 0.0
-        self._changed_at = -math.inf
+        self.changed_at = -math.inf
+        """When the last step between two ticks ran, or a tick was last requested."""
 
     def start(self) -> None:
         self._is_running = True
@@ -64,9 +65,9 @@ class Stepper:
     def request_tick(self, *, is_urgent: bool = False) -> None:
         """Run a tick within the tick interval, or within a part of it if `is_urgent`."""
         if self._is_running:
-            self._changed_at = self._tasks.loop.time()
+            self.changed_at = self._tasks.loop.time()
             earliest_at = self._earliest_urgent_tick_at if is_urgent else self._earliest_tick_at
-            self._schedule_tick(max(self._changed_at, earliest_at))
+            self._schedule_tick(max(self.changed_at, earliest_at))
 
     def is_sleeping(self, seconds: float) -> bool:
         """Return whether no step is scheduled within `seconds`."""
@@ -98,12 +99,12 @@ class Stepper:
         now = self._tasks.loop.time()
         self._next_step_at = now + result.peer_count * _STEP_GAP_SECONDS_PER_PEER
         if lag_seconds is None:
-            self._changed_at = now
+            self.changed_at = now
         else:
             self._next_tick_at = math.inf
             self._earliest_tick_at = now + result.tick_seconds
             self._earliest_urgent_tick_at = now + _URGENT_GAP_TICKS * result.tick_seconds
-        deadline = now if now < self._changed_at + RETRY_SECONDS else result.deadline
+        deadline = now if now < self.changed_at + RETRY_SECONDS else result.deadline
         self._schedule_tick(max(now, min(result.exact_deadline, max(deadline, self._earliest_tick_at))))
 
     def _schedule_tick(self, tick_at: float) -> None:

@@ -228,6 +228,16 @@ class FailureDetector:
             self._senders[key].heard_at += lag_seconds
         self.pings.postpone_expiries(lag_seconds)
 
+    def postpone_review(self, now: float) -> None:
+        """Move `next_review_at` past the heartbeats since the last review, if it found nothing and they were timely."""
+        times = self._compute_overdue_times()
+        delays = (self._get_age_seconds(key, self.observations[key].received_at) for key in times)
+        is_steady = self._reviewed_at < self.next_review_at and self.next_silence_at == math.inf
+        is_steady &= self.lag_seconds < self.tick_seconds and self.link_delay_seconds <= _MIN_CONGESTION_SECONDS
+        is_steady &= any(seconds <= _MIN_CONGESTION_SECONDS for seconds in delays)
+        self.next_review_at = min(times.values()) if is_steady else -math.inf
+        self._reviewed_at = now
+
     def update_peers(
         self, state: StudyState, links: Mapping[Key, LinkActivity], now: float, *, is_round_closing: bool = False
     ) -> None:

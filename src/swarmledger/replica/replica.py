@@ -297,6 +297,13 @@ class Replica:
             *(component.get_deadline() for component in components),
         )
 
+    def is_only_heartbeat_due(self, now: float) -> bool:
+        """Return whether a tick at `now` would find no work here other than the periodic heartbeat."""
+        if now < self._heartbeats.next_broadcast_at or self._is_round_closing(now):
+            return False
+        self.detector.postpone_review(now)
+        return now < self.get_deadline()
+
     def _is_round_closing(self, now: float) -> bool:
         """Return whether the commit is due, or is about to be. A follower may sleep for a heartbeat interval."""
         directive = self.election.directive

@@ -112,6 +112,7 @@ class Links:
         self._process_id = process_id
         self._recently_closed: set[Key] = set()
         self._announced_version = -1
+        self._checked_at = -math.inf
         self._sampled_version: int | None = None
         """The `version` of `round_trip_seconds`, or None after a new sample."""
         self._all_links: dict[Link, None] = {}
@@ -178,7 +179,7 @@ class Links:
 
     def check_links(self, failure_timeout_seconds: float) -> None:
         """Suspect silent links, close those that stay silent, and send pings, which also serve as keepalives."""
-        now = self._get_time()
+        now = self._checked_at = self._get_time()
         received_times = {link: link.connection.last_received_at for link in self._all_links}
         oldest_received_at = min(received_times.values(), default=math.inf)
         self.next_check_at = oldest_received_at + _KEEPALIVE_TIMEOUTS * failure_timeout_seconds
@@ -203,6 +204,12 @@ class Links:
             self._sampled_version = self.version
             round_trips = [min(link.round_trips) for link in self.by_key.values() if link.round_trips]
             self.round_trip_seconds = statistics.median(round_trips) if round_trips else 0.0
+
+    def postpone_check(self, failure_timeout_seconds: float) -> None:
+        """Move `next_check_at` past the bytes since the last check, if that check found no silent link."""
+        if self._checked_at < self.next_check_at:
+            received_at = min((link.connection.last_received_at for link in self._all_links), default=math.inf)
+            self.next_check_at = received_at + _KEEPALIVE_TIMEOUTS * failure_timeout_seconds
 
     def send_ping(self, link: Link) -> None:
         link.pinged_at = self._get_time()
