@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ import safetensors.numpy
 
 from benchmarks.resources import is_running
 from swarmledger.cluster import resources
+from swarmledger.cluster.launcher import _choose_slice_seconds
 from swarmledger.cluster.sites import find_sites
 from swarmledger.demo.model import create_initial_weights
 from swarmledger.errors import SwarmLedgerError
@@ -162,3 +164,18 @@ def test_copied_cluster_trains_and_its_trainers_end_with_the_launcher(create_clu
         cluster.wait_for_round(2, cluster.peers)
         assert len(cluster.assert_agreement(cluster.peers)[2]["updates"]) == 3
     wait_until(lambda: not any(map(is_running, descendants)), "the exit of all peers and trainers")
+
+
+@pytest.mark.parametrize(("peer_count", "expected_seconds"), [(40, 0.0), (256, 0.05), (1000, 0.032), (1280, 0.025)])
+def test_only_crowded_peers_get_long_time_slices(monkeypatch, peer_count, expected_seconds):
+    monkeypatch.setattr("swarmledger.cluster.launcher.get_core_count", lambda: 32)
+    assert _choose_slice_seconds(peer_count) == pytest.approx(expected_seconds)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has SCHED_BATCH")
+def test_batch_scheduling_keeps_the_niceness():
+    script = (
+        "import os; from swarmledger.processes import set_batch_scheduling; niceness = os.nice(1); "
+        "set_batch_scheduling(0.02); assert (os.sched_getscheduler(0), os.nice(0)) == (os.SCHED_BATCH, niceness)"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)

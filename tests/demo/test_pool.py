@@ -1,3 +1,4 @@
+import math
 import signal
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import pytest
 
 from benchmarks.resources import is_running
 from swarmledger.demo.model import create_initial_weights
-from swarmledger.demo.worker import is_straggler
+from swarmledger.demo.worker import PooledSite, is_straggler, select_polled_sites
 from tests.support.cluster import wait_until
 
 POOL_COMMAND = [sys.executable, "-m", "swarmledger.demo.pool"]
@@ -45,6 +46,24 @@ def test_stragglers_miss_the_deadline(create_cluster):
     stragglers = {peer.name for peer in cluster if is_straggler(peer.name, 3, 0.3)}
     assert stragglers
     assert stragglers <= {exclusion["member"] for exclusion in entries[3]["excluded"]}
+
+
+def test_sites_that_wait_for_a_commit_are_polled_in_turn(create_cluster):
+    settings = {"round_interval_seconds": 120, "close_early": True, "min_updates": 4}
+    cluster = create_cluster(4, weights=create_initial_weights(hidden_size=16), **settings)
+    *waiting_sites, last_site = sites = [PooledSite(peer.path, 0.0) for peer in cluster]
+    for site in waiting_sites:
+        wait_until(site.train_if_ready)
+    # Without the periodic check for a lost update, the result does not depend on the machine's speed.
+    for site in waiting_sites:
+        site._next_check_time = math.inf
+    for site in waiting_sites:
+        assert select_polled_sites(sites) == [site, last_site]
+        assert not site.train_if_ready()
+    wait_until(last_site.train_if_ready)
+    cluster.wait_for_round(1)
+    wait_until(last_site.train_if_ready)
+    assert set(select_polled_sites(sites)) == set(sites)
 
 
 def test_other_model_is_a_clear_error(create_cluster):

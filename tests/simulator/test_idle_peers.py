@@ -35,19 +35,26 @@ def test_idle_follower_ticks_once_per_heartbeat_and_repeats_no_report(monkeypatc
     async def count_work(study):
         await asyncio.sleep(15)
         peer, counts = list_followers(study)[0].peer, collections.Counter()
-        advance, send_message = peer.replica.advance, peer.rpc.send_message
+        advance, publish_status = peer.replica.advance, peer.replica.publish_status
+        send_message = peer.rpc.send_message
 
-        def count_step(now):
-            counts["steps"] += 1
+        def count_complete_step(now):
+            counts["complete steps"] += 1
             advance(now)
+
+        def count_step(*arguments):
+            counts["steps"] += 1
+            return publish_status(*arguments)
 
         def count_message(destinations, message):
             counts["reports" if not isinstance(message, Heartbeat) or message.status else "heartbeats"] += 1
             send_message(destinations, message)
 
-        peer.replica.advance, peer.rpc.send_message = count_step, count_message
+        peer.replica.advance, peer.replica.publish_status = count_complete_step, count_step
+        peer.rpc.send_message = count_message
         await asyncio.sleep(20 * peer.replica.detector.heartbeat_seconds)
         assert counts["reports"] == 0 and counts["heartbeats"] >= 20 and counts["steps"] <= 21, counts
+        assert 6 <= counts["complete steps"] <= 8, counts
 
     result = run_idle_study(count_work, member_count, max_group_size=max_group_size)
     assert result.invariant is None, result.message

@@ -86,7 +86,7 @@ class PooledSite:
         return bool(time.monotonic() < self._overdue_since[1] + status["round_interval_seconds"] / 2)
 
 
-def _select_polled_sites(sites: list[PooledSite]) -> list[PooledSite]:
+def select_polled_sites(sites: list[PooledSite]) -> list[PooledSite]:
     """The sites that wait for a commit take turns, because a status costs their peers more than the wait does."""
     committed_round = max(site.committed_round for site in sites)
     waiting_sites = {site for site in sites if site.is_waiting(committed_round)}
@@ -98,7 +98,7 @@ def serve_sites(sites: list[PooledSite]) -> None:
     """Return when the study has finished for all `sites`."""
     idle_since = time.monotonic()
     while sites := [site for site in sites if not site.is_finished]:
-        polled_sites = _select_polled_sites(sites)
+        polled_sites = select_polled_sites(sites)
         if sum(site.train_if_ready() for site in polled_sites):
             idle_since = time.monotonic()
         else:
