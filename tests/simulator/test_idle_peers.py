@@ -105,7 +105,7 @@ def test_sleeping_peers_detect_a_failure_in_virtual_time(fault, role, max_second
     [("kill", Stepper, "request_tick", None), ("stalled_link", Peer, "_compute_deadline", math.inf)],
 )
 def test_forced_tick_finds_a_missed_wake_up(monkeypatch, fault, owner, method_name, result):
-    monkeypatch.setattr(owner, method_name, lambda self: result)
+    monkeypatch.setattr(owner, method_name, lambda self, **options: result)
 
     async def detect_failure(study):
         await measure_detection(study, fault, "member", has_synchronized_clocks=False)

@@ -27,7 +27,7 @@ from swarmledger.errors import RequestError
 from swarmledger.files import SECRET_MODE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.transfer.chunks import choose_batch_bytes
+from swarmledger.storage.ranges import choose_batch_bytes
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8

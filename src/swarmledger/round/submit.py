@@ -22,8 +22,9 @@ from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, d
 from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
+from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, choose_batch_bytes
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 EncodeChunks = Callable[[Mapping[int, Buffer], Mapping[int, Buffer], int, str], Mapping[int, tuple[Buffer, float]]]
 """Has the arguments and the result of `Codec.encode_chunks`."""

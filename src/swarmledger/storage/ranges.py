@@ -9,10 +9,14 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmledger.merge import native
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks, split_digests
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import File, LocalFile
 from swarmledger.tuning import WORK_BATCH_BYTES
+
+# The batches in flight are then a small part of a small model.
+_MIN_BATCH_COUNT = 32
 
 
 class ReadRanges(NamedTuple):
@@ -21,6 +25,12 @@ class ReadRanges(NamedTuple):
     buffers: Sequence[Buffer]
     digests: list[bytes]
     blocks: Sequence[Buffer]
+
+
+def choose_batch_bytes(layout: ModelLayout) -> int:
+    """Return the size of one job's input, in whole chunks."""
+    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, WORK_BATCH_BYTES)
+    return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:

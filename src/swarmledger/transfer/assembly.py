@@ -12,7 +12,7 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.pipeline import OrderedConsumer
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.storage.models import ChunkFile, CorruptModelError, StoredModel
-from swarmledger.transfer.chunks import choose_batch_bytes
+from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.transfer.decoding import DecodedChunks
 
 # The reading runs this far ahead of the SHA-256.

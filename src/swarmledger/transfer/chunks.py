@@ -5,8 +5,6 @@ import threading
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from swarmledger import tuning
-from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.runtime.tasks import Signal
@@ -15,9 +13,6 @@ from swarmledger.storage.models import CorruptModelError
 from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError, StoredChunk, read_stored_chunks
 from swarmledger.transport.network import BufferList
 from swarmledger.transport.rpc import BulkReply
-
-# The batches in flight are then a small part of a small model.
-_MIN_BATCH_COUNT = 32
 
 RunCompute = Callable[[int, Callable[[], tuple[ChunkReply, BufferList]]], Awaitable[tuple[ChunkReply, BufferList]]]
 
@@ -33,12 +28,6 @@ class EncodedChunk(NamedTuple):
     digest: bytes
     encoding: str = ""
     matrix_distance: float = 0.0
-
-
-def choose_batch_bytes(layout: ModelLayout) -> int:
-    """Return the size of one job's input, in whole chunks."""
-    byte_count = min(layout.data_size // _MIN_BATCH_COUNT, tuning.WORK_BATCH_BYTES)
-    return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
 def pack_chunks(chunks: Sequence[EncodedChunk], matrix_distance: float = 0.0) -> tuple[ChunkReply, BufferList]:

@@ -29,8 +29,9 @@ from swarmledger.round.submit import Submission, UpdateRequest
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, choose_batch_bytes
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 
 class MaskedUpdate:
