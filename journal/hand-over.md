@@ -37,10 +37,12 @@ How the peer gets through the blocks, in the order tried:
 |---|---|
 | `pread` in a thread, one job for the SHA-256 and one for encoding | 800 MB in 1.0 to 1.4 s. 20 MB took 0.06 to 0.15 s and *more* CPU than c56d586: three thread handovers cost over 1 ms per batch. Eight batches instead of 32 saved a third of that, but need four times the memory in each of 1,000 peers. Batches of 1 MiB, meant to stay in the cache, doubled the time for 800 MB. |
 | A mapping instead of `pread` | 2.0 to 2.3 CPU seconds instead of 2.1 to 3.3 on one machine, and within the noise on another. The ring is sealed against truncation, so the mapping cannot raise SIGBUS. |
-| The SHA-256 inside the encoding job | One handover less. HTTP still works this way. |
+| The SHA-256 inside the encoding job | One handover less. |
 | **Threads that read the ring themselves** | On an idle machine the same as jobs: 1.1 to 1.5 s against 1.1 to 1.3 s. |
 
 The last change answers a measurement on 40 machines: with jobs, the median submit still took 2.4 s while 1.5 cores were idle. The suspected cause is that a job's successor starts about six iterations of the event loop later, and an iteration then serves 39 links. A benchmark with two peers cannot show that, and this entry has no figure for the gain on 40 machines.
+
+HTTP and shared memory now feed one pipeline (`round/blocks.py`), and differ only in how a job gets its block. One thread hashes for as long as blocks are queued, and a block releases the GIL three times on its way out of the ring instead of six ([critical-path.md](critical-path.md)). With two peers on a busy machine, 800 MB took 0.58 to 0.95 s through `Client` and 0.81 to 1.13 s over HTTP, against 0.68 to 0.82 s and 0.91 to 1.85 s before: the gain shows only while the links are busy.
 
 For 20 MB, one, two and four threads took 0.078, 0.077 and 0.094 s, with 0.09, 0.11 and 0.14 CPU seconds; jobs on the event loop took 0.079 s. A chunk of 64 KiB is encoded in less time than the GIL takes to change threads. So a model of up to 32 MB gets one thread.
 

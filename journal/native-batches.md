@@ -47,7 +47,7 @@ An owner among 8 sites combines five times as many chunks as one among 40, and a
 | AES-256 with VAES, added to the payload in one call for all masks | 39 masks of 400 MB: 2.1 s became 0.9 s, in a microbenchmark | Kept |
 | Store a chunk's masked codes in the space of its pair masks | Secure: 1.14 GB became 0.89 GB from the third round on, and no code is computed twice | Kept |
 | Batches of up to 1 MiB stay on the event loop | With every reply in a thread, workload C had taken 1.2 instead of 0.75 CPU s. C was not measured again for this change | Kept |
-| The vector kernels, against the libraries, in otherwise equal code | `int8` 7.9 to 8.8 became 7.6 to 8.1 s, which is within the noise | Our own BLAKE3 (`csrc/digest.c` in a85e502) was removed, because it duplicated a library for no measurable gain. The figures of this entry include it. The AES kernel stays. |
+| The vector kernels, against the libraries, in otherwise equal code | `int8` 7.9 to 8.8 became 7.6 to 8.1 s, which is within the noise | Our own BLAKE3 (`csrc/digest.c` in a85e502) was removed, because it duplicated a library for no measurable gain in CPU time. It later returned for its gain in wall time ([critical-path.md](critical-path.md)). The figures of this entry include it. The AES kernel stays. |
 | The SHA-256 takes up to three batches per job when it is behind | `int8`: the hash ended 0.19 to 0.55 s after the last chunk, and then 0.02 to 0.14 s. The commit fell from 5.4 to 5.5 s to 4.9 to 5.0. In `lossless` it ends after 0.01 to 0.03 s | Kept |
 | Requests of up to 8 MiB instead of 2 | `int8` 7.3, 7.4 against 7.4, 7.3 s | Dropped |
 
@@ -72,7 +72,7 @@ A scratch chunk is a NumPy view whose finalizer returns its extent, so CPython's
 
 ## Wrong guesses
 
-- **The GIL was the main cost.** Removing half of the wake-ups gained about 0.6 s of 8, and lost a third of that to the cache.
+- **The GIL was the main cost.** Removing half of the wake-ups gained about 0.6 s of 8, and lost a third of that to the cache. In wall time on slow machines it was the main cost ([critical-path.md](critical-path.md)).
 - **The hash was late because one source lagged.** It stood at 44 to 79% when the last chunk arrived, but the cause was two waits for the busy event loop per 4 MiB.
 - **`mmap` would save the reads of the base.** Reading cached pages costs 0.04 to 0.07 s per 800 MB, and a mapping turns a bad sector into SIGBUS.
 - **A faster BLAKE3 was possible.** Our own was only as fast as the library (0.15 s per 800 MB), although it hashed many chunks per release of the GIL.

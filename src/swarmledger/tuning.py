@@ -53,7 +53,7 @@ MIN_WEIGHT_RATE_RATIO = 0.2
 SLOW_OWNER_FACTOR = 1.6
 # A submission that exceeds the median by less differs only by scheduling noise.
 MIN_SLOW_SUBMISSION_SECONDS = 0.25
-# With the margin above, a slow machine got its chunks back in every other round. See journal/native-batches.md.
+# With the margin above, a slow machine got its chunks back in every other round. See journal/critical-path.md.
 RETURNING_OWNER_MARGIN_SECONDS = 0.05
 # If more machines lost their chunks, the other owners would become the slowest.
 MAX_SLOW_MACHINE_FRACTION = 1 / 8

@@ -1,7 +1,7 @@
 """Runs the kernels of many chunks with one release of the GIL.
 
 The work on one chunk is a generator that yields each kernel call and receives its result. On a busy machine, taking the
-GIL back takes longer than a chunk's kernel. See journal/native-batches.md.
+GIL back takes longer than a chunk's kernel. See journal/critical-path.md.
 """
 
 from collections.abc import Generator, Mapping

@@ -1,6 +1,6 @@
 /* Unkeyed BLAKE3 with AVX-512, which compresses 16 leaves or 16 parents at once, one in each vector lane.
  *
- * It exists because the `blake3` package takes the GIL again after each buffer. See journal/native-batches.md.
+ * It exists because the `blake3` package takes the GIL again after each buffer. See journal/critical-path.md.
  */
 #include "batch.h"
 
