@@ -76,6 +76,8 @@ class PlanDraft:
         """When the list or the scale last changed, or a member last processed a chunk."""
         self.delivered_indices: set[int] = set()
         """The sites of whose updates every present owner holds its chunks."""
+        self.is_leader_delayed = False
+        """Whether the leader's own link is slow, and may be the cause of any lag that it observes."""
         self.lagging_since: dict[int, float] = {}
         """By member index, since when each lagging source has lagged. No time precedes `planned_at`."""
 

@@ -138,6 +138,8 @@ class SlowMemberHandler:
             uploaders = list(filter(awaited.get, congested))
         draft.lagging_since = {index: draft.lagging_since.get(index, draft.now) for index in (*bottlenecks, *uploaders)}
         for index in uploaders:
+            if draft.is_leader_delayed and members.keys[index] != self._detector.key:
+                continue
             # A drop can change the scale, which restarts every upload.
             if index in draft.lagging_since and self._is_upload_too_slow(index, grace_seconds):
                 self._collector.drop_slow_sites((members.keys[index],))

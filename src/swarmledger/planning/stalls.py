@@ -32,6 +32,7 @@ class StallMonitor:
         # One report may be caused by the reporter's own link.
         is_reported = report_count > 1 and report_count >= tuning.DELAYED_LEADER_REPORT_FRACTION * len(detector.online)
         is_delayed = is_reported or detector.key in detector.congested_keys
+        self._draft.is_leader_delayed = is_delayed
         self._last_undelayed_at = min(self._last_undelayed_at, now) if is_delayed else now
         if now - self._last_undelayed_at > tuning.DELAYED_LEADER_TIMEOUTS * detector.timeout_seconds:
             self._draft.request_resignation("its heartbeats reach the members late")
