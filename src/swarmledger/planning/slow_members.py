@@ -31,9 +31,9 @@ from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import MergeProgress, Progress
 
-# A moved chunk waits for an event loop this often: for the report, the directive, and a request and a reply in each of
-# the four stages.
-_MOVE_MESSAGE_COUNT = 10
+# A new plan waits for an event loop this often: for the report, the directive, and a request and a reply in each of the
+# four stages.
+_REPLAN_MESSAGE_COUNT = 10
 
 
 class SlowMemberHandler:
@@ -59,6 +59,11 @@ class SlowMemberHandler:
         self._scattered_at = -math.inf
         """When most owners last lacked some input."""
         self._next_weights_at = -math.inf
+
+    @property
+    def _queue_seconds(self) -> float:
+        """What a move or a drop costs on saturated machines, whatever the links' rates are."""
+        return _REPLAN_MESSAGE_COUNT * self._detector.lag_seconds
 
     def compute_next_weights(self, next_members: MemberSet) -> bytes:
         """Return the entry's owner weights. They also choose the next leader, so slow members get none."""
@@ -130,6 +135,7 @@ class SlowMemberHandler:
         members = self._members
         timeout_seconds = self._detector.timeout_seconds
         grace_seconds = max(get_grace_seconds(self._state.settings), tuning.MIN_GRACE_TIMEOUTS * timeout_seconds)
+        grace_seconds += self._queue_seconds
         bottlenecks = find_bottlenecks(reports)
         uploaders = find_lagging_sources(report.inputs for report in reports)
         if congested := self._list_congested_members():
@@ -214,7 +220,5 @@ class SlowMemberHandler:
         return delays
 
     def _move_chunks(self, delays: Mapping[int, float]) -> None:
-        """On saturated machines a move is slow whatever the links' rates are, and a lag says little about the owner."""
-        queue_seconds = _MOVE_MESSAGE_COUNT * self._detector.lag_seconds
-        gains = {index: seconds - queue_seconds for index, seconds in delays.items()}
+        gains = {index: seconds - self._queue_seconds for index, seconds in delays.items()}
         self._draft.set_owners(self._draft.owners.move_chunks(gains, self._list_sites(), self._update_bytes))
