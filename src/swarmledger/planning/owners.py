@@ -60,11 +60,13 @@ def _estimate_link_rates(members: MemberSet, online: Mapping[Key, Observation]) 
     return rates
 
 
-def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> set[Key]:
+def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], update_bytes: int) -> set[Key]:
     """Return the members whose last submission took unusually long, at most `MAX_SLOW_MACHINE_FRACTION` of them.
 
     Every round waits for the slowest submission, and an owner's work would double it. Without that work a member's
     submission is shorter, so a member that owns no chunks must be nearly as fast as the median to get some again.
+
+    A secure round also waits for every upload, so a submission that is shorter than its upload delays nothing.
     """
     members = state.members
     progresses = {key: seen.progress for key, seen in online.items() if key in members}
@@ -75,6 +77,10 @@ def find_slow_machines(state: StudyState, online: Mapping[Key, Observation]) -> 
     median_seconds = statistics.median(seconds.values())
 
     def is_slow(key: Key) -> bool:
+        owner_seconds = seconds[key] * (1 if state.owner_weights[members.indices[key]] else 2)
+        upload_seconds = update_bytes / (progresses[key].link_bytes_per_second or math.inf)
+        if state.settings.secure_aggregation and owner_seconds < upload_seconds:
+            return False
         if not state.owner_weights[members.indices[key]]:
             return seconds[key] > median_seconds + tuning.RETURNING_OWNER_MARGIN_SECONDS
         min_seconds = median_seconds + tuning.MIN_SLOW_SUBMISSION_SECONDS

@@ -70,7 +70,7 @@ class SlowMemberHandler:
         online = self._detector.online
         plan = self._draft.plan
         slow_keys = {self._members.keys[index] for index in (*dict(plan.drop_reasons), *plan.excluded_owners)}
-        slow_keys |= find_slow_machines(self._state, online)
+        slow_keys |= find_slow_machines(self._state, online, self._update_bytes)
         keys = {key for key, observation in online.items() if can_own_chunks(observation.status, self._state.round + 1)}
         return compute_owner_weights(next_members, keys - slow_keys, online, self._has_address)
 
@@ -119,7 +119,7 @@ class SlowMemberHandler:
         groups = {members.get_group_index(key) for key in site_keys if key in self._collector.mergeable}
         is_idle = not (draft.plan.updates or table.announced or table.submitting)
         if (is_idle and draft.now >= self._next_weights_at) or not groups <= owners.group_counts.keys():
-            keys = {*table.candidates} - find_slow_machines(self._state, self._detector.online)
+            keys = {*table.candidates} - find_slow_machines(self._state, self._detector.online, self._update_bytes)
             if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
                 keys.discard(self._detector.key)
             weights = compute_owner_weights(members, keys or table.candidates, self._detector.online, self._has_address)
