@@ -42,9 +42,19 @@ Two concurrent requests both copied the old record, and a copy took the new requ
 The order of two values of the *same* metric follows their sequence numbers, which start from the site's clock. A site
 with a restored disk and an earlier clock could sign a correction before it had the entry with the old value, and the
 acknowledged correction then had no effect. The manual had a caveat for that, and a scripted simulation reproduced it.
-The peer now signs only after it has caught up and has pulled the pending records of the neighbor with the newest ones.
-That pull asks one peer, which could lack an unrecorded value. A read of a majority before each write would close that
-too, at a second round trip. Not built.
+The first fix signed only after the peer had caught up and had pulled the pending records of one neighbor. A review lost
+the correction in four more simulations, in which no entry had the old value, as after the final round: its only holder
+was offline, failed the call or did not answer, or the pull's reply was cut at 1,280 evaluations.
+
+| Option | Why not, or why |
+|---|---|
+| Return newer records with the reply to each push, and sign again | No extra round trip, but an abandoned request could then override a later, acknowledged one. |
+| Read a majority before each write | Twice the messages, and the restored site counts in both majorities. |
+| Ask the group for the site's highest sequence number, once per process | Chosen. A disk that is known to have lost state does not count itself, so with three members it needs both others. |
+
+A restore that the peer cannot detect and that `--restored` does not declare still counts itself. It loses a correction
+only if its clock was also set back, and all other holders of the old value are unreachable. Approval records keep the
+single pull, because a member may approve in a minority.
 
 A majority's disks were not enough. One of the first 452 simulated schedules with evaluators acknowledged a request just
 after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the

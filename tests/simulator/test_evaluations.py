@@ -3,13 +3,19 @@
 import asyncio
 import contextlib
 
+import pytest
+
 from simulator.operators import apply_change
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import get_peer_state
+from swarmledger.protocol import proposals
+from swarmledger.protocol.messages import ProposalRequest
 from swarmledger.replica import entry_builder
+from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_catch_up import intercept_requests
 
 
 def test_leavers_hand_over_the_evaluations_that_only_they_hold():
@@ -36,30 +42,97 @@ def test_leavers_hand_over_the_evaluations_that_only_they_hold():
     assert_scenario_passes(run_scenario, 3)
 
 
+async def report_score(site, value):
+    while True:
+        with contextlib.suppress(RequestError):
+            return await submit_evaluation(site.peer, 1, 40, {"auc": value})
+        await asyncio.sleep(0.001)
+
+
+async def restore_with_earlier_clock(study, site, backup):
+    site.stop_process(loses_power=True)
+    assert study.record_damage(site)
+    study.checker.record_lost_votes(site)
+    site.disk = backup
+    site.hardware.clock_offset_seconds -= 7200
+    study.start_site(site)
+    while site.peer is None:
+        await asyncio.sleep(0.001)
+
+
 def test_restored_site_with_an_earlier_clock_replaces_its_recorded_score():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         site = study.sites[0]
-
-        async def report_score(value):
-            while True:
-                with contextlib.suppress(RequestError):
-                    return await submit_evaluation(site.peer, 1, 40, {"auc": value})
-                await asyncio.sleep(0.001)
-
         backup = site.disk.copy_files()
-        await study.loop.start_task(site.process, report_score(0.1))
+        await study.loop.start_task(site.process, report_score(site, 0.1))
         await wait_for_more_rounds(study, 2)
-        site.stop_process(loses_power=True)
-        assert study.record_damage(site)
-        study.checker.record_lost_votes(site)
-        site.disk = backup
-        site.hardware.clock_offset_seconds -= 7200
-        study.start_site(site)
-        while site.peer is None:
-            await asyncio.sleep(0.001)
+        await restore_with_earlier_clock(study, site, backup)
         # The peer lacks the entry that recorded 0.1, so its next record would get a lower sequence number.
-        await study.loop.start_task(site.process, report_score(0.9))
+        await study.loop.start_task(site.process, report_score(site, 0.9))
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("fault", ["offline", "failing", "unresponsive", "incomplete_pull"])
+def test_restored_site_with_an_earlier_clock_replaces_a_score_that_only_one_member_holds(fault):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site, holder, other = study.sites
+        entry_limit = entry_builder.MAX_ENTRY_EVALUATION_COUNT
+        store_records = other.peer.gossip.store_records
+        is_healed = False
+
+        async def store_without_first_score(records):
+            if not any(item.metrics == {"auc": 0.1} for item in records.evaluations):
+                await store_records(records)
+
+        async def disturb_holder(destination, request):
+            if destination == holder.key and isinstance(request, ProposalRequest) and not is_healed:
+                if fault == "failing":
+                    raise RpcError("the link failed")
+                if fault == "unresponsive":
+                    await wait_until(study, lambda: is_healed, "the holder's reply")
+
+        # No entry records a score, as after the final round.
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = 0
+        other.peer.gossip.store_records = store_without_first_score
+        backup = site.disk.copy_files()
+        await study.loop.start_task(site.process, report_score(site, 0.1))
+        await wait_for_more_rounds(study, 2)
+        # Each reply to a pull has as many scores as an entry, and so omits 0.1.
+        proposals.MAX_ENTRY_EVALUATION_COUNT = 0
+        intercept_requests(study, site, disturb_holder)
+        await restore_with_earlier_clock(study, site, backup)
+        await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
+        if fault == "offline":
+            holder.stop_process(loses_power=True)
+            await wait_until(study, lambda: holder.key not in site.peer.replica.detector.online, "the detection")
+        correction = study.loop.start_task(site.process, report_score(site, 0.9))
+        await asyncio.wait([correction], timeout=3 * site.peer.replica.detector.timeout_seconds)
+        is_healed = True
+        if fault == "offline":
+            study.start_site(holder)
+        await correction
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = proposals.MAX_ENTRY_EVALUATION_COUNT = entry_limit
+        await wait_for_more_rounds(study, 6)
+        assert not holder.peer.gossip.pending.evaluations
+        assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_restarted_site_reports_a_score_with_a_bare_majority():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site, _, offline_site = study.sites
+        offline_site.stop_process(loses_power=True)
+        site.stop_process(loses_power=False)
+        study.start_site(site)
+        await wait_for_more_rounds(study, 2)
+        await study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 40, {"auc": 0.9}))
         await wait_for_more_rounds(study, 2)
         assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
 

@@ -35,11 +35,11 @@ async def submit_evaluation(
     key, name = peer.key, peer.config.name
     if key not in peer.history.state.members:
         raise RequestError("not_member", f"{name!r} is not a member, so it cannot report an evaluation")
-    # The record's sequence number must exceed those in the entries that a restored disk lacks.
     require_recovery(peer)
+    earlier_sequence = await _fetch_earlier_sequence(peer)
     _check_limits(peer, round_number, metrics)
     # A client that disconnects must not interrupt a write between the disk and the peer's memory.
-    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, sample_count, metrics)):
+    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, sample_count, metrics, earlier_sequence)):
         raise RequestError("no_quorum", "the evaluation is not yet on a majority of the members; repeat the request")
     reports = create_scoreboard(peer).list_site_reports(key, round_number)
     scores = index_reports(report for report in reports if report.is_evaluation)
@@ -50,6 +50,16 @@ async def require_scores(peer: Peer, round_number: int) -> None:
     """Require a committed round, and the entries since the round that produced its model."""
     await get_round(peer, round_number)
     await require_history(peer, peer.history.scoreboard.origin_rounds[round_number])
+
+
+async def _fetch_earlier_sequence(peer: Peer) -> int:
+    """A new record's sequence number must exceed those that a lost disk had signed, even if the clock was set back."""
+    if (report := await peer.gossip.read_earlier_evaluations()) is None:
+        raise RequestError("no_quorum", "too few members report this site's earlier evaluations; repeat the request")
+    timeout_seconds = peer.replica.detector.timeout_seconds
+    if not await peer.stepper.wait_until(lambda: peer.history.state.round >= report.round, timeout_seconds):
+        raise RequestError("recovering", f"this peer has not caught up with round {report.round}")
+    return report.sequence
 
 
 def _check_limits(peer: Peer, round_number: int, metrics: dict[str, float]) -> None:

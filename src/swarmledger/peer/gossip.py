@@ -6,8 +6,10 @@ all changes since the previous one. A flood of approvals therefore makes the bat
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable
+from typing import TypeVar
 
 from swarmledger import tuning
 from swarmledger.ledger.encoding import LedgerError
@@ -15,13 +17,15 @@ from swarmledger.ledger.entry import Evaluation, check_evaluation
 from swarmledger.ledger.governance import Proposal, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.signing import Key, Signer, verify_record
 from swarmledger.peer.evaluation_handover import EvaluationHandover
-from swarmledger.protocol.messages import ProposalRecords
+from swarmledger.protocol.messages import ProposalRecords, ProposalRequest, SequenceReport, SequenceRequest
 from swarmledger.protocol.proposals import PendingProposals, PendingRecord, get_evaluation_id, list_records
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
 from swarmledger.storage.data_directory import APPROVALS_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
 from swarmledger.transport.rpc import Rpc, RpcError
+
+ReplyT = TypeVar("ReplyT")
 
 
 class Gossip:
@@ -63,6 +67,7 @@ class Gossip:
         self._next_push_at = 0.0
         self._synchronized_inputs: object = None
         """The reports and the digest with which no source had other records."""
+        self._earlier_evaluations: SequenceReport | None = None
 
     def get_deadline(self) -> float:
         if self._synchronized_inputs != self._get_sync_inputs() or not self.handover.is_complete:
@@ -108,16 +113,33 @@ class Gossip:
         if has_new_proposal or withdraw or self._context.get_time() >= self._next_push_at:
             await self._push_approval_record(has_new_proposal=has_new_proposal)
 
-    async def add_evaluation(self, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> bool:
+    async def read_earlier_evaluations(self) -> SequenceReport | None:
+        """Return a report that covers the acknowledged evaluations of this site's earlier processes.
+
+        Return None if so few members reply that all holders of an evaluation could be among the others.
+        """
+        if self._earlier_evaluations is None:
+            group = self._get_group()
+            reports = await self._call_members(SequenceRequest(), SequenceReport, group, self._detector.timeout_seconds)
+            other_holder_count = len(group) // 2
+            is_holder = len(group) == 1 or not self._replica.voter.state.has_lost_state
+            if len(reports.keys() & group) >= (other_holder_count if is_holder else len(group) - other_holder_count):
+                self._earlier_evaluations = SequenceReport(
+                    max((report.round for report in reports.values()), default=0),
+                    max((report.sequence for report in reports.values()), default=0),
+                )
+        return self._earlier_evaluations
+
+    async def add_evaluation(
+        self, round_number: int, sample_count: int | None, metrics: dict[str, float], earlier_sequence: int
+    ) -> bool:
         """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
         history = self._history
         async with self._signing_lock:
-            # The sequence must exceed those that a lost disk had signed, even if the clock was set back.
-            if not self._has_synchronized and not await self.synchronize_records():
-                return False
-            pending = [item for item in self.pending.evaluations.values() if item.signer == self._signer.key]
+            pending_sequence = self.create_sequence_report(self._signer.key).sequence
             recorded = history.scoreboard.list_site_reports(self._signer.key, round_number)
-            sequence = self._choose_sequence([item.sequence for item in pending] + [item.sequence for item in recorded])
+            recorded_sequences = [item.sequence for item in recorded]
+            sequence = self._choose_sequence([earlier_sequence, pending_sequence, *recorded_sequences])
             model_hash = history.model_hashes[round_number]
             weight = sample_count or history.sample_counts.get(self._signer.key, 1)
             unsigned = Evaluation(
@@ -126,18 +148,19 @@ class Gossip:
             records = ProposalRecords((), (), (self._signer.sign_record(unsigned),))
             await self.store_records(records)
         group = self._get_group()
-        holders = await self._push_records(records, group, self._detector.timeout_seconds)
-        return 1 + len(holders.intersection(group)) > len(group) // 2
+        holders = await self._call_members(records, bool, group, self._detector.timeout_seconds)
+        return 1 + len(holders.keys() & group) > len(group) // 2
 
-    async def synchronize_records(self) -> bool:
-        """Pull once, without regard to the pace. Return False if a peer has other records and the pull fails."""
+    def create_sequence_report(self, signer: Key) -> SequenceReport:
+        sequences = (item.sequence for item in self.pending.evaluations.values() if item.signer == signer)
+        return SequenceReport(self._history.state.round, max(sequences, default=0))
+
+    async def synchronize_records(self) -> None:
+        """Pull once, without regard to the pace."""
         if source := self._choose_sync_source(()):
-            try:
+            with contextlib.suppress(RpcError, TimeoutError):
                 async with asyncio.timeout(self._detector.timeout_seconds):
                     await asyncio.shield(self._context.tasks.start_task(self._pull_records(source)))
-            except (RpcError, TimeoutError):
-                return False
-        return True
 
     async def store_records(self, records: ProposalRecords) -> None:
         """Calls that wait for the same write share the next one."""
@@ -199,20 +222,25 @@ class Gossip:
             keys = self._get_group() if has_new_proposal or members.group_count == 1 else ()
             # The leader would hash every member's copy of each known proposal. If it lacks one, it pulls that.
             proposals = tuple(filter(None, map(pending.proposals.get, approval_record.proposal_ids))) if keys else ()
-            await self._push_records(
-                ProposalRecords((approval_record,), proposals), keys, self._detector.timeout_seconds / 2
-            )
+            records = ProposalRecords((approval_record,), proposals)
+            await self._call_members(records, bool, keys, self._detector.timeout_seconds / 2)
 
-    async def _push_records(self, records: ProposalRecords, keys: Iterable[Key], timeout_seconds: float) -> set[Key]:
-        """Push to `keys` and to the leader, and return those that have stored `records`."""
-        pushes = {
-            key: self._context.tasks.start_task(self._rpc.call(key, records, bool))
+    async def _call_members(
+        self, request: ProposalRequest, reply_type: type[ReplyT], keys: Iterable[Key], timeout_seconds: float
+    ) -> dict[Key, ReplyT]:
+        """Call the online members of `keys` and the leader, and return the replies that arrive in time."""
+        calls = {
+            key: self._context.tasks.start_task(self._rpc.call(key, request, reply_type))
             for key in dict.fromkeys((*keys, self._replica.election.expected_leader))
             if key != self._signer.key and key in self._detector.online
         }
-        if pushes:
-            await asyncio.wait(pushes.values(), timeout=timeout_seconds)
-        return {key for key, push in pushes.items() if push.done() and not (push.cancelled() or push.exception())}
+        if calls:
+            await asyncio.wait(calls.values(), timeout=timeout_seconds)
+        return {
+            key: call.result()[0]
+            for key, call in calls.items()
+            if call.done() and not (call.cancelled() or call.exception())
+        }
 
     def _choose_sync_source(self, skipped_digests: Collection[int]) -> Key | None:
         """Return the peer with the newest records that differ. Neighbors come first, or all would ask the leader."""

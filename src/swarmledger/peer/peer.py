@@ -33,6 +33,7 @@ from swarmledger.protocol.messages import (
     ProposalSyncRequest,
     ReplicaRequest,
     Request,
+    SequenceRequest,
     TrainerState,
 )
 from swarmledger.protocol.pings import LinkActivity
@@ -376,6 +377,8 @@ class Peer:
         match request:
             case ProposalSyncRequest():
                 return self.gossip.pending.select_missing_records(request)
+            case SequenceRequest():
+                return self.gossip.create_sequence_report(source)
             case ProposalRecords():
                 await self.gossip.store_records(request)
                 return True

@@ -336,6 +336,17 @@ class ProposalSyncRequest(Record, frozen=True, tag=12):
     record_ids: tuple[bytes, ...]
 
 
+class SequenceRequest(Record, frozen=True, tag=17):
+    """The reply is a `SequenceReport` on the caller's evaluations."""
+
+
+class SequenceReport(Record, frozen=True):
+    """Each evaluation that the sender has stored is in an entry up to `round`, or has at most this `sequence`."""
+
+    round: int
+    sequence: int
+
+
 class RoundChunkRequest(Record, frozen=True, tag=21):
     """Asks for chunks of the receiver's update or partial sum in the open round. The reply waits until they exist."""
 
@@ -391,7 +402,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice
-ProposalRequest = ProposalRecords | ProposalSyncRequest
+ProposalRequest = ProposalRecords | ProposalSyncRequest | SequenceRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
 DataRequest = RoundChunkRequest | SeedRequest | ModelManifestRequest | ModelChunkRequest | ProbeRequest
