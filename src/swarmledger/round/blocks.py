@@ -90,13 +90,14 @@ class BlockPipeline:
         running: set[asyncio.Task[object]] = set()
         try:
             async for job in jobs:
-                running = {asyncio.create_task(job), *(task for task in running if not task.done())}
+                running.add(asyncio.create_task(job))
                 # Any job's end makes room, because the oldest one may be hashing for all.
                 if len(running) == MAX_JOB_COUNT:
-                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                    ended, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                    await asyncio.gather(*ended)
                 if self._errors:
                     break
-            await asyncio.wait(running)
+            await asyncio.shield(asyncio.gather(*running))
         except BaseException:
             self._source.interrupt_jobs()
             await asyncio.gather(*running, return_exceptions=True)
