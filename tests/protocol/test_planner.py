@@ -304,3 +304,10 @@ def test_members_on_one_host_get_equal_weights_with_several_groups(max_group_siz
     progresses = (SimpleNamespace(link_bytes_per_second=rate) for rate in [100e6, 5e6] * 6 + [5e6] * 4)
     online = {key: SimpleNamespace(progress=item) for key, item in zip(members.keys, progresses, strict=True)}
     assert list(compute_owner_weights(members, members, online, lambda key: True)) == expected_weights
+
+
+@pytest.mark.parametrize(("reporters", "expected_indices"), [([], [0, 1]), ([1, 2], [0, 1, 2])])
+def test_leader_that_is_reported_as_delayed_drops_no_other_upload(reporters, expected_indices):
+    leader = Leader(3)
+    leader.set_fields(reporters, silent_members=(0,))
+    assert run_uploads(leader, 40, {2: 500}) == expected_indices
