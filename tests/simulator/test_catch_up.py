@@ -16,7 +16,7 @@ from swarmledger.protocol.messages import (
 )
 from swarmledger.transport.frames import Neighbors, decode_frame
 from swarmledger.transport.rpc import Rpc
-from swarmledger.tuning import MIN_ENTRY_BATCH_BYTES
+from swarmledger.tuning import MIN_ENTRY_BATCH_BYTES, MIN_REQUEST_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_latest_round import request_latest_round
 
@@ -187,6 +187,25 @@ def test_entries_that_stop_arriving_are_requested_again():
         await wait_until(
             study, lambda: len(sources) > 1, "the hedge", 1.5 * site.peer.replica.detector.heartbeat_seconds
         )
+
+    assert_scenario_passes(run_scenario, 6)
+
+
+def test_batches_of_entries_double_and_a_hedge_makes_them_small():
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 30, is_wiped=True)
+        sizes = []
+
+        async def withhold_first_reply(destination, request):
+            if isinstance(request, EntriesRequest):
+                sizes.append(request.max_bytes)
+                if len(sizes) == 1:
+                    await asyncio.Event().wait()
+
+        intercept_requests(study, site, withhold_first_reply)
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site), "the model", FAILURE_TIMEOUT_SECONDS)
+        assert sizes[:3] == [MIN_ENTRY_BATCH_BYTES, MIN_REQUEST_BYTES, 2 * MIN_REQUEST_BYTES]
 
     assert_scenario_passes(run_scenario, 6)
 

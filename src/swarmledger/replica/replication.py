@@ -74,6 +74,8 @@ class Replication:
         self._sources: dict[Key, LedgerHead] = {}
         self._fetches: dict[Key, _Fetch] = {}
         self._fetch_seconds = self._next_unknown_fetch_at = 0.0
+        self._batch_bytes = tuning.MIN_ENTRY_BATCH_BYTES
+        """A reply depends on one connection, so its size follows TCP's rule: it doubles, and a hedge makes it small."""
         self._behind_since: float | None = None
         self._fetched_checkpoint: VerifiedCheckpoint | None = None
         self._min_replayed_round = 0
@@ -114,6 +116,8 @@ class Replication:
                 return
         known_keys = [key for key in self._sources if self._is_participant(key)]
         self._behind_since = (self._behind_since or now) if known_keys else None
+        if not self._sources:
+            self._batch_bytes = tuning.MIN_ENTRY_BATCH_BYTES
         # On an overloaded machine the `Commit` waits at the leader and at a relay. A fetch would add to that load.
         commit_delay_seconds = self._detector.tick_seconds + 3 * self._detector.lag_seconds
         is_waiting = is_commit_expected and now - (self._behind_since or now) < commit_delay_seconds
@@ -132,6 +136,7 @@ class Replication:
         records = reply.segment.list_records()
         if records and records[-1].value.position >= fetch.position:
             self._batches.append((source, records))
+            self._batch_bytes = min(2 * self._batch_bytes, tuning.MAX_ENTRY_REPLY_BYTES)
             if self._is_participant(source):
                 # The time may include a pause or a partition, so one fetch at most doubles the estimate.
                 self._fetch_seconds = min(now - fetch.started_at, 2 * self.estimate_fetch_seconds())
@@ -217,11 +222,15 @@ class Replication:
             linked_keys = [key for key in keys if key in self._environment.get_linked_keys()]
             source = self._environment.choose_random_key(linked_keys or keys)
             state = self._history.state
+            if any(
+                fetch.position == state.position and self._is_participant(key) for key, fetch in self._fetches.items()
+            ):
+                self._batch_bytes = tuning.MIN_REQUEST_BYTES
             self._fetches[source] = _Fetch(state.position, now)
             if self._should_fetch_checkpoint(source):
                 self._actions.append(FetchCheckpoint(source, MemberChain(state, self._history.departures)))
             else:
-                self._actions.append(Call(source, EntriesRequest(state.round + 1)))
+                self._actions.append(Call(source, EntriesRequest(state.round + 1, self._batch_bytes)))
 
     def _reject_source(self, source: Key, now: float) -> None:
         """A participant that has other records than those which follow here may be on another branch."""
