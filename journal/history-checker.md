@@ -400,3 +400,5 @@ Seed 13206 of the simulator failed `retention`. Two merges had produced the same
 ## Review of the scenarios
 
 A model that had not written be041f1 found two weaknesses in it. The rollback scenario skipped sites that had lost only one or two votes, and the restore scenario shared that condition without need. Now a rollback needs one committed round in which the site voted, and a restore has its earlier condition again. The disk replacement also trusted a leader's clock that ran ahead, and now takes the earlier of that time and the entry's first report. Three local runs of 60 s with rollbacks and restores passed afterwards; the 40-machine runs predate both changes.
+
+Another model then read that change (8e90ff0) and the tests changed since daf7639, and found none that lets a fault pass. The guard test for corrupt replies now accepts a repeated request to any holder, and still catches both deleted digest checks.

@@ -1,5 +1,7 @@
 import random
+import socket
 import ssl
+import struct
 import threading
 import time
 import tracemalloc
@@ -259,3 +261,19 @@ def test_traffic_counts_a_frame_before_it_is_complete(listener):
     wait_until(lambda: connection.is_receiving_frame, "the frame to be in progress")
     assert listener.network.traffic.remote_bytes_received == 0
     assert opened_at <= connection.last_received_at <= time.monotonic()
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_end_of_the_stream_inside_a_frame_delivers_only_whole_frames(listener, is_reset):
+    client, connection = listener.connect_client(), listener.get_connection()
+    data = encode_unit(b"bulk", 4) + encode_fragment(b"abc") + encode_unit(b"whole") + encode_unit(b"partial")[:-1]
+    client.sendall(data)
+    if is_reset:
+        wait_until(lambda: listener.network.traffic.bytes_received == len(data), "the bytes to arrive")
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+    else:
+        client.shutdown(socket.SHUT_WR)
+    assert [listener.get_event(), listener.get_event()] == [(b"whole", b""), CLOSED]
+    assert isinstance(connection.error, ConnectionResetError) == is_reset
+    assert not connection.is_receiving_frame

@@ -56,6 +56,20 @@ def test_stream_refuses_an_ambiguous_tls_object(object_count):
         create_stream(lambda: [context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), True) for _ in range(object_count)])
 
 
+def test_python_that_hides_its_openssl_uses_the_fallback():
+    # Like a statically linked `_ssl`, NumPy's module leads to no function of OpenSSL.
+    script = """
+import _ssl, numpy._core._multiarray_umath as other_module
+_ssl.__file__ = other_module.__file__
+from swarmledger.transport.native_connection import find_fallback_reason
+from tests.transport.endpoints import Listener
+with Listener() as listener:
+    print(type(listener.dial_address(listener.address)).__name__, find_fallback_reason())
+"""
+    output = subprocess.check_output([sys.executable, "-c", script], cwd=ROOT, text=True)
+    assert output.startswith("FramedConnection this Python does not load OpenSSL")
+
+
 @pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 def test_streams_pass_under_sanitizers(tmp_path):
