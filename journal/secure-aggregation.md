@@ -52,6 +52,8 @@ Forward secrecy was left out. It needs a fresh key of every member in the ledger
 
 ## Speed
 
+This section and the next are the first attempts. [secure-round-speed.md](secure-round-speed.md) has the present data path and its figures.
+
 | Change | Gain by itself |
 |---|---|
 | GCM's keystream instead of CTR's | 2.6 to 1.6 CPU seconds for 40 masks of an 800 MB model. `AESGCM.encrypt_into` took 1.3, but needs a newer `cryptography` than the project requires. |
@@ -89,8 +91,8 @@ A first round sends 850 MB at 60 to 85 MB/s, and the link is then idle for about
 
 **None gained more than the machines' noise, so none was kept,** and the targets of 7 and 8 s are still missed.
 
-- **The cache** (`experiments/masked_chunk_cache.patch`) masks and hashes chunks in worker threads, ahead of the requests. **A wrong guess** was that masking on the event loop limits the upload. In a first round the loop's load fell from about 87% to 55 to 80%, but the rate did not rise, and during a submission it stayed at 30 MB/s.
-- **The streamed file** (`experiments/streamed_masked_sums.patch`) writes the masked sums as they arrive. It was not measured on slow disks, where it should gain most.
+- **The cache** (`experiments/masked_chunk_cache.patch` in f5efc94) masks and hashes chunks in worker threads, ahead of the requests. **A wrong guess** was that masking on the event loop limits the upload. In a first round the loop's load fell from about 87% to 55 to 80%, but the rate did not rise, and during a submission it stayed at 30 MB/s.
+- **The streamed file** (`experiments/streamed_masked_sums.patch` in f5efc94) writes the masked sums as they arrive. It was not measured on slow disks, where it should gain most.
 - **Early prediction** adds the masked chunks once every site has announced an update. The link is the limit until the seal anyway.
 
 **Kept: a predicted list in the margin before a deadline.** The members add, copy and save its masked sums, so the decision can be proposed with the seal. Nothing is released before that decision, and the sums of a wrong prediction stay under their self masks, like those of a replaced list. With `--stragglers 0.13 --seed 3 --rounds 2`, in seconds after the deadline:
