@@ -5,12 +5,11 @@ import math
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.members import MemberSet
 from swarmledger.planning.masked_list_policy import MaskedListPolicy
-from swarmledger.planning.owners import Owners, compute_owner_weights
+from swarmledger.planning.owners import Owners
 from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
 from tests.ledger.builders import create_member
 from tests.protocol.leader import UPDATE_BYTES, Leader
@@ -295,15 +294,6 @@ def test_lagging_owner_keeps_its_chunks_among_many_peers_on_one_machine(link_rat
     sites = dict.fromkeys(range(130), SimpleNamespace(link_bytes_per_second=link_rate))
     owners = Owners(members, bytes([4]) * 130).move_chunks({1: 5.0, 2: math.inf}, sites, 20_000_000)
     assert owners.excluded == expected_owners
-
-
-@pytest.mark.parametrize(("max_group_size", "expected_weights"), [(8, [4] * 12 + [0] * 4), (16, [4, 0] * 6 + [0] * 4)])
-def test_members_on_one_host_get_equal_weights_with_several_groups(max_group_size, expected_weights):
-    records = [replace(create_member(index), address=f"host-{index // 4}:{7000 + index}") for index in range(16)]
-    members = MemberSet(records, max_group_size)
-    progresses = (SimpleNamespace(link_bytes_per_second=rate) for rate in [100e6, 5e6] * 6 + [5e6] * 4)
-    online = {key: SimpleNamespace(progress=item) for key, item in zip(members.keys, progresses, strict=True)}
-    assert list(compute_owner_weights(members, members, online, lambda key: True)) == expected_weights
 
 
 @pytest.mark.parametrize(("reporters", "expected_indices"), [([], [0, 1]), ([1, 2], [0, 1, 2])])

@@ -7,7 +7,7 @@ import statistics
 from collections.abc import Callable, Container, Iterable, Mapping
 
 from swarmledger import tuning
-from swarmledger.ledger.members import MemberSet, split_address
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
 from swarmledger.protocol.failure_detector import Observation
@@ -31,11 +31,10 @@ def compute_owner_weights(
 ) -> bytes:
     """Return one weight per member, from its link rate. At least `MIN_OWNER_FRACTION` get the full weight."""
     weights = bytearray(len(members))
-    link_rates = _estimate_link_rates(members, online)
     for group_index in range(members.group_count):
         keys = [key for key in members.get_group(group_index) if key in candidate_keys]
         keys = [key for key in keys if has_address(key)] or keys
-        rates = {key: link_rates[key] for key in keys if key in link_rates}
+        rates = {key: rate for key in keys if (rate := online[key].progress.link_bytes_per_second)}
         reference_index = int(tuning.MIN_OWNER_FRACTION * len(rates))
         reference_rate = sorted(rates.values(), reverse=True)[reference_index] if rates else 1.0
         for key in keys:
@@ -43,21 +42,6 @@ def compute_owner_weights(
             weight = FULL_OWNER_WEIGHT if ratio >= tuning.FULL_WEIGHT_RATE_RATIO else 1
             weights[members.indices[key]] = weight if ratio >= tuning.MIN_WEIGHT_RATE_RATIO else 0
     return bytes(weights)
-
-
-def _estimate_link_rates(members: MemberSet, online: Mapping[Key, Observation]) -> dict[Key, float]:
-    """With several groups, the members on one host get its best rate, because each measures only its own share.
-
-    Weights that differ between the groups move chunks out of their columns, and their partial sums then need relays.
-    """
-    rates = {key: rate for key, seen in online.items() if (rate := seen.progress.link_bytes_per_second)}
-    keys_by_host = collections.defaultdict(list)
-    for member in members if members.group_count > 1 else ():
-        if member.address is not None and member.key in rates:
-            keys_by_host[split_address(member.address)[0]].append(member.key)
-    for keys in keys_by_host.values():
-        rates.update(dict.fromkeys(keys, max(rates[key] for key in keys)))
-    return rates
 
 
 def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], update_bytes: int) -> set[Key]:
