@@ -5,7 +5,7 @@ import types
 
 import pytest
 
-from swarmledger.archive.writeback import DirtyPageLimit
+from swarmledger.archive.writeback import DirtyPageLimit, get_writeback_delay
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Tasks
 from swarmledger.storage import disk
@@ -55,6 +55,19 @@ def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
 
     assert asyncio.run(measure_disk()) == would_delay_vote
     assert len(durations) == probe_count
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "would_delay_vote", "delay_seconds"), [(1, False, 0.5), (400, False, 4.0), (1000, True, 10.0)]
+)
+def test_local_peers_share_the_limit(tmp_path, peer_count, would_delay_vote, delay_seconds):
+    pages = disk.LocalDisk(tmp_path, local_peer_count=peer_count).get_dirty_pages()
+    files = types.SimpleNamespace(
+        layout=types.SimpleNamespace(file_size=20 * MEGABYTE),
+        get_dirty_pages=lambda: pages._replace(limit_bytes=9000 * MEGABYTE),
+    )
+    assert DirtyPageLimit(files, TaskContext(None, None, None, None)).would_delay_vote(False) == would_delay_vote
+    assert get_writeback_delay(files) == delay_seconds
 
 
 def test_writeback_error_is_raised(tmp_path, monkeypatch):

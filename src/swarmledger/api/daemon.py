@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 _WATCH_INTERVAL_SECONDS = 2
 
 
-def run_peer(site: Site, *, is_restored: bool) -> None:
-    """Block until SIGTERM or SIGINT."""
+def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> None:
+    """Block until SIGTERM or SIGINT. `local_peer_count` peers of the study, this one included, share the disk."""
     configure_logging()
     site.check_addresses()
     if reason := find_fallback_reason():
@@ -37,12 +37,12 @@ def run_peer(site: Site, *, is_restored: bool) -> None:
     with site.lock():
         if cause := find_bind_error(site.config.api_listen):
             raise SwarmLedgerError(f"cannot listen on {site.config.api_listen} (api_listen in peer.toml): {cause}")
-        uvloop.run(_run_until_signal(site, is_restored))
+        uvloop.run(_run_until_signal(site, is_restored, local_peer_count))
 
 
-async def _run_until_signal(site: Site, is_restored: bool) -> None:
+async def _run_until_signal(site: Site, is_restored: bool, local_peer_count: int) -> None:
     start_periodic_collection()
-    task = asyncio.create_task(_run_with_recovery(site, is_restored))
+    task = asyncio.create_task(_run_with_recovery(site, is_restored, local_peer_count))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
     with contextlib.suppress(asyncio.CancelledError):
@@ -50,10 +50,10 @@ async def _run_until_signal(site: Site, is_restored: bool) -> None:
     logger.info("stopped")
 
 
-async def _run_with_recovery(site: Site, is_restored: bool) -> None:
+async def _run_with_recovery(site: Site, is_restored: bool, local_peer_count: int) -> None:
     while True:
         try:
-            await _run_once(site, is_restored)
+            await _run_once(site, is_restored, local_peer_count)
         except CorruptDatabaseError as error:
             logger.error("%s; restarting the peer to recover", error)
             is_restored = False
@@ -62,7 +62,7 @@ async def _run_with_recovery(site: Site, is_restored: bool) -> None:
             raise SwarmLedgerError(f"cannot use the database in {site.data_path}: {error}") from error
 
 
-async def _run_once(site: Site, is_restored: bool) -> None:
+async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> None:
     config = PeerConfig(
         site.config.name,
         site.read_private_key(),
@@ -74,7 +74,7 @@ async def _run_once(site: Site, is_restored: bool) -> None:
     )
     genesis, runtime = site.read_genesis(), ThreadRuntime()
     network = TlsNetwork(config.private_key, site.config.listen, site.config.get_proxy())
-    disk = LocalDisk(site.data_path)
+    disk = LocalDisk(site.data_path, local_peer_count=local_peer_count)
     peer = Peer(config, genesis, runtime, disk, network)
     inodes = disk.read_inodes()
     tune_process(peer.layout.data_size)

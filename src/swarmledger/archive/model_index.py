@@ -6,7 +6,7 @@ is downloading it, or is the base of a pending model.
 
 from collections.abc import Iterable, Mapping
 
-from swarmledger.archive.writeback import PendingModel, get_writeback_delay
+from swarmledger.archive.writeback import PendingModel
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.merge.manifest import hash_manifest
@@ -25,7 +25,7 @@ class ModelIndex:
         self,
         base_hashes: Mapping[bytes, bytes],
         held_hashes: Iterable[bytes],
-        file_size: int,
+        writeback_delay_seconds: float,
         history: History,
         context: TaskContext,
     ) -> None:
@@ -38,7 +38,7 @@ class ModelIndex:
         self._newest_hash = b""
         self._pending = {value: PendingModel(base_hash) for value, base_hash in base_hashes.items()}
         """Each model that may have a difference file. One that was invalidated stays here, but is not held."""
-        self._file_size = file_size
+        self._writeback_delay_seconds = writeback_delay_seconds
         self._history = history
         self._context = context
         self._open_models: dict[bytes, tuple[StoredModel, bytes]] = {}
@@ -120,8 +120,7 @@ class ModelIndex:
 
     def _schedule_writeback(self, model_hash: bytes) -> None:
         if (pending := self._pending.get(model_hash)) is not None:
-            delay_seconds = get_writeback_delay(self._file_size)
-            pending.due_at = min(pending.due_at, self._context.get_time() + delay_seconds)
+            pending.due_at = min(pending.due_at, self._context.get_time() + self._writeback_delay_seconds)
 
     def _list_dependents(self, base_hash: bytes) -> list[bytes]:
         return [model_hash for model_hash, pending in self._pending.items() if pending.base_hash == base_hash]

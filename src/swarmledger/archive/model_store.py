@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 from swarmledger.archive.model_index import ModelIndex
-from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, write_back_file
+from swarmledger.archive.writeback import DirtyPageLimit, PendingModel, get_writeback_delay, write_back_file
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.runtime.context import TaskContext
@@ -38,7 +38,7 @@ class ModelStore(ModelIndex):
 
     def __init__(self, files: ModelFiles, history: History, context: TaskContext) -> None:
         files.sync_models()
-        super().__init__(files.recover_differences(), files.list_models(), files.layout.file_size, history, context)
+        super().__init__(files.recover_differences(), files.list_models(), get_writeback_delay(files), history, context)
         self.files = files
         self.active_partials: list[str] = []
         """The file name of each running download."""

@@ -22,6 +22,8 @@ _PROBE_BYTES = 8 * WRITEBACK_WINDOW_BYTES
 _PROBE_COUNT = 3
 # Peers that share a disk store their last votes and entries in this time after the first commit.
 _COMMIT_SPREAD_SECONDS = 0.5
+# Hundreds of peers also share the cores, and then need this time each to commit and to serve the model.
+_COMMIT_SECONDS_PER_PEER = 0.01
 # A larger model's writeback takes longer than that, and the next vote may be waiting for it.
 _MAX_DELAYED_BYTES = 16 * WRITEBACK_WINDOW_BYTES
 
@@ -40,9 +42,11 @@ class PendingModel:
     retry_at: float = 0.0
 
 
-def get_writeback_delay(file_size: int) -> float:
+def get_writeback_delay(files: ModelFiles) -> float:
     """Return the seconds from a commit to the writeback of its model."""
-    return _COMMIT_SPREAD_SECONDS if file_size <= _MAX_DELAYED_BYTES else 0.0
+    if files.layout.file_size > _MAX_DELAYED_BYTES:
+        return 0.0
+    return max(_COMMIT_SPREAD_SECONDS, _COMMIT_SECONDS_PER_PEER * files.get_dirty_pages().peer_count)
 
 
 class DirtyPageLimit:
@@ -65,12 +69,15 @@ class DirtyPageLimit:
     def would_delay_vote(self, is_base_pending: bool) -> bool:
         """Return whether the disk needs longer for the pages above the limit than decoding the model again takes.
 
-        The present dirty pages do not count while they are the base model's, which are being written.
+        The present dirty pages do not count while they are the base model's, which are being written. Peers that
+        exceed the limit together need no measurement, because each gets only its share of the disk's rate.
         """
-        if not self.is_measured:
-            return False
         file_size = self._files.layout.file_size
         pages = self._files.get_dirty_pages()
+        if pages.peer_count > 1 and pages.peer_count * file_size > pages.limit_bytes:
+            return True
+        if not self.is_measured:
+            return False
         dirty_bytes = _GATHER_MODEL_COUNT * file_size + (0 if is_base_pending else pages.byte_count)
         delay_seconds = (dirty_bytes - pages.limit_bytes) * min(self._disk_seconds_per_byte)
         return delay_seconds > file_size * _DECODING_SECONDS_PER_BYTE

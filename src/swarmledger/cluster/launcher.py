@@ -76,11 +76,10 @@ class Launcher:
     def _start_peers(self) -> None:
         # A collection in a child would write to every shared object's header, and so copy its page.
         gc.freeze()
-        slice_seconds = _choose_slice_seconds(len(self._sites))
         for site in self._sites:
             if self._is_stopping:
                 return
-            pid = _fork_child(partial(_run_logged_peer, site, slice_seconds), signal.SIGKILL)
+            pid = _fork_child(partial(_run_logged_peer, site, len(self._sites)), signal.SIGKILL)
             self._sites_by_pid[pid] = site
             (site.path / PID_NAME).write_text(f"{pid}\n")
 
@@ -191,10 +190,10 @@ def _choose_slice_seconds(peer_count: int) -> float:
     return min(_MAX_SLICE_SECONDS, _MAX_RUN_QUEUE_SECONDS / peers_per_core)
 
 
-def _run_logged_peer(site: Site, slice_seconds: float) -> None:
+def _run_logged_peer(site: Site, peer_count: int) -> None:
     with open(os.devnull, "rb") as null_file, open(site.path / LOG_NAME, "ab") as log_file:
         for descriptor, file in enumerate([null_file, log_file, log_file]):
             os.dup2(file.fileno(), descriptor)
     # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
-    set_batch_scheduling(slice_seconds)
-    run_peer(site, is_restored=False)
+    set_batch_scheduling(_choose_slice_seconds(peer_count))
+    run_peer(site, is_restored=False, local_peer_count=peer_count)

@@ -56,6 +56,8 @@ class DirtyPages(NamedTuple):
 
     byte_count: float
     limit_bytes: float
+    peer_count: int = 1
+    """How many peers are known to share the page cache and the disk."""
 
 
 class Disk(Protocol):
@@ -151,7 +153,8 @@ class LocalFile:
 class LocalDisk:
     """A data directory. With `read_only` it may be used beside a running peer, and changes no stored state."""
 
-    def __init__(self, root: Path, *, read_only: bool = False) -> None:
+    def __init__(self, root: Path, *, read_only: bool = False, local_peer_count: int = 1) -> None:
+        self._local_peer_count = local_peer_count
         self._root = root.absolute()
         self._read_only = read_only
         self._device_number = 0
@@ -213,13 +216,13 @@ class LocalDisk:
             dirty_count = int(counters["nr_dirty"])
             limit_count = int(counters["nr_dirty_background_threshold"])
         except (OSError, KeyError):
-            return DirtyPages(0, math.inf)
+            return DirtyPages(0, math.inf, self._local_peer_count)
         page_bytes: float = mmap.PAGESIZE
         # The file is missing, or says "max", without a memory limit.
         with contextlib.suppress(OSError, ValueError):
             container_bytes = int(Path("/sys/fs/cgroup/memory.max").read_text())
             page_bytes = min(page_bytes, container_bytes / os.sysconf("SC_PHYS_PAGES"))
-        return DirtyPages(dirty_count * page_bytes, limit_count * page_bytes)
+        return DirtyPages(dirty_count * page_bytes, limit_count * page_bytes, self._local_peer_count)
 
     def get_device_write_count(self) -> int:
         """Only Linux has the counter, and only for a file system on one block device: not Btrfs, ZFS or an overlay."""
