@@ -143,7 +143,8 @@ class Scenario:
             return []
         site_count, rank = len(self.sampled_sites), self.sampled_sites.index(site_index)
         copy_count = 2 if self.faults else 1
-        return [index for index in range(self.workload.block_count) if (rank - index) % site_count < copy_count]
+        # The surplus blocks start at the second site, because the first and the last may share a driver process.
+        return [index for index in range(self.workload.block_count) if (rank - 1 - index) % site_count < copy_count]
 
     def get_stragglers(self, round_number: int) -> set[int]:
         generator = random.Random(f"stragglers {self.seed} {round_number}")

@@ -25,6 +25,8 @@ SHARED_VARIANT_COUNT = 4
 WEIGHT_SCALE = 0.02
 _POOL_LENGTH = 2**22
 _LAYER_COUNT = 12
+# The reference's temporary arrays then fit a core's cache, which matters when all cores compute it.
+_SLICE_LENGTH = 32768
 
 Weights = dict[str, np.ndarray]
 
@@ -118,10 +120,11 @@ class Workload:
                 merged[part] = merge_run_codes(entry, run, base[part], sums)
             return merged
         for _, begin, end, shape in self._tensors:
-            if max(begin, offset) < min(end, offset + len(base)):
-                part = slice(max(0, begin - offset), end - offset)
-                updates = (base[part] + noise[part] for noise in noises)
-                merged[part] = merge_slice(entry, base[part], updates, offset + part.start, len(shape))
+            for start in range(0, len(base), _SLICE_LENGTH):
+                part = slice(max(start, begin - offset), min(start + _SLICE_LENGTH, end - offset, len(base)))
+                if part.start < part.stop:
+                    updates = (base[part] + noise[part] for noise in noises)
+                    merged[part] = merge_slice(entry, base[part], updates, offset + part.start, len(shape))
         return merged
 
     def _get_site_noise(self, round_number: int, site_index: int, block_index: int, length: int) -> np.ndarray:
