@@ -21,6 +21,19 @@ _MAX_UNHASHED_BATCH_COUNT = 3
 _MIN_JOB_BATCH_COUNT = 3
 
 
+class _FileHash:
+    """A method of `ModelAssembly` as the consumer would form a reference cycle, which keeps a pruned file open."""
+
+    def __init__(self, header: bytes) -> None:
+        self.sha256 = hashlib.sha256(header)
+        self.chunk_count = 0
+
+    def add_batch(self, batch: tuple[int, Buffer]) -> None:
+        end_index, data = batch
+        self.sha256.update(data)
+        self.chunk_count = end_index
+
+
 class ModelAssembly:
     """SHA-256 needs the chunks in order, so they are read back from the page cache and verified again.
 
@@ -33,7 +46,6 @@ class ModelAssembly:
     ) -> None:
         """`digests` has the chunks that the file already holds. The assembly adds each chunk that it writes."""
         self.digests = digests
-        self.hashed_count = 0
         self._content = content
         self._layout = content.layout
         self._context = context
@@ -46,9 +58,13 @@ class ModelAssembly:
         """The end of the first chunks that are all written."""
         self._read_count = 0
         self._read_lock = threading.Lock()
-        self._file_hash = hashlib.sha256(self._layout.header)
-        self._hasher = OrderedConsumer(self._hash_batch, _MAX_UNHASHED_BATCH_COUNT)
+        self._file_hash = _FileHash(self._layout.header)
+        self._hasher = OrderedConsumer(self._file_hash.add_batch, _MAX_UNHASHED_BATCH_COUNT)
         self._record_chunks({})
+
+    @property
+    def hashed_count(self) -> int:
+        return self._file_hash.chunk_count
 
     async def add_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         """Run `decode_chunks` through `Runtime.run_compute`, and write its result."""
@@ -68,7 +84,7 @@ class ModelAssembly:
         steps = [self._run_hash_jobs(), self._run_hash_jobs()]
         await run_until_first(*steps, *([] if self._defers_writeback else [self._run_writeback()]))
         manifest = b"".join(self.digests[index] for index in range(self._layout.chunk_count))
-        return StoredModel(self._file_hash.digest(), manifest, self._content)
+        return StoredModel(self._file_hash.sha256.digest(), manifest, self._content)
 
     async def _write_chunks(self, chunk_count: int, decode_chunks: Callable[[], DecodedChunks]) -> None:
         def decode_and_write() -> dict[int, bytes]:
@@ -116,11 +132,6 @@ class ModelAssembly:
                 self._hasher.add_item((indices.stop, self._read_chunks(indices)))
                 self._read_count = indices.stop
             self._hasher.consume_items()
-
-    def _hash_batch(self, batch: tuple[int, Buffer]) -> None:
-        end_index, data = batch
-        self._file_hash.update(data)
-        self.hashed_count = end_index
 
     def _read_chunks(self, indices: range) -> Buffer:
         _, digests, blocks = self._content.read_chunk_list(indices, with_digests=True)
