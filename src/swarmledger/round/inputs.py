@@ -34,6 +34,10 @@ class FetchSpec(NamedTuple):
     sources: Mapping[int, Key]
     chunk_bytes: float
 
+    def is_same_as(self, other: "FetchSpec | None") -> bool:
+        """The order of `sources` counts: an input backup moves from their end to its index when it is inherited."""
+        return self is other or (self == other and list(self.sources) == list(other.sources))
+
 
 class Inputs:
     """An object's ID is an update ID, the ID of a group's partial sum, or a merge ID."""
@@ -106,7 +110,7 @@ class Inputs:
                     self._fetched_ids.add(object_id)
                 fetch_chunks = functools.partial(self._fetch_chunks, object_id)
                 self._transfers[object_id] = Transfer(fetch_spec.priority, fetch_spec.chunk_bytes, fetch_chunks)
-            if fetch_spec != previous.get(object_id) or fetch_spec.chunks.has_lost_chunks:
+            if not fetch_spec.is_same_as(previous.get(object_id)) or fetch_spec.chunks.has_lost_chunks:
                 if fetch_spec.priority is Priority.UPDATES and fetch_spec.sources:
                     self._set_newest_update(next(iter(fetch_spec.sources.values())), object_id)
                 fetch_spec.chunks.has_lost_chunks = False
