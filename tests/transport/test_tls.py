@@ -91,7 +91,17 @@ def test_connection_needs_no_optional_socket_feature(listener, monkeypatch, opti
     connection = listener.dial_address(listener.address)
     listener.call_in_loop(connection.send_frame, b"h")
     assert listener.get_event() == (b"h", b"")
-    assert listener.call_in_loop(connection.count_unacknowledged_bytes) == 0
+    wait_until(lambda: listener.call_in_loop(connection.count_unacknowledged_bytes) == 0, "the acknowledgement")
+
+
+def test_unacknowledged_bytes_include_the_kernels_queue(listener):
+    _client, connection = listener.connect_client(), listener.get_connection()
+    listener.call_in_loop(connection.send_frame, b"h", bytes(2**20))
+
+    def count_kernel_bytes():
+        return connection.count_unacknowledged_bytes() - connection.queued_byte_count
+
+    wait_until(lambda: listener.call_in_loop(count_kernel_bytes) > 2**16, "the socket to be full")
 
 
 def test_both_ends_disable_nagles_algorithm(listener):

@@ -51,6 +51,9 @@ class Stream:
     def take_events(self) -> tuple[list[tuple[bytes, Buffer]], int]:
         """Release the sent frames. Return the received ones, and the stream's state after them."""
 
+    def count_unacknowledged_bytes(self) -> int:
+        """Keeps the GIL, unlike `fcntl.ioctl`, because the pacer calls it for every link 50 times per second."""
+
     def resume(self) -> None: ...
     def create_error(self) -> OSError | None:
         """Call in the state `STREAM_ENDED`."""

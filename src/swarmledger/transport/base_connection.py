@@ -15,12 +15,8 @@ allocated only after its length was checked against `max_frame_bytes`.
 
 import abc
 import asyncio
-import contextlib
-import fcntl
 import logging
 import struct
-import sys
-import termios
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -89,14 +85,6 @@ class BaseConnection(abc.ABC):
 
     async def wait_writable(self) -> None:
         await self._is_drained.wait()
-
-    def count_unacknowledged_bytes(self) -> int:
-        """Include the socket's send queue on systems that report its length."""
-        kernel_count = bytes(4)
-        if not self.is_closed:
-            with contextlib.suppress(AttributeError, OSError):
-                kernel_count = fcntl.ioctl(self.descriptor, termios.TIOCOUTQ, kernel_count)
-        return self.queued_byte_count + int.from_bytes(kernel_count, sys.byteorder)
 
     def _close_after_internal_error(self, error: Exception) -> None:
         logger.exception("internal error in a connection; closing it")

@@ -6,7 +6,11 @@ of each connection, which came to over 2 MB per link. See journal/scale.md.
 
 import asyncio
 import collections
+import contextlib
+import fcntl
 import ssl
+import sys
+import termios
 from collections.abc import Sequence
 from typing import cast
 
@@ -62,6 +66,14 @@ class FramedConnection(BaseConnection, asyncio.BufferedProtocol):
     @property
     def queued_byte_count(self) -> int:
         return 0 if self.is_closed else self._bulk_byte_count + self._transport.get_write_buffer_size()
+
+    def count_unacknowledged_bytes(self) -> int:
+        """Include the socket's send queue on systems that report its length."""
+        kernel_count = bytes(4)
+        if not self.is_closed:
+            with contextlib.suppress(AttributeError, OSError):
+                kernel_count = fcntl.ioctl(self.descriptor, termios.TIOCOUTQ, kernel_count)
+        return self.queued_byte_count + int.from_bytes(kernel_count, sys.byteorder)
 
     def close(self) -> None:
         self.is_closed = True

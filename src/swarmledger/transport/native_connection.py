@@ -106,6 +106,9 @@ class NativeConnection(BaseConnection):
     def queued_byte_count(self) -> int:
         return self.stream.queued_byte_count
 
+    def count_unacknowledged_bytes(self) -> int:
+        return self.stream.count_unacknowledged_bytes()
+
     def close(self) -> None:
         if not self.is_closed:
             self.is_closed = True

@@ -2,6 +2,7 @@
 #include "poller.h"
 
 #include <stddef.h>
+#include <sys/ioctl.h>
 
 typedef struct {
     PyObject_HEAD
@@ -216,6 +217,12 @@ static PyObject *call_resume(StreamObject *self, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static PyObject *call_count_unacknowledged_bytes(StreamObject *self, PyObject *unused) {
+    int kernel_count = 0;
+    if (self->poller) ioctl(self->channel.stream.descriptor, TIOCOUTQ, &kernel_count);
+    return PyLong_FromLongLong(self->channel.stream.queued_byte_count + kernel_count);
+}
+
 static PyObject *call_create_error(StreamObject *self, PyObject *unused) {
     Stream *stream = &self->channel.stream;
     if (stream->error_text) return PyObject_CallFunction(PyExc_ConnectionError, "s", stream->error_text);
@@ -258,6 +265,7 @@ static PyMethodDef stream_methods[] = {
     {"send_frame", (PyCFunction)call_send_frame, METH_VARARGS},
     {"take_events", (PyCFunction)call_take_events, METH_NOARGS},
     {"resume", (PyCFunction)call_resume, METH_NOARGS},
+    {"count_unacknowledged_bytes", (PyCFunction)call_count_unacknowledged_bytes, METH_NOARGS},
     {"create_error", (PyCFunction)call_create_error, METH_NOARGS},
     {NULL},
 };
@@ -277,7 +285,8 @@ static PyObject *call_load_libssl(PyObject *module, PyObject *path) {
     static int is_loaded;
     PyObject *encoded_path = NULL;
     if (path != Py_None && !PyUnicode_FSConverter(path, &encoded_path)) return NULL;
-    if (!is_loaded) is_loaded = load_libssl(encoded_path ? PyBytes_AS_STRING(encoded_path) : NULL) && create_bio_method();
+    const char *path_text = encoded_path ? PyBytes_AS_STRING(encoded_path) : NULL;
+    if (!is_loaded) is_loaded = load_libssl(path_text) && create_bio_method();
     Py_XDECREF(encoded_path);
     return PyBool_FromLong(is_loaded);
 }

@@ -1,4 +1,4 @@
-/* One connection after its TLS handshake: the socket, OpenSSL's records, and the frames that framing.py describes.
+/* One connection after its TLS handshake: the socket, OpenSSL's records, and the frames of base_connection.py.
  *
  * Nothing here needs the GIL. The caller holds the poller's `io_lock`, unless a comment says otherwise.
  */
