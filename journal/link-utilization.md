@@ -43,7 +43,7 @@ Two members' results go to the leader, the proposal comes back, the vote goes ou
 
 ## Slow machines
 
-With `int8` on A the links carried only 75 MB/s, while a peer used 1.3 cores and its machine had 1.5 idle. Submissions took 1.2 s on the fastest machine, 2.4 s on the median one and 4.6 s on the slowest, and the commit followed the slowest by 1 s.
+With `int8` on A the links carried only 75 MB/s, while a peer used 1.3 cores and its machine had 1.5 idle. [native-streams.md](native-streams.md) has the cause. Submissions took 1.2 s on the fastest machine, 2.4 s on the median one and 4.6 s on the slowest, and the commit followed the slowest by 1 s.
 
 | Attempt, commit of the second round | `int2` | `int8` | Verdict |
 |---|---|---|---|
@@ -65,6 +65,22 @@ Once the submission had its own threads (72bda09), the slowest took 2.0 s, but t
 | The jobs, and requests of at least a tenth of a round trip, up to 8 chunks (kept) | 3.3; 3.1; 4.7 | 6.0; 5.0; 6.9 |
 
 The last adopter is nearly always the slowest submitter or owner, and its gather takes 2 to 3 s after that work. Its processor is busy throughout, so no order of the work shortens it.
+
+## Spread submissions with input backups
+
+Workload B with `int8`, on 18 or 20 machines with the submissions about 1 s apart, after [native-streams.md](native-streams.md). In three of five rounds all owners but the leader stopped merging from 0.4 s until the end of the last site's upload, and the commit took 3.7 to 4.5 s instead of 2.8 or 2.9.
+
+Each owner had stopped at the first chunk that it inherited from the last site. It already pulled that chunk as an input backup, at the end of its list. The move changed only the order of that list, and Python compares dictionaries without their order, so the requests were not reordered. The comparison now includes the order.
+
+| 16 peers on one overloaded machine, 80 MB, 100 Mbit/s, first round | Chunks of 305 hashed in the half seconds from 0.5, 1.0, 1.5 and 2.0 s |
+|---|---|
+| Before | 0, 0, 3, 39 |
+| The order counts (kept) | 26, 74, 112, 156 |
+| That, and an inherited chunk ignores its source's request limit | 0, 17, 64, 106 |
+
+**Wrong guess: the request limit.** The last row's rule was built first, and alone left the stall as it was. In the simulator it also let a healthy site be dropped beside a saturated leader in 3 of 24 seeds, against 1 without it. It was removed. The only run on separate machines after the fix still had it: no stall, and commits after 3.35 and 3.02 s.
+
+B remains above its 2.5 s for two reasons. With 18 machines, moving one or two owners adds 6 to 11% to every link's bytes. And a slow machine's probe measures 75 to 85 MB/s, although such machines carry 115 MB/s once submissions at once have raised the estimate. The pacer then keeps it near its estimate, because its backlog also counts the queues of the other ends. If that machine submits last, its upload takes 2.8 s instead of 1.7, and if it is an owner, the gather's tail is up to 0.9 s. That is not fixed.
 
 ## The link's rate after a short round
 

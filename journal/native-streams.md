@@ -21,11 +21,11 @@ The loop was saturated, but mostly by waiting. It slept 1,700 times per second, 
 
 | Hypothesis | Verdict |
 |---|---|
-| A convoy on the GIL | The cause. Its cost is latency, not CPU time, so profiles did not show it. native-batches.md had listed it as a wrong guess for that reason. |
+| A convoy on the GIL | The cause. Its cost is latency, not CPU time, so profiles did not show it. |
 | One malloc arena for all threads | No sample found the loop in its lock. |
-| Copies through `MemoryBIO` | All copies were 6% of the loop's samples. |
+| Copies through `MemoryBIO` | All copies were 6% of the loop's samples on one machine. |
 | The pacer or the window leaves the link idle | Not while the loop was late: it was idle for under a tenth of the time. Twice the window with a larger pacer queue seemed to gain 1 s of 5.9, but the hypervisors also withheld less during that run. With the native thread it gained nothing. |
-| Python per request | A third of the loop's CPU time, with that per record. It is now the limit of workload C, see below. |
+| Python per request | With that per record, a third of the loop's CPU time on one machine. It is now the limit of workload C, see below. |
 
 ## Options
 
@@ -61,7 +61,9 @@ On 20 machines, where the link needs about 8.0 s for `lossless` and 3.3 s for `i
 | `int8` | 4.58 | 4.09, 4.34 | 4.41, 4.98 | 5.8, 6.0 | 103 to 114 |
 | `int2` | 2.44 | 2.37, 2.39 | 3.34, 3.21 | 4.9, 4.8 | |
 
-The last adoption is 0.2 to 1.0 s after the commit, instead of 2 s. What remains above the link's time is a tail of 0.4 to 0.8 s, in which one or two owners still send. Theirs are the machines from which the hypervisor takes most. `int2` is limited by the submission and the reduce, not by the link. The native thread costs 1.25 CPU s per GB on these machines, of which the cipher is about 40% and the kernel 45%.
+The last adoption is 0.2 to 1.0 s after the commit, instead of 2 s. What remains above the link's time is a tail of 0.4 to 0.8 s, in which one or two owners still send. Theirs are the machines from which the hypervisor takes most. `int2` is limited by the submission and the reduce, not by the link. The native thread costs 1.25 CPU s per GB on these machines, and on one machine the cipher was 38% of its samples and the kernel 43%.
+
+The pacer's `ioctl` for each link also released the GIL, 2,000 times per second with 40 members. It is now a call that keeps the GIL. That came after these runs, and was not measured by itself.
 
 ## Without a gain
 
