@@ -60,6 +60,8 @@ With native connections the machines are saturated during an `int2` round: the t
 | That, and 32 MiB per job of the model's SHA-256 instead of 12 | 2.29 to 2.45 | About 0.1 s |
 | Instead two jobs that never return to the event loop (e24796c, a third run) | 2.27 to 2.49 | Kept for its 30 MB less memory: 0.28 GB. Its gain in time is within the noise. |
 
+e24796c does not change workload D either. In three alternating runs on an idle machine with 32 cores, the last adoption was 0.77 to 0.93 s before and 0.71 to 0.90 s after with `lossless`, and 0.54 to 0.60 s and 0.52 to 0.65 s with `int8`.
+
 One slow machine was an owner in every other round. As an owner it submitted in 1.7 to 1.8 s, and otherwise in 1.1 s, which was within 0.25 s of the median and so made it an owner again. The last adoption was 3.7 to 3.9 s in its rounds as an owner, and 3.2 to 3.4 s in the others. The margin for a return is now 0.05 s. That change was not measured on machines.
 
 ## Result
