@@ -80,3 +80,14 @@ def isolate_site(study, site):
     paths = [path for other in study.sites for path in ((site.host, other.host), (other.host, site.host))]
     study.fabric.block_paths(paths)
     return paths
+
+
+async def wait_for_next_leader(study):
+    """Return the leader of a round that has just opened."""
+    await wait_for_phase(study, "committed")
+    return next(site for site in study.sites if site.key == study.checker.state.next_leader)
+
+
+def withhold_merged_chunks(site):
+    """Make `site` upload its update but serve no merged chunk, so that no merge ends before a fault of `site`."""
+    site.peer.data._serve_model_chunks = lambda source, request: asyncio.sleep(3600)

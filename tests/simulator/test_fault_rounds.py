@@ -13,7 +13,9 @@ from tests.simulator.scenarios import (
     wait_for_full_round,
     wait_for_leader,
     wait_for_more_rounds,
+    wait_for_next_leader,
     wait_for_phase,
+    withhold_merged_chunks,
 )
 
 MAX_ADDED_SECONDS = 4
@@ -69,11 +71,9 @@ def test_repeated_pause_of_an_owner_is_found_as_soon_as_its_first():
 def test_owner_that_fails_after_its_upload_keeps_its_update_and_the_merge(role, kind, member_count, compression):
     async def run_scenario(study):
         await wait_for_full_round(study)
-        await wait_for_phase(study, "committed")
-        leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        leader = await wait_for_next_leader(study)
         victim = leader if role == "leader" else study.sites[study.sites.index(leader) - 1]
-        # The victim uploads its update, but serves no merged chunk.
-        victim.peer.data._serve_model_chunks = lambda source, request: asyncio.sleep(3600)
+        withhold_merged_chunks(victim)
         assert await wait_for_phase(study, "sealed") is leader
         await asyncio.sleep(0.3)
         assert not any(site.peer.data.session.gather.merge_result for site in study.sites if site is not victim)

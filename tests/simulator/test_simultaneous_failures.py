@@ -11,7 +11,9 @@ from tests.simulator.scenarios import (
     get_latest_entry,
     wait_for_full_round,
     wait_for_more_rounds,
+    wait_for_next_leader,
     wait_for_phase,
+    withhold_merged_chunks,
 )
 
 MEMBER_COUNT = 32
@@ -28,14 +30,17 @@ def use_heartbeat_interval_of_1000_members(monkeypatch):
 def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbeat_count):
     async def run_scenario(study):
         await wait_for_full_round(study)
-        leader = await wait_for_phase(study, "sealed")
-        failed_at = study.loop.now
+        leader = await wait_for_next_leader(study)
         detector = leader.peer.replica.detector
-        planner = leader.peer.replica.election.leadership.builder.planner
         # One victim is the leader's neighbor, and the others are not.
         neighbors = [site for site in study.sites if site.key in leader.peer.get_neighbors()]
         others = [site for site in study.sites if site is not leader and site not in neighbors]
         victims = [others[0], neighbors[0], *others[4::4]][:victim_count]
+        for site in victims:
+            withhold_merged_chunks(site)
+        assert await wait_for_phase(study, "sealed") is leader
+        failed_at = study.loop.now
+        planner = leader.peer.replica.election.leadership.builder.planner
         for site in victims:
             site.stop_process(loses_power=loses_power)
         list_sizes = set()
@@ -54,7 +59,9 @@ def test_failed_members_cost_one_new_list(victim_count, loses_power, max_heartbe
 def test_members_without_a_link_to_the_failed_leader_replace_it_soon(victim_count, loses_power, max_heartbeat_count):
     async def run_scenario(study):
         await wait_for_full_round(study)
-        leader = await wait_for_phase(study, "sealed")
+        leader = await wait_for_next_leader(study)
+        withhold_merged_chunks(leader)
+        assert await wait_for_phase(study, "sealed") is leader
         failed_at = study.loop.now
         heartbeat_seconds = leader.peer.replica.detector.heartbeat_seconds
         successor = leader.peer.replica.election.directive.successor

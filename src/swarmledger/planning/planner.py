@@ -110,7 +110,7 @@ class Planner:
         if self._table.record_changes(now):
             self._next_review_at = now
         draft.propose_merged_model(self._find_merged_model())
-        is_frozen = self._is_awaiting_confirmations() or now < self._frozen_until
+        is_frozen = self._is_awaiting_confirmations() or self._is_list_frozen()
         if self.plan.model is None and now >= self._next_review_at and not is_frozen:
             self._next_review_at = now + self._detector.tick_seconds
             self._review_members()
@@ -167,6 +167,12 @@ class Planner:
             return False
         self._first_failure_at = min(self._first_failure_at, now)
         return self._detector.is_failure_unconfirmed and now < self._first_failure_at + self._detector.heartbeat_seconds
+
+    def _is_list_frozen(self) -> bool:
+        """A failed owner without a listed update is replaced at once, because that restarts no merge."""
+        if self._draft.now >= self._frozen_until:
+            return False
+        return not self.plan.updates or any(update.signer not in self._table.announced for update in self.plan.updates)
 
     def _review_members(self) -> None:
         self._reviewed_candidate_count = len(self._table.candidates)
