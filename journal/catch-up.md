@@ -104,7 +104,7 @@ An earlier run of the old code on the idle machine had no miss in nine recoverie
 
 | Option that was not built | Why |
 |---|---|
-| Download without a manifest, as a gather does | It saves a round trip, but a resumed file needs the manifest, and a wrong chunk would be found only by the hash of the whole model |
+| Download without a manifest, as a gather does | It saves a round trip, but a resumed file needs the manifest, and a wrong chunk would be found only by the hash of the whole model. [Built later](#the-tail-of-a-recovery-on-a-shared-link) |
 | Leave every outdated download that has no chunk | A peer whose round trip exceeds a round would never receive one |
 | Leave every pruned model at once | With `keep_last = 1`, a slow link would never finish a model. The holders keep a model while they serve it |
 | Drop the rule that only the first download may be an intermediate difference | A difference that takes nearly a round would be chased for many rounds. The rule is now one condition, in place of two that cleared a list |
@@ -128,6 +128,73 @@ My first guess was duplicated chunks on the downlink. The interface's counters s
 | A backfill that yields to other studies on the same link | A peer cannot tell them from any other traffic, and it already shrinks its window when replies queue. The backfills of the studies that were current first took half of the downlink while the others caught up. |
 
 The same count showed two costs that do not depend on the model's size. At 40 members, heartbeats take 35 to 40 KB/s in each direction, and a secure round's released seeds up to 500 KB per member.
+
+## The tail of a recovery on a shared link
+
+After five fixes, the history check on 40 machines still missed promise 5 once. Each check took ten minutes and gave about 15 recoveries of the slow site after a partition, so every fix had been a guess. This time the reproduction came first.
+
+### The reproduction
+
+`benchmarks/recovery.py` runs five studies of 20 real peers, with 200 KB and rounds of 3 s. Four hosts have one peer of each study behind one link, so an outage gives 20 recoveries in half a minute. Three other members of each study are killed or paused during each recovery. It counts rounds as the history checker does. The link (`harness/wide_area_link.py`) is two TUN devices with a tbf each, and a process that delays and drops packets, so TCP's backoff is real.
+
+I expected a deep queue on the 40 machines. A UDP stream at twice the rate showed 0.14 s and drops, with BBR and packets of up to 60,000 bytes. The runs below copy that, with a round trip of 90 ms and 0.2% loss. The old code shows the tail only once the studies' own traffic nearly fills the link:
+
+| Old code (the parent of 77fb2af, or slightly older) | Recoveries | Seconds: median, 90%, worst | Most rounds |
+|---|---|---|---|
+| 8 Mbit/s, packets of 1,500 bytes | 40 | 3.8, 5.1, 6.2 | 2 |
+| 6 Mbit/s, a queue of 0.3 s | 60 | 3.8, 5.9, 6.0 | 2 |
+| 10 Mbit/s with 10% random loss, two studies of 40 | 48 | 3.4, 5.4, 7.1 | 2 |
+| 5 Mbit/s | 120 | 4.4, 6.9, 13.8 | **4** |
+| 4 Mbit/s | 60 | 6.4, 11.4, 16.6 | 3 |
+
+### Causes
+
+A temporary log of every request, link and download state showed no single cause. A recovery was a chain of steps that each waited for the slowest connection, on a link that the recovery itself overfilled.
+
+| Seen in the traces | Change |
+|---|---|
+| Without a measured rate, a request had one chunk: 196 requests of 1 KB per model and per stage of a round | No request is smaller than 16 KiB |
+| The manifest took 0.3 to 2 s before each download, with up to six duplicates | Only a download that finds a partial file fetches it. A wrong chunk fails the model's hash, and the retry then has such a file |
+| The last request was hedged after 3 s, because late replies kept the transfer from counting as stalled. The duplicate went to the holder that had been asked least, which favors paused ones | The last quarter of a committed model, up to 256 KiB, is hedged after two round trips. Every duplicate goes to the holder that replied last |
+| A commit discarded 191 of 196 chunks, although the next `int2` difference was an eighth of a model | A quantized model of which a third has arrived is finished, and becomes the next base |
+| The backfills took up to half of the link while other studies caught up. Their windows grew unless two thirds of the replies were late, and a short queue delays only the retransmitted ones | Each late reply halves the window, down to one request. After an outage the backfill waits one failure timeout |
+| 36 handshakes for 19 neighbors: both ends repeated their SYN, and the second connection closed the first with its calls | The higher key defers its handshake after an unanswered SYN, and cancels it when the other's arrives |
+| The first burst of requests was lost behind the reconnections, and nearly all of it was requested twice | A catch-up over several rounds starts with 48 KiB in flight, and doubles that per round trip |
+| After a wipe, one reply with 170 KB of entries took up to 8 s, and its hedge asked for the same bytes | Batches start at 64 KiB and double. A hedge asks for 16 KiB. A reply counts as arriving only while bytes arrive |
+
+Connections in backoff from the partition were a wrong guess: they were already replaced, and the entries arrived after 0.7 to 1 s in the median.
+
+### Results
+
+Each row has the changes of those above it. The first five changes were measured only together. These are single runs on one machine with 32 cores and load averages of 25 to 160 from other work, so differences of a few tenths of a second mean nothing.
+
+| Partition, 5 Mbit/s | Recoveries | Seconds: median, 90%, worst | With 2; 3; 4 rounds | Handshakes; chunks of failed requests |
+|---|---|---|---|---|
+| Old code | 120 | 4.4, 6.9, 13.8 | 11; 0; 1 | 36; 47 |
+| The first five changes (cb5b5f5) | 120 | 3.9, 5.9, 8.9 | 18; 1; 0 | 35; 76 |
+| One handshake (e3c059e) | 60 | 3.2, 6.1, 7.4 | 2; 1; 0 | 18; 20 |
+| Slow start (1f2b434) | 60, and 120 | 3.3, 4.9, 6.1, and 2.8, 4.3, 6.4 | 0; 0; 0, and 4; 0; 0 | 18; 15 |
+| Batches of entries (ddc4e8e), another seed, at load averages of up to 275 | 160 | 4.7, 7.7, 11.6 | 12; 0; 0 | 18; 45 |
+
+| Other cases | Recoveries | Seconds: median, 90%, worst | With 2; 3; 4 rounds |
+|---|---|---|---|
+| Wipe, 1f2b434 | 80 | 4.9, 8.2, 12.2 | 27; 2; 0 |
+| Wipe, with the rule for arriving replies (77943bc) | 80 | 5.5, 8.8, 11.9 | 24; 5; 1 |
+| Wipe, with the batches of entries (ddc4e8e) | 80 | 4.5, 6.8, 9.2 | 25; 0; 0 |
+| Packets of 1,500 bytes: old code; 77943bc | 100 each | 5.7, 9.4, 12.4 (at a higher load); 3.4, 5.3, 6.9 | 6; 0; 0, and 4; 0; 0 |
+| Four studies of 40 peers on 8 Mbit/s, on an otherwise idle machine: 77fb2af; 77943bc | 96 each | 3.9, 6.1, 6.7; 2.7, 4.3, 6.2 | 2; 0; 0, and 3; 0; 0 |
+| 4 Mbit/s, 77943bc | 60 | 4.6, 8.8, 13.2 | 11; 4; 0 |
+
+The rule for arriving replies gained nothing measurable by itself; the simulator shows the case that it fixes. At 4 Mbit/s the rounds and heartbeats of the five studies fill the link without any fault, so no margin is left there. Rounds are a coarser measure than seconds: a slow site also lengthens the rounds that it is counted in.
+
+| Tried or considered | Result |
+|---|---|
+| A fixed window of 48 KiB for every catch-up | It nearly halved the cancelled duplicates, but did not lower the times. Slow start keeps the first effect, and a single difference does not pay for it |
+| Hedging by the transfer's own mean latency | The tail raises that mean, so the hedge still came after 3 s |
+| Hedging the tail, without the later changes, at 4 Mbit/s | The worst time fell from 12.8 to 11.5 s, but the median rose from 5.2 to 6.3 s, with 10% more bytes. On a full link a duplicate costs what it gains, hence the two limits, and none for an uncommitted merge |
+| Fetching the next difference while its base is arriving | Not built. It would save one step of about 1 s where a peer stays one round behind, which is the usual cause of two rounds |
+
+`CatchUp` also kept its own table of the last two models. It now reads `History.previous_state`.
 
 ## The gather's owner
 

@@ -316,7 +316,7 @@ These scripts first ran on earlier commits. All passed on e9b1d34, and the first
 
 ## The release check of 0.3.0
 
-A model that had written none of the product listed the promises again, extended the checker, and ran it three times on 40 machines and twice with 1,000 peers. It then also wrote the three fixes for promise 5, so those had no independent reader. No run found a fork, a lost entry, model or evaluation, or a wrong merge. **On the last commit, one of 1,491 recoveries still missed promise 5, and that is not fixed.**
+A model that had written none of the product listed the promises again, extended the checker, and ran it three times on 40 machines and twice with 1,000 peers. It then also wrote the three fixes for promise 5, so those had no independent reader. No run found a fork, a lost entry, model or evaluation, or a wrong merge. **On the last commit, one of 1,491 recoveries still missed promise 5.** [catch-up.md](catch-up.md#the-tail-of-a-recovery-on-a-shared-link) has its reproduction and the later fixes.
 
 ### What the checker lacked
 
