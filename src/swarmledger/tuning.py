@@ -158,7 +158,7 @@ MIN_WINDOW_BYTES = 1 * MIB
 INITIAL_CATCH_UP_WINDOW_BYTES = 48 * KIB
 # Requests that a source holds fill a priority's window but not the link, so each lower priority keeps this part.
 MIN_LANE_WINDOW_FRACTION = 1 / 4
-# The smallest batch of old entries. It takes a sixth of a second at 3 Mbit/s.
+# The first batch of entries, and the smallest one of old entries. It takes a sixth of a second at 3 Mbit/s.
 MIN_ENTRY_BATCH_BYTES = 64 * KIB
 # The backfill's window shrinks if a reply queues for longer, because a round's chunks would wait as long behind it.
 MAX_BACKFILL_QUEUE_SECONDS = 0.25
