@@ -64,6 +64,17 @@ The machines use BBR. After all other transfers had ended, single connections fr
 
 Spreading each owner's copies over all other owners would balance the connections. It was not built: nearly any three failed members would then hold the only copies of some chunk.
 
+## Workload C
+
+`close_round --link-mbit 100 --secure-aggregation --rounds 5` on one virtual machine with 32 cores, in three alternating runs. Its host withheld 2 to 7 cores on average. Each figure is the median of a run's later rounds.
+
+| Code | Last adoption | CPU seconds per peer |
+|---|---|---|
+| f5efc94 | 2.95, 3.49, 3.45 | 1.32, 1.45, 1.39 |
+| 390a281 | 2.83, 2.88, 2.38 | 1.22, 1.31, 1.24 |
+
+**The target of 1.8 s is missed.** The links need 1.34 s, and the 40 peers' CPU time needs 1.55 s of the 32 cores. In a profile on another machine most of the time with the GIL was in sending, scheduling and serving small requests, and about a tenth in masks and shares.
+
 ## Workload E
 
 E ran on one machine with an eighth of the model and of the rates, and no delay: `--parameters 25000000 --link-mbit 22x125,14x12.5,4x3.75 --stragglers 0.1 --seed 3 --interval 240 --rounds 2`. The wait of 8.7 s after the decision, which 83f8485 had on 40 machines, did not appear: the commit followed after 2.4 s. Its cause was not found.
