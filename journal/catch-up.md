@@ -175,6 +175,7 @@ Each row has the changes of those above it. The first five changes were measured
 | One handshake (e3c059e) | 60 | 3.2, 6.1, 7.4 | 2; 1; 0 | 18; 20 |
 | Slow start (1f2b434) | 60, and 120 | 3.3, 4.9, 6.1, and 2.8, 4.3, 6.4 | 0; 0; 0, and 4; 0; 0 | 18; 15 |
 | Batches of entries (ddc4e8e), another seed, at load averages of up to 275 | 160 | 4.7, 7.7, 11.6 | 12; 0; 0 | 18; 45 |
+| The same (4d31485), with the seed of the first row, at a load average of about 35 | 120 | 3.0, 4.1, 6.4 | 0; 0; 0 | Not counted |
 
 | Other cases | Recoveries | Seconds: median, 90%, worst | With 2; 3; 4 rounds |
 |---|---|---|---|
