@@ -3,9 +3,12 @@
 An update is timely if its peer accepted it while the last status still left training time, and the site was
 undisturbed from the start of the previous round to the commit. Outliers are not expected to be merged, and neither is
 any update of a round that reverts, or in which outliers or idle trainers leave fewer than `min_updates` timely updates.
+With secure aggregation, that minimum also applies to each group.
 """
 
+import math
 from collections import Counter, defaultdict
+from typing import Any
 
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
@@ -16,6 +19,7 @@ from checker.workload import FIRST_OUTLIER_SEED
 MIN_INCLUSION = 0.9
 # Fewer timely updates than this, of a site or of the rounds without a fault, are not judged.
 MIN_UPDATE_COUNT = 7
+DEFAULT_MAX_GROUP_SIZE = 64
 
 
 def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
@@ -26,6 +30,31 @@ def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
             if submission["seed"] < FIRST_OUTLIER_SEED:
                 updates_by_round[submission["round"]].append(submission)
     return updates_by_round
+
+
+def count_groups(member_count: int, max_group_size: int) -> int:
+    """Return 1, or the smallest power of two that gives groups of at most half of `max_group_size`."""
+    if member_count <= max_group_size:
+        return 1
+    return 1 << math.ceil(math.log2(member_count / max(2, max_group_size // 2)))
+
+
+def drop_unmergeable_groups(timeline: Timeline, entry: dict[str, Any], submissions: list[Event]) -> list[Event]:
+    """Omit each group that was left out because it had too few timely contributors for a masked sum."""
+    names, sites = entry["members"], timeline.members[entry["round"]]
+    max_group_size = timeline.studies[entry["round"]].get("max_group_size", DEFAULT_MAX_GROUP_SIZE)
+    group_count = count_groups(len(names), max_group_size)
+    if not entry.get("secure_aggregation") or group_count == 1:
+        return submissions
+    groups = {sites[name]: index % group_count for index, name in enumerate(names)}
+    minimum = min(get_min_updates(timeline, entry), len(names) // group_count // 2 + 2)
+    counts = Counter(groups.get(item["site"]) for item in submissions if get_content(item) == "trained")
+    unmergeable_sites = {
+        sites[exclusion["member"]]
+        for exclusion in entry["excluded"]
+        if exclusion["reason"] == "too_few_updates" and counts[groups[sites[exclusion["member"]]]] < minimum
+    }
+    return [submission for submission in submissions if submission["site"] not in unmergeable_sites]
 
 
 def check_inclusion(timeline: Timeline, report: Report) -> None:
@@ -48,7 +77,7 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
         }
         merged_sites |= merged
         undisturbed = timeline.get_member_sites(round_number) - disturbed
-        for submission in submissions:
+        for submission in drop_unmergeable_groups(timeline, entry, submissions):
             if (site := submission["site"]) in undisturbed:
                 timely_counts[site] += 1
                 report.coverage["timely updates"] += 1

@@ -3,11 +3,13 @@
 import time
 from dataclasses import asdict, replace
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import pytest
 
 from checker.__main__ import select_scenarios
 from checker.analysis import analyze_events
+from checker.analysis.inclusion import drop_unmergeable_groups
 from checker.faults import LINK_SCENARIOS
 from checker.history import Clock, Recorder, find_histories, read_events
 from checker.machine import digest_entry, digest_json
@@ -518,6 +520,25 @@ def test_dropped_timely_updates_fail():
     for answer in history.find("answer"):
         answer["seconds_left"] = -1
     assert history.get_failed_checks() == {"vacuous"}
+
+
+@pytest.mark.parametrize(
+    ("is_secure", "reason", "timely_indices", "expected_indices"),
+    [
+        (True, "too_few_updates", [0, 4, 1], [1]),
+        (True, "too_few_updates", [0, 4, 8, 1], [0, 4, 8, 1]),
+        (True, "offline", [0, 4, 1], [0, 4, 1]),
+        (False, "too_few_updates", [0, 4, 1], [0, 4, 1]),
+    ],
+)
+def test_only_a_masked_group_with_too_few_contributors_is_exempt(is_secure, reason, timely_indices, expected_indices):
+    """20 members form four groups, and the entry excludes the first group."""
+    names = [f"site-{index:04d}" for index in range(20)]
+    timeline = SimpleNamespace(members={1: {name: name for name in names}}, studies={1: {"max_group_size": 19}})
+    excluded = [{"member": name, "reason": reason} for name in names[::4]]
+    entry = {"round": 1, "members": names, "secure_aggregation": is_secure, "excluded": excluded}
+    submissions = drop_unmergeable_groups(timeline, entry, [{"site": names[index]} for index in timely_indices])
+    assert [names.index(submission["site"]) for submission in submissions] == expected_indices
 
 
 def test_starved_site_fails_while_another_is_disturbed():
