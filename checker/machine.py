@@ -136,7 +136,22 @@ class Machine:
                 return False
         return True
 
+    def list_seed_addresses(self) -> list[str]:
+        settings = self.settings
+        indices = [site.index for site in self.get_members() if not settings.is_outbound_only(site.index)]
+        return [f"{settings.get_host(index)}:{settings.get_advertised_port(index)}" for index in indices[:8]]
+
+    def update_seeds(self, site: Site) -> None:
+        """Do what the manual asks of an outbound-only site that lost its disk after all dialable founders left."""
+        settings = self.settings
+        founder_indices = [member.index for member in self.get_members() if member.index < settings.peer_count]
+        if len(settings.hosts) == 1 and all(map(settings.is_outbound_only, [site.index, *founder_indices])):
+            path, line = site.path / "peer.toml", f"seeds = {json.dumps(self.list_seed_addresses())}"
+            path.write_text(re.sub(r"^seeds = .*", line, path.read_text(encoding="utf-8"), flags=re.M), "utf-8")
+
     def start_peer(self, site: Site, *options: str) -> None:
+        if site.has_lost_disk:
+            self.update_seeds(site)
         self.prepare_start(site)
         site.start(*options, wait=False, command=self.peer_command, preexec_fn=set_parent_death_signal)
 

@@ -61,11 +61,7 @@ async def retire_site(machine: Machine, site: Site) -> None:
 async def add_spare(machine: Machine, name: str | None, start_client: Callable[[Site], None]) -> Site:
     index, settings = len(machine.sites), machine.settings
     site = await asyncio.to_thread(create_site, machine.study, settings, index, name)
-    seeds = [
-        f"--seed={settings.get_host(member.index)}:{settings.get_advertised_port(member.index)}"
-        for member in machine.get_members()
-        if not settings.is_outbound_only(member.index)
-    ][:8]
+    seeds = [f"--seed={address}" for address in machine.list_seed_addresses()]
     await machine.runner.run("join", site.path, machine.study.genesis_path, *seeds)
     machine.record("site", **site.describe())
     machine.sites.append(site)

@@ -44,8 +44,9 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
         yield Alert(
             "no_quorum",
             f"no quorum: {view.name} does not reach {members.majority} voters of the {len(members)} members"
-            f"{absent_text}, so rounds stall; start their peers or repair the network, or if a majority is gone for "
-            f"good, {_SUCCESSOR_REMEDY}",
+            f"{absent_text}, so rounds stall; start their peers or repair the network; if this site's ledger is "
+            "outdated, add a current member's address to `seeds` in peer.toml; or if a majority is gone for good, "
+            f"{_SUCCESSOR_REMEDY}",
         )
     # A new leader reports a low margin until all have reported, so a low margin counts only with an absent member.
     elif view.has_quorum and absent_names and is_margin_low:
