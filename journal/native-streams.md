@@ -84,4 +84,6 @@ On workloads C and D the thread changes nothing that could be measured. With 40 
 | Python | 1.07 to 1.11 | 0.65 to 0.82 | 0.49 to 0.56 | 0.51 to 0.56 |
 | Native | 1.14 to 1.27 | 0.61 to 0.79 | 0.46 to 0.55 | 0.50 to 0.51 |
 
-With `int8` on C, `perf` gives the loop 0.47 s, the native thread 0.07 s and the workers 0.13 s. Three quarters of the loop's time are the interpreter. A peer sends and serves about 600 requests of 35 KB per round, which take more than half of that, and its steps a quarter. No function has more than 3%. Those small requests are what lets the gather overlap the upload, and they are why C costs more CPU time than on c56d586.
+With `int8` on C, `perf` gives the loop 0.47 s, the native thread 0.07 s and the workers 0.13 s. Three quarters of the loop's time are the interpreter. A peer sends and serves about 600 requests of 35 KB per round, which take more than half of that, and its steps a quarter. No function has more than 3%.
+
+**Wrong guess: fewer requests would save much of that.** Requests of twice the size, in one run each on a loaded machine, took 0.57 to 0.77 instead of 0.58 to 0.84 CPU s with `int8`, and 0.87 to 0.96 instead of 0.93 to 1.00 with `lossless`. Small requests let the gather overlap the upload, so they stay. In those runs the Python path took 0.58 to 0.77 and 0.99 to 1.01 s. With `int8`, every variant needed about a third more in the third and fourth rounds than in the first two; the cause was not found.
