@@ -258,9 +258,11 @@ def test_download_of_a_pruned_model_is_abandoned_without_a_failure_timeout(reque
     async def run_scenario(study):
         site = await stop_for_rounds(study, 2)
         pruned_hash = study.checker.state.model_hash
+        withheld_requests = []
 
         async def withhold_pruned_model(destination, request):
             if isinstance(request, request_type) and request.model_hash == pruned_hash:
+                withheld_requests.append(request)
                 await asyncio.Event().wait()
 
         intercept_requests(study, site, withhold_pruned_model)
@@ -270,7 +272,7 @@ def test_download_of_a_pruned_model_is_abandoned_without_a_failure_timeout(reque
         study.start_site(site)
         await wait_until(study, lambda: site.peer and site.peer.data.catch_up.download, "the download", 1)
         await wait_for_more_rounds(study, 1)
-        assert pruned_hash not in study.checker.history.retained
+        assert withheld_requests and pruned_hash not in study.checker.history.retained
         await wait_until(study, lambda: has_newest_model(study, site), "the model", timeout_seconds=1)
 
     assert_scenario_passes(run_scenario, 3, round_interval_seconds=20.0, retention={"keep_last": 1})
