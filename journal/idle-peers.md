@@ -27,6 +27,27 @@ After any change a peer keeps ticking until the retry delay has passed, so a job
 
 Both targets are missed. At 40 members, 40% of the event loop's time receives messages, 20% sends them, and 25% is the rest of the tick. Only fewer messages would reach the targets.
 
+## Less work per heartbeat and per tick
+
+At 60 members, `perf` gave 62% of an idle peer's time to the interpreter, 22% to the kernel and 7% to TLS. A peer runs once per heartbeat interval, so its caches are always cold: a tick took 2.7 ms without its sends.
+
+Each pair below ran at the same time, `idle_peers --peers 45 --parameters 100000` twice, on 32 shared cores at a load of 40 to 55. One run each.
+
+| Change | ms per second, without and with it |
+|---|---|
+| A repeated heartbeat skips the checks that its report has passed; the state caches its derived values; records are built in C; a peer with over 16 links pings each less often; the checks of the disk take fewer thread switches (621a26d). Measured only together, and with the [native connections](native-streams.md). | 7.7, 6.1 |
+| Two of three ticks of an idle follower only send the heartbeat and postpone the deadlines (1a341aa) | 5.9, 5.4 |
+
+`benchmarks.detection_times --runs 9` printed the same times with and without the second change. On a virtual machine whose host withheld half of the processor time, 60 members took 12 ms between the two changes, so this figure depends on the host more than on either.
+
+The kernel and TLS now take over 40%, which at 1,000 members is most of the target of 2 ms. Only fewer messages would reach it, and each way to send fewer finds some failure later:
+
+| Not built | Why |
+|---|---|
+| Half the rate outside a few observers | A majority of the group must confirm a silence. |
+| Half the rate to the column | A peer has one link into each other group, so nobody else tells it that this relay is silent. |
+| Skipping the collection every 30 s if few objects were allocated | It takes 2 to 7 ms, and frees of other objects can hide a new cycle from the counter. |
+
 ## Detection times
 
 `python -m benchmarks.detection_times --runs 21`: mean and worst virtual seconds with 9 members, whose heartbeat interval is 1 s.
@@ -55,7 +76,7 @@ In schedules with an odd seed, the simulator forces ticks on sleeping peers and 
 | ce9a27c, `lossless` | 42 | 33, 51 | 0.91, 1.00 | 72, 75 |
 | 549ac1c, `int2`, no debug logs | | 34, unfinished | | |
 
-The targets of 25 s, 0.5 CPU seconds and 65 MB are missed. The cores are saturated until the seal after 9 s. During the gather the kernel took up to half of the time and read about 600 MB/s back, because the peers and two models each exceed the memory. In the round of 51 s the last sum came 33 s after the seal, and the median peer sent 1.69 model sizes instead of 1.33. That run followed an `int2` run that was killed at its timeout without a result. The next `int2` run had not finished its second round 185 s after its start, so its models were not checked. Both rounds are analyzed in [slow-second-round.md](slow-second-round.md).
+The targets of 25 s, 0.5 CPU seconds and 65 MB are missed. The cores are saturated until the seal after 9 s. During the gather the kernel took up to half of the time and read about 600 MB/s back, because the peers and two models each exceed the memory. In the round of 51 s the last sum came 33 s after the seal, and the median peer sent 1.69 model sizes instead of 1.33. That run followed an `int2` run that was killed at its timeout without a result. The next `int2` run had not finished its second round 185 s after its start, so its models were not checked. Both rounds are analyzed in [slow-second-round.md](slow-second-round.md), and [crowded-machine.md](crowded-machine.md) has the later work.
 
 | Tried | Result |
 |---|---|
