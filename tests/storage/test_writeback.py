@@ -58,7 +58,7 @@ def test_full_file_is_skipped_only_above_the_limit_on_a_slow_disk(
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "would_delay_vote", "delay_seconds"), [(1, False, 0.5), (400, False, 4.0), (1000, True, 10.0)]
+    ("peer_count", "would_delay_vote", "delay_seconds"), [(1, False, 0.5), (400, False, 4.8), (1000, True, 12.0)]
 )
 def test_local_peers_share_the_limit(tmp_path, peer_count, would_delay_vote, delay_seconds):
     pages = disk.LocalDisk(tmp_path, local_peer_count=peer_count).get_dirty_pages()
@@ -67,7 +67,7 @@ def test_local_peers_share_the_limit(tmp_path, peer_count, would_delay_vote, del
         get_dirty_pages=lambda: pages._replace(limit_bytes=9000 * MEGABYTE),
     )
     assert DirtyPageLimit(files, TaskContext(None, None, None, None)).would_delay_vote(False) == would_delay_vote
-    assert get_writeback_delay(files) == delay_seconds
+    assert get_writeback_delay(files) == pytest.approx(delay_seconds)
 
 
 def test_writeback_error_is_raised(tmp_path, monkeypatch):

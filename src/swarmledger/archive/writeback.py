@@ -23,7 +23,7 @@ _PROBE_COUNT = 3
 # Peers that share a disk store their last votes and entries in this time after the first commit.
 _COMMIT_SPREAD_SECONDS = 0.5
 # Hundreds of peers also share the cores, and then need this time each to commit and to serve the model.
-_COMMIT_SECONDS_PER_PEER = 0.01
+_COMMIT_SECONDS_PER_PEER = 0.012
 # A larger model's writeback takes longer than that, and the next vote may be waiting for it.
 _MAX_DELAYED_BYTES = 16 * WRITEBACK_WINDOW_BYTES
 
@@ -49,6 +49,12 @@ def get_writeback_delay(files: ModelFiles) -> float:
     return max(_COMMIT_SPREAD_SECONDS, _COMMIT_SECONDS_PER_PEER * files.get_dirty_pages().peer_count)
 
 
+def is_page_cache_crowded(files: ModelFiles) -> bool:
+    """Return whether the models of the local peers together exceed the kernel's limit for dirty pages."""
+    pages = files.get_dirty_pages()
+    return pages.peer_count > 1 and pages.peer_count * files.layout.file_size > pages.limit_bytes
+
+
 class DirtyPageLimit:
     """Decides whether a gather can leave the full file in the page cache until the commit.
 
@@ -72,12 +78,12 @@ class DirtyPageLimit:
         The present dirty pages do not count while they are the base model's, which are being written. Peers that
         exceed the limit together need no measurement, because each gets only its share of the disk's rate.
         """
-        file_size = self._files.layout.file_size
-        pages = self._files.get_dirty_pages()
-        if pages.peer_count > 1 and pages.peer_count * file_size > pages.limit_bytes:
+        if is_page_cache_crowded(self._files):
             return True
         if not self.is_measured:
             return False
+        file_size = self._files.layout.file_size
+        pages = self._files.get_dirty_pages()
         dirty_bytes = _GATHER_MODEL_COUNT * file_size + (0 if is_base_pending else pages.byte_count)
         delay_seconds = (dirty_bytes - pages.limit_bytes) * min(self._disk_seconds_per_byte)
         return delay_seconds > file_size * _DECODING_SECONDS_PER_BYTE

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
+from swarmledger.archive.writeback import is_page_cache_crowded
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.disk import Disk, File
 from swarmledger.storage.ranges import load_page_cache
@@ -85,7 +86,9 @@ class Workspace:
         if difference_capacity_bytes:
             # It comes first, because the oldest difference file's pages were freed just now.
             files.append(((await self._store.open_difference(name, difference_capacity_bytes, b"")).file, ()))
-        files.append((content.file, self._store.list_superseded_files()))
+        # On a crowded machine such a gather writes no full file, and the faults would delay the others' adoptions.
+        if not (difference_capacity_bytes and is_page_cache_crowded(self._store.files)):
+            files.append((content.file, self._store.list_superseded_files()))
 
         def load_files() -> None:
             """Drop the references in the worker too, because closing a pruned file frees its blocks."""
