@@ -53,8 +53,12 @@ was offline, failed the call or did not answer, or the pull's reply was cut at 1
 | Ask the group for the site's highest sequence number, once per process | Chosen. A disk that is known to have lost state does not count itself, so with three members it needs both others. |
 
 A restore that the peer cannot detect and that `--restored` does not declare still counts itself. It loses a correction
-only if its clock was also set back, and all other holders of the old value are unreachable. Approval records keep the
-single pull, because a member may approve in a minority.
+only if its clock was also set back, and all other holders of the old value are unreachable.
+
+Approval records had the same fault: the lost disk's record silently undid an acknowledged approval or withdrawal. They
+cannot read a majority first, because a member may approve in a minority. Instead a process remembers its own changes,
+and signs them again on top of any record of this site that supersedes its own. A restart before that record arrives
+still loses them, which `swarmledger proposals` shows.
 
 A majority's disks were not enough. One of the first 452 simulated schedules with evaluators acknowledged a request just
 after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the

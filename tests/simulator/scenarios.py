@@ -91,3 +91,14 @@ async def wait_for_next_leader(study):
 def withhold_merged_chunks(site):
     """Make `site` upload its update but serve no merged chunk, so that no merge ends before a fault of `site`."""
     site.peer.data._serve_model_chunks = lambda source, request: asyncio.sleep(3600)
+
+
+async def restore_with_earlier_clock(study, site, backup):
+    site.stop_process(loses_power=True)
+    assert study.record_damage(site)
+    study.checker.record_lost_votes(site)
+    site.disk = backup
+    site.hardware.clock_offset_seconds -= 7200
+    study.start_site(site)
+    while site.peer is None:
+        await asyncio.sleep(0.001)

@@ -14,7 +14,12 @@ from swarmledger.protocol import proposals
 from swarmledger.protocol.messages import ProposalRequest
 from swarmledger.replica import entry_builder
 from swarmledger.transport.rpc import RpcError
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    restore_with_earlier_clock,
+    wait_for_more_rounds,
+    wait_until,
+)
 from tests.simulator.test_catch_up import intercept_requests
 
 
@@ -46,17 +51,6 @@ async def report_score(site, value):
     while True:
         with contextlib.suppress(RequestError):
             return await submit_evaluation(site.peer, 1, 40, {"auc": value})
-        await asyncio.sleep(0.001)
-
-
-async def restore_with_earlier_clock(study, site, backup):
-    site.stop_process(loses_power=True)
-    assert study.record_damage(site)
-    study.checker.record_lost_votes(site)
-    site.disk = backup
-    site.hardware.clock_offset_seconds -= 7200
-    study.start_site(site)
-    while site.peer is None:
         await asyncio.sleep(0.001)
 
 

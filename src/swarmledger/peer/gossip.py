@@ -61,13 +61,16 @@ class Gossip:
         )
         self._store_lock, self._signing_lock = asyncio.Lock(), asyncio.Lock()
         self._unstored: dict[object, ProposalRecords] = {}
-        self._sync_job, self._address_job = Job(context.tasks), Job(context.tasks)
+        self._sync_job, self._signing_job = Job(context.tasks), Job(context.tasks)
         self._pulled_at: dict[int, float] = {}
         self._has_synchronized = self._is_push_due = False
         self._next_push_at = 0.0
         self._synchronized_inputs: object = None
         """The reports and the digest with which no source had other records."""
         self._earlier_evaluations: SequenceReport | None = None
+        self._signed_approvals: SignedApprovals | None = None
+        self._approval_changes: dict[bytes, Proposal | None] = {}
+        """By proposal ID, what this process has approved, or None if it has withdrawn the approval."""
 
     def get_deadline(self) -> float:
         if self._synchronized_inputs != self._get_sync_inputs() or not self.handover.is_complete:
@@ -75,7 +78,7 @@ class Gossip:
         return self._next_push_at if self._is_push_due else math.inf
 
     def start_jobs(self, is_recovered: bool) -> None:
-        """Pull newer records, push deferred approvals, and announce this site's address if it has changed."""
+        """Pull newer records, push deferred approvals, and replace this site's approval record if it is outdated."""
         key, now = self._signer.key, self._context.get_time()
         if self._synchronized_inputs != (inputs := self._get_sync_inputs()) and self._choose_sync_source(()) is None:
             self._synchronized_inputs = inputs
@@ -89,8 +92,8 @@ class Gossip:
         if self._is_push_due and now >= self._next_push_at:
             self._context.tasks.start_task(self._push_approval_record(has_new_proposal=False))
         has_moved = key in self._history.state.members and self.pending.get_address(key) != self._address
-        if has_moved and is_recovered and self._address_job.is_idle:
-            self._address_job.start(self.change_approvals())
+        if (has_moved or self._is_approval_record_superseded()) and is_recovered and self._signing_job.is_idle:
+            self._signing_job.start(self.change_approvals())
 
     async def change_approvals(self, approve: Collection[Proposal] = (), withdraw: Collection[bytes] = ()) -> None:
         """Sign and store a new approval record, then wait briefly until other members have stored it.
@@ -102,12 +105,20 @@ class Gossip:
                 # The new approval record must keep the approvals that a lost disk had signed.
                 await self.synchronize_records()
             previous, pending = self.pending.approval_records.get(self._signer.key), self.pending.proposals
-            approved_ids = {compute_proposal_id(self._history.state.study_id, proposal) for proposal in approve}
-            has_new_proposal = not approved_ids <= pending.keys()
-            proposal_ids = approved_ids | (pending.keys() & (previous.proposal_ids if previous else ()))
+            changes = dict(self._approval_changes) if self._is_approval_record_superseded() else {}
+            changes |= {compute_proposal_id(self._history.state.study_id, proposal): proposal for proposal in approve}
+            changes |= dict.fromkeys(withdraw)
+            approved = {proposal_id: proposal for proposal_id, proposal in changes.items() if proposal is not None}
+            has_new_proposal = not approved.keys() <= pending.keys()
+            kept_ids = (pending.keys() & (previous.proposal_ids if previous else ())) - changes.keys()
             sequence = self._choose_sequence([previous.sequence] if previous else [])
-            unsigned = SignedApprovals(b"", b"", sequence, self._address, tuple(sorted(proposal_ids - set(withdraw))))
-            await self.store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approve)))
+            unsigned = SignedApprovals(b"", b"", sequence, self._address, tuple(sorted(kept_ids | approved.keys())))
+            signed = self._signer.sign_record(unsigned)
+            await self.store_records(ProposalRecords((signed,), tuple(approved.values())))
+            self._signed_approvals = signed
+            self._approval_changes |= changes
+            for proposal_id in self._approval_changes.keys() & self._history.applied_proposal_rounds.keys():
+                del self._approval_changes[proposal_id]
         self._is_push_due = True
         self._context.on_change()
         if has_new_proposal or withdraw or self._context.get_time() >= self._next_push_at:
@@ -194,6 +205,11 @@ class Gossip:
         learners = pending.learners
         pending.add_records(new_records)
         self._on_change(pending.learners != learners)
+
+    def _is_approval_record_superseded(self) -> bool:
+        """A record that a lost disk had signed supersedes this process's if the clock was set back in between."""
+        signed, current = self._signed_approvals, self.pending.approval_records.get(self._signer.key)
+        return signed is not None and current is not None and current.signature != signed.signature
 
     def _get_sync_inputs(self) -> object:
         return self._detector.report_version, self.pending.digest, tuple(self._replica.environment.get_linked_keys())

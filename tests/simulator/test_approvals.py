@@ -1,0 +1,52 @@
+"""An acknowledged approval or withdrawal stays in effect."""
+
+import pytest
+
+from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.peer.approvals import propose_change, withdraw_approval
+from swarmledger.protocol.messages import ProposalSyncRequest
+from swarmledger.transport.rpc import RpcError
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    restore_with_earlier_clock,
+    wait_for_more_rounds,
+    wait_until,
+)
+from tests.simulator.test_catch_up import intercept_requests
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True], ids=["approval", "withdrawal"])
+def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site = study.sites[0]
+        is_healed = False
+
+        async def approve_change(change):
+            return (await study.loop.start_task(site.process, propose_change(site.peer, change)))["proposal_id"]
+
+        async def fail_pulls(_, request):
+            if isinstance(request, ProposalSyncRequest) and not is_healed:
+                raise RpcError("the link failed")
+
+        first_id = await approve_change(SetLifecycle("pause"))
+        backup = site.disk.copy_files()
+        await wait_for_more_rounds(study, 1)
+        # Only the other members keep the record of this approval, whose sequence number the restored site cannot reach.
+        second_id = await approve_change(SetSettings({"min_updates": 2}))
+        intercept_requests(study, site, fail_pulls)
+        await restore_with_earlier_clock(study, site, backup)
+        await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
+        if is_withdrawal:
+            await study.loop.start_task(site.process, withdraw_approval(site.peer, first_id))
+            expected_ids = {second_id}
+        else:
+            expected_ids = {first_id, second_id, await approve_change(SetSettings({"min_updates": 3}))}
+        is_healed = True
+        await wait_for_more_rounds(study, 6)
+        for member in study.sites:
+            record = member.peer.gossip.pending.approval_records[site.key]
+            assert {proposal_id.hex() for proposal_id in record.proposal_ids} == expected_ids
+            assert {proposal_id.hex() for proposal_id in member.peer.gossip.pending.proposals} == expected_ids
+
+    assert_scenario_passes(run_scenario, 3)
