@@ -58,7 +58,7 @@ only if its clock was also set back, and all other holders of the old value are 
 Approval records had the same fault: the lost disk's record silently undid an acknowledged approval or withdrawal. They
 cannot read a majority first, because a member may approve in a minority. Instead a process remembers its own changes,
 and signs them again on top of any record of this site that supersedes its own. A restart before that record arrives
-still loses them, which `swarmledger proposals` shows.
+still loses them, which `swarmledger proposal list` shows.
 
 A majority's disks were not enough. One of the first 452 simulated schedules with evaluators acknowledged a request just
 after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the

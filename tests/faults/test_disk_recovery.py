@@ -27,6 +27,8 @@ def restore_with_rsync(backup_path, data_path):
 
 
 def list_new_incarnations(cluster):
+    # A peer votes once a decision has recorded its disk, and the round that lists the decision commits later.
+    cluster.wait_for_more_rounds(1)
     return sorted(name for entry in check_invariants(cluster) for name in entry["new_incarnations"])
 
 

@@ -24,6 +24,7 @@ sys.exit(pytest.main(["-x", "-q", "-s", *paths]))
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(1200)
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 @pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
 def test_kernels_pass_under_sanitizers(flags, tmp_path):
