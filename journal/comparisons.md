@@ -55,7 +55,7 @@ hivemind 1.1.12 with `Uniform8BitQuantization`, parts of 128 KiB and NumPy 2.2.6
 
 Both encodings take less than half of hivemind's time, also against its faster medians of the earlier comparison.
 
-### Workload A
+### Workload A on f663d68
 
 Three alternating runs of two rounds on 40 machines, each version with its own client. Cells are ranges over the runs.
 
@@ -67,6 +67,106 @@ Three alternating runs of two rounds on 40 machines, each version with its own c
 | `int8` | f663d68 | 6.3 to 6.5 | 5.2 to 5.5 | 6.6 to 7.3 | 8.0 to 8.3 |
 
 The gain is in the adoption. The commit has not moved beyond the noise, and the first one of `lossless` is 0.5 to 0.9 s slower. Secure aggregation committed after 12.6 s in one run, against 9.8 s for 183de2f on other machines; it now sends 0.80 model sizes instead of 0.67.
+
+### cc88097 on separate machines
+
+128 virtual machines with 4 AMD EPYC cores, 1 Gbit/s and a round trip of 50 ms ran I. Then 40 of them ran A and F with `lossless` and `int2`, and another 40 with `int8` and secure aggregation. Every machine used the native modules. The peers of cc88097 wrote debug logs. Every run is listed, with one value per round. Inclusion was 100% and the checks passed, except where stated.
+
+#### A against c56d586
+
+The versions alternated three times, each with its own client.
+
+| Encoding | Version | Commit | Median adoption | Last adoption | Slowest submit call | CPU seconds | MB | M sent |
+|---|---|---|---|---|---|---|---|---|
+| `lossless` | cc88097 | 9.97; 9.59 | 10.2; 9.8 | 10.6; 11.1 | 2.9; 2.9 | 11.1; 10.3 | 456; 485 | 1.24; 1.25 |
+| `lossless` | cc88097 | 10.17; 9.44 | 10.4; 9.6 | 10.9; 9.9 | 2.8; 2.1 | 11.1; 10.3 | 451; 477 | 1.22; 1.26 |
+| `lossless` | cc88097 | 10.37; 9.35 | 10.6; 9.6 | 11.0; 10.0 | 3.3; 2.2 | 10.9; 10.4 | 460; 481 | 1.22; 1.23 |
+| `lossless` | c56d586 | 14.39; 10.76 | 17.8; 13.5 | 25.0; 15.1 | 13.2; 4.8 | 16.5; 12.9 | 452; 467 | 1.20; 1.26 |
+| `lossless` | c56d586 | 11.88; 10.75 | 15.5; 13.5 | 20.5; 15.4 | 11.1; 5.2 | 15.5; 13.1 | 442; 456 | 1.20; 1.28 |
+| `lossless` | c56d586 | 13.38; 10.69 | 16.7; 13.5 | 21.9; 17.2 | 12.1; 6.6 | 16.5; 13.1 | 440; 455 | 1.20; 1.26 |
+| `int8` | cc88097 | 5.57; 4.45 | 5.8; 4.6 | 6.9; 5.7 | 3.1; 2.2 | 7.8; 7.5 | 440; 458 | 0.50; 0.51 |
+| `int8` | cc88097 | 4.70; 4.18 | 4.9; 4.4 | 6.4; 5.3 | 3.3; 2.2 | 8.4; 7.4 | 446; 464 | 0.52; 0.52 |
+| `int8` | cc88097 | 4.75; 4.28 | 5.0; 4.5 | 6.2; 4.8 | 2.9; 1.9 | 8.0; 7.0 | 441; 460 | 0.50; 0.53 |
+| `int8` | c56d586 | 6.88; 5.43 | 10.3; 7.9 | 12.8; 10.9 | 4.9; 3.5 | 12.1; 9.6 | 440; 457 | 0.55; 0.53 |
+| `int8` | c56d586 | 6.63; 5.60 | 10.2; 8.2 | 13.0; 9.7 | 5.1; 3.7 | 11.9; 9.5 | 439; 456 | 0.51; 0.51 |
+| `int8` | c56d586 | 6.81; 5.46 | 10.3; 7.9 | 13.5; 10.1 | 5.5; 3.4 | 11.8; 9.6 | 444; 461 | 0.53; 0.51 |
+| `int2` | cc88097 | 3.08; 2.46 | 3.3; 2.7 | 4.3; 3.7 | 2.1; 1.8 | 6.2; 5.3 | 273; 281 | 0.13; 0.13 |
+| `int2` | cc88097 | 2.63; 2.58 | 2.8; 2.8 | 4.1; 3.7 | 2.0; 1.9 | 6.5; 5.5 | 269; 277 | 0.13; 0.13 |
+| `int2` | cc88097 | 2.83; 2.41 | 3.0; 2.6 | 4.7; 3.7 | 2.1; 1.7 | 6.9; 5.3 | 271; 276 | 0.13; 0.13 |
+| Secure | cc88097 | 12.98; 7.32 | 13.2; 7.6 | 14.5; 8.6 | 5.3; 4.1 | 15.3; 10.5 | 1081; 1079 | 1.06; 0.77 |
+| Secure | cc88097 | 10.34; 7.16 | 10.6; 7.4 | 11.3; 8.3 | 3.2; 4.5 | 14.0; 10.5 | 1080; 1080 | 1.02; 0.76 |
+| Secure | cc88097 | 11.31; 7.23 | 11.5; 7.5 | 12.0; 8.3 | 4.3; 3.5 | 13.5; 10.4 | 1080; 1080 | 1.02; 0.77 |
+| Secure | c56d586 | 14.96; 8.84 | 18.4; 11.1 | 21.7; 14.8 | 9.1; 5.2 | 19.5; 13.5 | 1032; 1052 | 0.81; 0.67 |
+| Secure | c56d586 | 13.59; 9.04 | 17.0; 11.4 | 19.9; 13.7 | 8.8; 4.7 | 17.2; 13.6 | 1036; 1059 | 0.67; 0.67 |
+| Secure | c56d586 | 15.99; 9.15 | 19.5; 11.5 | 21.1; 12.9 | 10.2; 5.2 | 21.3; 13.7 | 1042; 1062 | 0.98; 0.67 |
+
+- Every commit and adoption of cc88097 was faster than every one of c56d586 with the same encoding and round. The median steady commit fell by 12% with `lossless`, 22% with `int8` and 20% with secure aggregation, and the last adoption by 35, 48 and 39%.
+- **Worse than c56d586:** a secure round sends 0.77 M instead of 0.67, and a peer has about 20 MB more memory with `lossless` and secure aggregation.
+- CPU time fell by about 22%, and misses every target.
+- One `lossless` run with `--step-scale 0.1` was stopped in its second round, so its checks were not reported. Its first round committed after 14.3 s, and the last adoption came after 18.9 s.
+
+#### F
+
+The rounds are the first, a paused owner, a cut-off leader and a killed leader: `--rounds 4 --fault 2:pause:owner --fault 3:cut:leader --fault 4:kill:leader`. Each victim had caught up before the next round. Every fault preceded the commit, and the victim's update was excluded.
+
+| Encoding | Commit | Median adoption | Last adoption | Slowest submit call | CPU seconds | MB | M sent |
+|---|---|---|---|---|---|---|---|
+| `lossless` | 9.72; 13.02; 11.59; 11.67 | 9.9; 13.2; 11.8; 11.9 | 10.7; 15.8; 13.6; 14.1 | 3.1; 3.1; 2.6; 5.2 | 11.3; 13.0; 12.9; 12.3 | 458; 491; 509; 505 | 1.22; 1.52; 1.59; 1.51 |
+| `int8` | 4.35; 6.81; 7.02; 6.56 | 4.6; 7.0; 7.2; 6.8 | 5.3; 9.6; 7.5; 7.0 | 2.1; 2.2; 2.1; 2.1 | 7.2; 10.9; 8.8; 8.9 | 438; 458; 459; 469 | 0.50; 0.77; 0.77; 0.78 |
+| `int2` | 4.27; 4.80; 4.94; 4.54 | 4.5; 5.0; 5.1; 4.8 | 7.4; 8.0; 7.9; 6.9 | 3.6; 2.1; 1.9; 3.1 | 8.3; 6.5; 7.2; 7.0 | 275; 281; 284; 284 | 0.13; 0.16; 0.20; 0.19 |
+| Secure | 11.44; 9.00; 9.25; 9.11 | 11.7; 9.2; 9.5; 9.3 | 12.7; 9.7; 10.4; 10.4 | 5.0; 3.9; 3.8; 3.3 | 14.3; 11.3; 10.6; 10.7 | 1074; 1076; 897; 895 | 1.02; 0.80; 0.81; 0.80 |
+
+With `lossless` and the paused owner, the leader sealed the new list about 2.3 s after the fault, and the last sum came 3.7 s later. With the cut-off leader it came 1.9 s later. The first round of `int2` took 4.3 s, against 2.6 to 3.1 in A, because one submit call took 3.6 s.
+
+#### I
+
+| Encoding | Commit | Median adoption | Last adoption | Slowest submit call | CPU seconds | MB | M sent |
+|---|---|---|---|---|---|---|---|
+| `lossless` | 11.93; 10.65 | 12.2; 10.9 | 14.6; 11.9 | 4.6; 3.7 | 12.8; 10.6 | 458; 483 | 1.28; 1.29 |
+| `int8` | 8.74; 6.66 | 9.0; 6.9 | 10.1; 9.3 | 4.4; 2.4 | 8.5; 8.0 | 448; 463 | 0.56; 0.58 |
+| `int2` | 4.74; 3.93 | 5.0; 4.2 | 5.9; 5.6 | 3.4; 2.2 | 6.5; 5.7 | 353; 358 | 0.18; 0.19 |
+| Secure | 13.93; 12.29 | 14.2; 12.6 | 15.7; 14.4 | 5.4; 6.0 | 15.8; 12.8 | 1087; 1108 | 1.07; 1.05 |
+
+**`int8` was slower than on d9f16fc,** which took 6.6 s and then 5.6 on other machines ([groups.md](groups.md)). Its second round's median sum was ready 0.2 s after the seal, and the last after 2.9 s. The cause was not found. The other encodings were faster than on d9f16fc, except for the first rounds of `lossless` and `int2`.
+
+#### 1,000 peers with churn
+
+One run on 20 machines with 8 cores; [docs/performance.md](../docs/performance.md#on-20-machines) has its rounds. **The median commit of 8.3 s is worse than c56d586's 7.2,** which was measured on other machines with another fault schedule. The worst round is 14.1 s against 20.4, and the busiest peer sent 7.7 M against 13. Without churn, 32b10f5 took 2.7 s for a quiet round, 6.1 for the first, 5.1 for ten kills, 9.8 for the leader's machine and 14.5 for the pause. One run cannot separate the churn, the machines, the debug logs and the code.
+
+- The hypervisor withheld 37% of the demanded CPU time from two machines, and 2 to 11% from the others. Peers of those two were often among the last to gather.
+- The five rounds that took over 8 s each had 70,000 to 130,000 requests refused with "the model of the merge is not held", and retried. The other two had few. The cost of these requests was not measured.
+- A site that waits for its admission requests model chunks about 17 times per second, and is refused each time: 75,000 requests in all.
+- Two of the 6,000 or so timely updates were excluded as `upload_too_slow`.
+
+### Workloads B, E, F and H on earlier commits
+
+B, E and H were not repeated on cc88097. B, F and H are from f663d68.
+
+#### B, F and H: spread submissions, faults and slow disks
+
+Variants of workload A, one round each, with `int8` unless stated. A fault occurs 2 s into the round, and may add 3 s to A's commit.
+
+| Case | Commit | Target |
+|---|---|---|
+| B: submissions spread over 60 s, a first round | **3.4** | 2.5 |
+| F: the leader is killed | 7.0 | 8.3 |
+| F: the leader is cut off | 7.7 | 8.3 |
+| F: an owner is paused | 7.3 | 8.3 |
+| H: disks of 125 MiB/s | **5.6** | 4.8 |
+| H with `int2` | **3.3** | 2.5 |
+
+With `int2` on 13fbbbf, a fault added up to **3.5** s, in a run that ended before its checks.
+
+#### E: uneven links, on 6d138a8
+
+800 MB on 40 machines with 4 cores: 22 links of 1,000 Mbit/s, 14 of 100 and 4 of 30, with 10% stragglers. One run each, of three rounds with `int2` and one with `int8`. The cells cover all rounds, and the worst site at 30 Mbit/s.
+
+| Figure | `int8` | `int2` | Targets |
+|---|---|---|---|
+| Commit after the deadline | 2.3 | 0.5 to 1.5 | 4, 2.5 |
+| Upload plus download | **116** | 28.3 to 29.9 | 115, 32 |
+| The trainer waits, from its submit call to its adoption | 128 | 31 to 36 | |
+| Training share of a 600 s round, computed from that wait | 79% | **94.1 to 94.9%** | none, 95% |
 
 ## Release 0.2.0
 
