@@ -1,7 +1,10 @@
 """A paused or partitioned peer never causes a second model for a round."""
 
+import time
+
 import pytest
 
+from swarmledger import tuning
 from tests.support.invariants import check_invariants
 
 PHASES = ("leading", "promised", "sealed", "reduced", "gathered", "stored", "proposed", "voted", "decided", "committed")
@@ -35,6 +38,28 @@ def test_leader_is_killed_and_restarts(create_study, phase):
     cluster.wait_until_merged(cluster)
     leader.wait_until_voting()
     assert not any(entry["new_incarnations"] for entry in check_invariants(cluster))
+
+
+@pytest.mark.slow
+def test_heartbeats_buffered_during_a_long_pause_give_no_quorum(create_study):
+    cluster = create_study(5)
+    resumed, observer, *majority = cluster
+    resumed.pause()
+    cluster.wait_for_more_rounds(2, majority)
+    for peer in majority:
+        peer.pause()
+    observer.wait_for_state("no_quorum")
+    # Event loop lag can raise the failure timeout above its minimum.
+    time.sleep(2 * tuning.STALL_TIMEOUTS * tuning.MIN_FAILURE_TIMEOUT_SECONDS)
+    resumed.resume()
+    end_time = time.monotonic() + tuning.MIN_FAILURE_TIMEOUT_SECONDS
+    while time.monotonic() < end_time:
+        assert observer.get_status()["state"] == "no_quorum"
+    assert resumed.get_status()["state"] in ("catching_up", "no_quorum")
+    for peer in majority:
+        peer.resume()
+    cluster.wait_until_merged(cluster)
+    check_invariants(cluster)
 
 
 def test_even_split_stalls_both_sides_and_heals(create_study):

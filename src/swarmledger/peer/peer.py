@@ -184,6 +184,7 @@ class Peer:
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
         self._maintained_at = -math.inf
+        self._stepped_at = math.inf
 
     @property
     def now(self) -> float:
@@ -241,6 +242,7 @@ class Peer:
         `lag_seconds` is None unless the step is a tick.
         """
         replica, quorum = self.replica, self.replica.quorum
+        self._discard_links_after_pause()
         if lag_seconds is not None:
             replica.detector.update_timeouts(self.history.state, self.links.round_trip_seconds, lag_seconds, self.now)
             if (deadline := self._postpone_tick()) > self.now:
@@ -258,6 +260,16 @@ class Peer:
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         return self._finish_step(-math.inf if lag_seconds is None else None)
+
+    def _discard_links_after_pause(self) -> None:
+        """The heartbeats that the sockets buffered during a long pause do not show who is reachable now.
+
+        The gap is measured between steps, because a pause inside a step makes no tick late.
+        """
+        previous_step_at, self._stepped_at = self._stepped_at, self.now
+        if self._stepped_at - previous_step_at > tuning.STALL_TIMEOUTS * self.replica.detector.timeout_seconds:
+            self.links.close()
+            self.replica.detector.expire_peers()
 
     def _postpone_tick(self) -> float:
         """Return the deadline of a tick that only has to send a heartbeat, or -inf if it must do all of its work.

@@ -189,6 +189,12 @@ class FailureDetector:
             self._schedule_silence_review(now)
             self.next_review_at = -math.inf
 
+    def expire_peers(self) -> None:
+        """Count every other peer as offline until its next heartbeat."""
+        for key in sorted(self.observations.keys() - {self.key}):
+            del self.observations[key]
+            self._update_online(key)
+
     def take_probe_keys(self, now: float) -> list[Key]:
         """Return the delayed peers that are due for a request. A clock that runs slow looks like a delay too."""
         keys: list[Key] = []
