@@ -138,6 +138,36 @@ One run on 20 machines with 8 cores; [docs/performance.md](../docs/performance.m
 - A site that waits for its admission requests model chunks about 17 times per second, and is refused each time: 75,000 requests in all.
 - Two of the 6,000 or so timely updates were excluded as `upload_too_slow`.
 
+#### B, E, H and larger inputs on 8 machines
+
+One run each, with debug logs; all checks passed. B used `--spread-seconds 21`. Cells are the first and the second round.
+
+| Case | Commit | Last adoption | CPU s | M sent |
+|---|---|---|---|---|
+| H `lossless` | 10.6, 10.2 | 12.6, 12.7 | 11.1, 10.1 | 1.08, 1.15 |
+| H `int8` | 3.8, 3.6 | 4.1, 4.1 | 6.4, 6.2 | 0.45 |
+| H `int2` | 2.7, 2.7 | 3.0, 3.0 | 5.5, 5.3 | 0.11 |
+| H secure | 11.3, 7.6 | 14.1, 10.2 | 18.8, 13.6 | 1.07, 0.79 |
+| B `lossless` | 5.9, 6.2 | 6.4, 6.7 | 10.3, 10.1 | 1.23, 1.32 |
+| B `int8` | 3.1, 3.0 | 3.5, 3.8 | 7.0, 7.0 | 0.50, 0.55 |
+| `--step-scale 0.1` | 9.6, 9.9 | 10.3, 10.2 | 11.7, 11.3 | 1.28, 1.36 |
+| 1 billion parameters, `int8` | 22.9, 23.7 | 27.5, 32.2 | 38.9, 42.1 | 0.45 |
+
+Five times the parameters took 6.5 times as long as H with `int8`, which is worse than linear. The submit call took 8.9 s in the median and 15.1 s at most. The machines had 16 GB for models of 4 GB, so page reclaim is the likely cause; it was not traced.
+
+E had 4 links of 1,000 Mbit/s, 3 of 100 and 1 of 30, and one straggler. **Two mistakes in that setup:** the fast sites were no majority, so each commit waited for a download at 100 Mbit/s, unlike in E; and the secure round's interval was shorter than the slowest site's first upload. That site held most samples.
+
+| Round | Commit after the deadline | The slowest site's upload; download | Inclusion |
+|---|---|---|---|
+| `int2`, 40 s | 2.7 | 15.0; 12.7 | 100% |
+| The next, with a paused leader | 6.1 | 22.3; 16.1 | 100% |
+| `int8`, 82 s | 15.8 | 54.9; 54.4 | 100% |
+| Secure, 140 s | 22.9 | unfinished; 60.9 | 34% |
+
+#### The refused requests of 1,000 peers
+
+Each slow round had about 100 requests per peer refused with "the model of the merge is not held". In rounds 1, 3, 5 and 7 the leader sealed a second list, after `upload_too_slow` or `upload_incomplete`, and the largest bursts coincide with those changes. So they are mostly the waiting requests of an abandoned merge, and the cost is the repeated merge. No healthy leader was replaced in that run. Whether 32b10f5 would have been faster on those machines is not known.
+
 ### Workloads B, E, F and H on earlier commits
 
 B, E and H were not repeated on cc88097. B, F and H are from f663d68.
