@@ -45,7 +45,7 @@ class DiskWatchdog:
 
     def get_deadline(self) -> float:
         """A job that starts later needs no deadline, because the next heartbeat's tick precedes its probe."""
-        if self._probe_started_at is not None:
+        if self._probe_started_at is not None or self._is_other_disk_slow:
             return -math.inf
         started_at = min(self._context.runtime.blocking_jobs.start_times, default=math.inf)
         return started_at + self._probe_interval_seconds
@@ -70,12 +70,15 @@ class DiskWatchdog:
     def _probe_interval_seconds(self) -> float:
         return tuning.DISK_PROBE_DELAY_TIMEOUTS * self._detector.timeout_seconds
 
+    @property
+    def _is_other_disk_slow(self) -> bool:
+        return self._context.get_time() - self._detector.slow_disk_reported_at < self._probe_interval_seconds
+
     def _start_probe(self, now: float) -> None:
         """Start a probe if a job of this peer, or the probe of another peer, takes long."""
         interval_seconds = self._probe_interval_seconds
         job_seconds = now - min(self._context.runtime.blocking_jobs.start_times, default=now)
-        is_other_disk_slow = now - self._detector.slow_disk_reported_at < interval_seconds
-        if self._probe_job.is_idle and (job_seconds > interval_seconds or is_other_disk_slow):
+        if self._probe_job.is_idle and (job_seconds > interval_seconds or self._is_other_disk_slow):
             self._probe_started_at = now
             self._probe_durations.append(0.0)
             self._last_write_at = now
