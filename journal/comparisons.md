@@ -2,7 +2,73 @@
 
 ## Release 0.3.0
 
-### Workloads C and D
+### cc88097 on one machine
+
+Three otherwise idle virtual machines with 32 AMD EPYC cores and 128 GB were used: one for C at once and D, one for G and the idle peers, and one for the rest. All versions ran under the benchmarks of cc88097 with `OPENBLAS_NUM_THREADS=1`, the old ones through `--program` with their own `Client`. 871517a had the client of c56d586. No run was discarded. Every run passed its checks, with an inclusion of 100%.
+
+#### C and D
+
+C at once and D alternated three times with `--rounds 3`. A pair is the median and the worst round without the first ones. The last column has every round, and semicolons separate the runs.
+
+**The spread cases did not alternate.** Those of one version ran once, at the same time in separate namespaces and 15 s apart. During those of cc88097 the hypervisor withheld 600 CPU seconds, most of them in the first minute, against about 30 for c56d586.
+
+| Workload | Encoding | Version | Last adoption | Commit | CPU seconds per peer | Every last adoption |
+|---|---|---|---|---|---|---|
+| C, at once | `lossless` | 871517a | 3.63, 4.15 | 3.46, 3.89 | 1.07 | 3.25, 3.33, 3.92; 3.35, 3.41, 4.15; 3.53, 3.50, 3.75 |
+| C, at once | `lossless` | 805bf59 | 2.68, 2.73 | 2.44, 2.48 | 1.18 | 3.27, 2.67, 2.68; 3.22, 2.73, 2.64; 3.28, 2.68, 2.63 |
+| C, at once | `lossless` | c56d586 | 2.89, 3.04 | 2.56, 2.70 | 0.65 | 3.37, 2.82, 2.92; 3.41, 2.85, 2.85; 3.27, 2.96, 3.04 |
+| C, at once | `lossless` | cc88097 | 2.44, 2.47 | 2.25, 2.28 | 0.93 | 3.23, 2.39, 2.47; 2.75, 2.44, 2.43; 2.79, 2.47, 2.42 |
+| C, at once | `int8` | c56d586 | 1.73, 1.79 | 1.47, 1.51 | 0.50 | 2.13, 1.60, 1.77; 2.08, 1.74, 1.72; 1.86, 1.79, 1.71 |
+| C, at once | `int8` | cc88097 | 1.18, 1.33 | 1.06, 1.22 | 0.79 | 1.72, 1.15, 1.18; 1.58, 1.20, 1.17; 1.77, 1.14, 1.33 |
+| C, at once | `int2` | cc88097 | 0.66, 0.71 | 0.55, 0.59 | 0.43 | 0.94, 0.64, 0.67; 0.83, 0.71, 0.66; 0.89, 0.63, 0.65 |
+| C, at once | Secure | c56d586 | 2.53, 2.90 | 2.15, 2.56 | 0.89 | 3.33, 2.90, 2.54; 2.77, 2.48, 2.43; 2.94, 2.51, 2.54 |
+| C, at once | Secure | cc88097 | 2.04, 3.13 | 1.87, 2.98 | 1.04 | 2.80, 2.01, 2.04; 2.83, 2.03, 3.13; 2.94, 2.89, 1.89 |
+| C, spread | `lossless` | c56d586 | 1.99, 1.99 | 1.70, 1.70 | 1.91 | 1.98, 1.99 |
+| C, spread | `lossless` | cc88097 | 1.63, 1.73 | 1.49, 1.59 | 1.78 | 1.62, 1.53, 1.73 |
+| C, spread | `int8` | c56d586 | 1.47, 1.47 | 1.20, 1.20 | 1.70 | 1.60, 1.47 |
+| C, spread | `int8` | cc88097 | 1.13, 1.37 | 0.96, 1.15 | 1.52 | 1.29, 1.37, 0.88 |
+| C, spread | `int2` | cc88097 | 0.50, 0.53 | 0.39, 0.41 | 1.08 | 0.83, 0.53, 0.47 |
+| C, spread | Secure | c56d586 | 1.97, 1.97 | 1.58, 1.58 | 2.18 | 2.00, 1.97 |
+| C, spread | Secure | cc88097 | 1.84, 1.87 | 1.65, 1.68 | 1.90 | 2.57, 1.87, 1.81 |
+| D | `lossless` | 871517a | 1.31, 1.70 | 1.14, 1.46 | 0.61 | 1.71, 1.65, 1.70; 1.30, 1.23, 1.19; 1.25, 1.29, 1.32 |
+| D | `lossless` | 805bf59 | 1.06, 1.14 | 0.86, 0.90 | 0.54 | 1.05, 1.01, 1.04; 1.19, 1.05, 1.06; 1.16, 1.14, 1.12 |
+| D | `lossless` | c56d586 | 0.97, 1.00 | 0.72, 0.76 | 0.48 | 0.90, 0.88, 0.92; 0.98, 0.98, 0.96; 1.02, 1.00, 1.00 |
+| D | `lossless` | cc88097 | 0.83, 0.93 | 0.67, 0.73 | 0.41 | 0.79, 0.76, 0.79; 0.85, 0.82, 0.84; 0.86, 0.88, 0.93 |
+| D | `int8` | c56d586 | 0.89, 0.92 | 0.66, 0.70 | 0.41 | 0.86, 0.87, 0.83; 0.90, 0.90, 0.89; 0.94, 0.89, 0.92 |
+| D | `int8` | cc88097 | 0.53, 0.63 | 0.42, 0.52 | 0.33 | 0.57, 0.56, 0.59; 0.51, 0.48, 0.49; 0.54, 0.50, 0.63 |
+| D | `int2` | cc88097 | 0.49, 0.56 | 0.39, 0.44 | 0.31 | 0.54, 0.52, 0.56; 0.49, 0.48, 0.49; 0.44, 0.47, 0.49 |
+| D | Secure | c56d586 | 1.42, 1.51 | 0.98, 1.01 | 0.81 | 1.67, 1.34, 1.42; 1.47, 1.51, 1.30; 1.77, 1.43, 1.42 |
+| D | Secure | cc88097 | 0.85, 0.90 | 0.68, 0.74 | 0.59 | 1.03, 0.90, 0.87; 0.91, 0.84, 0.84; 0.88, 0.85, 0.83 |
+
+- Every steady round of cc88097 was faster than every one of the older commits on C at once with `lossless` and `int8`, and on D with `int8` and secure aggregation. 805bf59 did not run the spread case. On D, `lossless` was faster than c56d586 in each pair of runs, but drifted from 0.76 to 0.93 s.
+- **C at once costs more CPU time than on c56d586:** 43% more with `lossless`, 58% with `int8` and 17% with secure aggregation. On D and on C spread it costs less.
+- **Secure aggregation on C at once has two speeds.** Four steady rounds took about 2.0 s, and two took 2.9 and 3.1 s, against a worst round of 2.9 s for c56d586. The cause was not investigated. Spread, its first round is 0.6 s slower than that of c56d586.
+- First rounds on C at once take 0.2 to 0.8 s longer than steady ones. With `lossless` and `int8`, their commits are no faster than those of c56d586 beyond the noise.
+- Ten of the twelve targets are missed. `int2` just meets those of D and of C spread.
+
+#### G and idle peers
+
+G ran once per encoding, `lossless` first, and [docs/performance.md](../docs/performance.md#g-on-one-machine) has the figures. c56d586 was not run beside it. It took 42 to 55 s earlier, so **the 34 and 48 s of `lossless` are no clear gain**, although a peer's CPU time fell from 1.1 to 0.8 s. The first `int2` round took 19 s here, and [38 s](crowded-machine.md#runs) on a fresh machine. The `lossless` run had just used this machine's memory, which fits that entry's guess about the first use of pages.
+
+`benchmarks.idle_peers` gave a mean of 4.4 ms per second with `--peers 60`, and 2.8 with `--peers 1000 --parameters 100000`. The busiest peers used 8.7 and 19.
+
+#### Real training
+
+`python -m benchmarks.trained_rounds --peers 250 --rounds 3`, alternating. Cells have one value per run.
+
+| Version | Seconds per round | Peer's CPU seconds | Trainer's CPU seconds | CPU seconds that the hypervisor withheld |
+|---|---|---|---|---|
+| c56d586, `lossless` | 10.8, 10.7, 10.1 | 0.66, 0.65, 0.65 | 0.33, 0.31, 0.33 | 3, 13, 7 |
+| cc88097, `lossless` | 9.1, 8.8, 11.1 | 0.47, 0.58, 0.60 | 0.28, 0.34, 0.34 | 0, 14, 52 |
+| cc88097, `int2` | 5.6 | 0.39 | 0.28 | 0 |
+
+With `lossless` the median is 15% shorter, but **the third run was slower than every run of c56d586**. `int2` took half the time, in one run. The base models' AUC rose from 0.556 to 0.945 with `lossless`, and to 0.946 with `int2`.
+
+#### Operations
+
+The commands were `benchmarks.hand_over --compression lossless --rounds 3`, `benchmarks.operations --parameters 5000000 200000000 --link-mbit 1000` and `benchmarks.ledger_length --rounds 500 5000`, once each and without an older version. The catch-up of 800 MB took 1.34 times the link's time, against a target of 1.2 and [1.29 for release 0.2.0](earlier-measurements.md#other-operations) on another machine. That of 20 MB took 2.6 s, although the wiped peer of `ledger_length` needs 1.1 s on loopback. The difference was not investigated.
+
+### Workloads C and D on f663d68
 
 f663d68 alternated with c56d586, 805bf59 and 871517a on one idle virtual machine with 32 AMD EPYC cores. All ran under the benchmark of f663d68 with `--rounds 3`, the old ones through `--program` with their own `Client`. 871517a lacks modules that the benchmark imports, so it had the client of c56d586.
 
