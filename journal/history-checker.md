@@ -402,3 +402,111 @@ Seed 13206 of the simulator failed `retention`. Two merges had produced the same
 A model that had not written be041f1 found two weaknesses in it. The rollback scenario skipped sites that had lost only one or two votes, and the restore scenario shared that condition without need. Now a rollback needs one committed round in which the site voted, and a restore has its earlier condition again. The disk replacement also trusted a leader's clock that ran ahead, and now takes the earlier of that time and the entry's first report. Three local runs of 60 s with rollbacks and restores passed afterwards; the 40-machine runs predate both changes.
 
 Another model then read that change (8e90ff0) and the tests changed since daf7639, and found none that lets a fault pass. The guard test for corrupt replies now accepts a repeated request to any holder, and still catches both deleted digest checks.
+
+## The second release check of 0.3.0
+
+The data path, the transport, the failure detection and the catch-up changed after the first check. Another model that had written none of the product listed the promises again and repeated it on cc88097. No run found a fork, a lost entry, model or evaluation, or a wrong merge, and on separate machines every recovery kept promise 5. Two changes of the source followed: 3476ebf, which signs an approval again after a restore with an earlier clock, and the fix for [a quorum from buffered heartbeats](#a-quorum-from-buffered-heartbeats). The [repeat after them](#the-repeat-on-1719f40) was smaller.
+
+### 40 peers on 40 machines
+
+The links, limits and schedule were those of the [first check](#the-release-check-of-030), and one machine's clock ran two hours ahead for most of the run. The seeds were 140810 to 140813, and 92411. Seventeen VMs had 4 cores, among them all distant ones, and 23 had 3. There was one run.
+
+| cc88097 | `lossless` | `int8` | `int2` | Secure aggregation | `int8`, seed 92411 |
+|---|---|---|---|---|---|
+| Rounds; merges recomputed | 155; 146 | 161; 155 | 150; 139 | 129; 121 | 167; 156 |
+| Updates merged; of them without a changed matrix | 4,119; 476 | 4,281; 493 | 3,882; 477 | 3,470; 487 | 4,441; 589 |
+| Updates through shared memory; bad ones refused | 2,939; 2,380 | 2,950; 3,201 | 2,845; 2,355 | 2,615; 2,128 | 3,114; 2,657 |
+| Disk losses; reboots | 154; 64 | 186; 63 | 156; 63 | 159; 64 | 187; 57 |
+| Metrics read back | 3,771 | 4,655 | 4,085 | 4,659 | 4,314 |
+| Recoveries judged; most rounds until current | 299; 1 | 317; 2 | 283; 1 | 261; 2 | 326; 1 |
+| Inclusion without; with a fault | 100.0%; 100.0% | 99.9%; 100.0% | 100.0%; 100.0% | 100.0%; 100.0% | 100.0%; 99.1% |
+| Last answer without a majority (limit 16 s) | 5.7 s | 6.7 s | 3.4 s | 3.9 s | **14.9 s** |
+| Longest wait with a majority (limit 35 s) | 16.6 s | 9.9 s | 11.8 s | 26.1 s | 8.8 s |
+| Commit gap: median; worst | 3.2 s; 24 s | 3.1 s; 31 s | 3.2 s; 30 s | 4.0 s; 27 s | 3.1 s; 31 s |
+| Result | passed | passed | passed | passed | passed |
+
+In all, 69,458 reports were compared, 45,106 models hashed and 638 rounds found on a majority of the disks. The studies had 80 rollbacks, 40 changes of members and 163 starts from a checkpoint, and 16 rounds had the leader with the wrong clock. The site with 10 Mbit/s, which had missed promise 5 in every earlier run, now kept it. The wait of 26 s was a round in which the checker's trainers left two contributors while a partition cut off ten sites.
+
+### A quorum from buffered heartbeats
+
+The 14.9 s in that table passed, but every other study's figure was under 7 s. The minority had reported `no_quorum` after 5 s. Then one of its peers resumed from a pause that had begun before the partition. It read the majority's heartbeats from its sockets, and its status told the others that it had a quorum. For 1.3 s, ten peers were `ready`, and three of them took updates. Nothing was committed, but two seconds later the same event would have failed `minority_answer`.
+
+With five local peers, that happened in 3 of 4 trials on cc88097 and lasted 4.7 s. It happened in none of 4 on c56d586, and none of 3 on 32b10f5. There the overdue tick probably closed the silent links before the event loop read them; the native thread reads them first.
+
+| Attempt | Result |
+|---|---|
+| Close the links and expire the peers in a tick that is three failure timeouts late | 8 of 8 trials passed. A pause that begins inside a tick makes no tick late, so this has a gap. |
+| The same after three failure timeouts without a step | `test_heartbeats_buffered_during_a_long_pause_give_no_quorum` passed 12 of 12 times, and failed 4 of 5 times on cc88097. |
+
+The test's first draft also required that the resumed peer's very first answer is not `ready`, and with the first attempt it failed 3 of 15 times. That answer can precede the peer's next step, so the test now watches the other peer throughout and the resumed one at the end. The fix is 1719f40.
+
+### 1,000 peers with churn
+
+The setup was that of the first check, with seed 140814 and `int8`, but on these VMs: 137 cores instead of 160.
+
+| Commit | Rounds; merges recomputed | Kills and pauses; disk losses and reboots | Recoveries judged; most rounds until current | Commit gap: median; worst | Result |
+|---|---|---|---|---|---|
+| cc88097 | 9; 9 | 88; 21 | 121; 1 | 30 s; 87 s | passed |
+
+**This run proves less than the earlier ones, and was twice as slow.** The machines were saturated: the analysis inferred 131 pauses of a machine from gaps in the histories, against none on 32b10f5, and those excuse their sites. Only 979 updates were timely, against 13,110, and up to half of the sites missed a deadline. In the round of 87 s, the leader and two further candidates were killed or paused, and the stop of 10% of the peers began. The run was not repeated, so the fewer cores were not separated from the change of the code. With the same load on 100 local peers, in two alternating runs each, a peer took 0.52 and 0.51 s of CPU per round on 32b10f5, and 0.54 and 0.52 s on cc88097. That points to the machines, but says nothing about costs that grow with the members.
+
+### The repeat on 1719f40
+
+The budget allowed two studies and 400 s, on 36 VMs of 1 core and four of 2, with the same links, seeds and limits. The slow link thus carried two peers instead of five. The schedule had two partitions, power losses of 14 and of all 40 machines, and the same local scenarios and changes, but no full disk or wrong clock. One machine was paused 4 s before the first partition, and resumed 23 s into it on the minority's side.
+
+| 1719f40 | Secure aggregation | `int8`, seed 92411 |
+|---|---|---|
+| Rounds; merges recomputed | 99; 92 | 110; 98 |
+| Updates merged; of them without a changed matrix | 2,544; 332 | 2,748; 321 |
+| Updates through shared memory; bad ones refused | 1,946; 1,728 | 2,059; 1,758 |
+| Disk losses; reboots | 116; 56 | 116; 56 |
+| Metrics read back | 2,961 | 2,580 |
+| Recoveries judged; most rounds until current | 199; 2 | 225; 3 |
+| Inclusion without; with a fault | 100.0%; 100.0% | 100.0%; 100.0% |
+| Last answer without a majority (limit 16 s) | 4.5 s | 4.2 s |
+| Longest wait with a majority (limit 35 s) | 10.8 s | 9.5 s |
+| Commit gap: median; worst | 3.6 s; 21 s | 3.2 s; 25 s |
+| Result | passed | passed |
+
+The minority no longer answered after that resume. The longest recovery took three rounds, which is the limit.
+
+### An operator's mistakes
+
+A script that is not in the repository ran five sites with a model of 12 MB, whose trainers used `Client`. After each mistake it required a merge of all five sites, and at the end equal ledgers, a passing `verify`, and the reference merge's hash for every round.
+
+| Area | Mistakes |
+|---|---|
+| Processes | SIGTERM and SIGINT at random times, also twice and to all peers at once, with exit code 0; killed trainers; all peers paused for 12 s; ten restarts of a neighbor, with the descriptors, threads and memory compared |
+| Disks | A `tar` backup of a running peer, restored over its directory and in place of it; a copy running beside its original; two swapped data directories; models and sockets deleted and files truncated under a running peer; a disk with 0, 5, 14 and 30 MiB free, with a restart |
+| Machines | Clocks 2 hours ahead and 10 years behind; peers without the native modules among the others; no free file descriptor; a changed address; 300 stray connections to the peer's port |
+
+All 15 passed on cc88097 with `lossless`, `int8`, secure aggregation, and `int2` with `close_early` and an interval of 600 s, in which a missed wake-up would stall: 499 merges were recomputed. Five earlier runs on 9512e2e and ddc4e8e passed too. One of them logged a traceback of aiohttp while its peer stopped. libfaketime makes `time.sleep` fail with `EINVAL`, which the peers logged and retried; that is no fault of the product.
+
+### One machine
+
+| Commit | Every scenario, with | Seed | Rounds; merges recomputed | Recoveries judged | Result |
+|---|---|---|---|---|---|
+| 9512e2e | 5 peers; 7 with secure aggregation; 7 with `int8` in groups | 140801 to 140803 | 433; 371 | 189 | passed |
+| 9512e2e | 5 peers, 12 MB | 140804 | 142; 108 | 55 | passed |
+| ddc4e8e | 20 peers, secure aggregation in four groups, `int2` | 140805 | 142; 129 | 205 | failed: `inclusion` |
+| f8b6c79 | 7 peers, secure aggregation, outbound-only sites | 11 | 183; 163 | | failed: `slow_recovery`, `final_state`, `peer_error` |
+| e984c04 | The same | 11 | 131; 116 | 66 | passed |
+| cc88097 | 5 peers, 12 MB; 7 with `int8`, 6 MB | 140821, 140822 | 302; 262 | 148 | passed |
+| cc88097 | The 20 peers in four groups | 140805 | 146; 133 | 203 | passed |
+| 1719f40 | 5 peers; 7 with secure aggregation | 140831, 140833 | 295; 246 | 118 | passed |
+| 1719f40 | 40 peers, `int8` | 140832 | 149; 119 | 500 | passed |
+
+| Failure | Cause and change |
+|---|---|
+| `inclusion` was just under 90% | The checker did not know that each group's masked sum needs three contributors. affad6e exempts a site that was excluded as `too_few_updates` while its group had too few timely ones, and the same history then has 99.9%. |
+| A wiped outbound-only site never came back | All founders with an address had left, so it had nobody to dial. It needs `seeds`, but its warning suggested a successor study. Since e984c04 the warning and the manual name `seeds`, and the checker sets them in exactly that case. The site still cannot recover by itself. |
+
+A second model read both changes of the checker. On 1719f40, the simulator's seeds 14000 to 14599 broke no promise, but four failed `missed_wake_up`: a sleeping peer probed its disk only with its next heartbeat. 330a836 adds that deadline, and all 600 then passed. It is the only change of the source after the repeat, and no history check ran on it.
+
+| Script, on 9512e2e and on cc88097 | Result |
+|---|---|
+| The 48 reproductions of faults of c56d586 | 46 passed. One shows that a member can solve for updates that consist of signs, a documented limit. One calls functions that have changed; ported to the new ones, 0 of its 39 rounds took a second scale. |
+| Upgrades of five sites in turn under training: from 805bf59, and from c56d586 with `lossless`, `int8` and secure aggregation | All passed. The old entries, model, bundle and pending proposal were unchanged. |
+| The tests of the manuals and examples of 805bf59 and c56d586 | 4 of 4, and 7 of 8. The eighth takes the SHA-256 of a LoRA file, a break that the changelog declares. |
+
+Not checked here: what secure aggregation hides; repeated updates; outliers by sample count; `require_*`; `median`; hung and slow disks; HTTP proxies; containers; and a power loss on separate machines with a model of several MB. The test suite covers all but the last.
