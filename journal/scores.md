@@ -64,6 +64,12 @@ A majority's disks were not enough. One of the first 452 simulated schedules wit
 after an entry that replaced all three members had been proposed. A leaver now pushes its unrecorded evaluations to the
 members, and is `removed` only afterwards. Waiting for the entry before the acknowledgment would take a whole round.
 
+A majority of the *group* was not enough either. The history checker lost an acknowledged score with six members and
+`max_group_size = 3`: the site was a group of one and also the leader, so it held the only copy, and its disk was wiped
+0.1 s later. Up to 64 members, a majority of all members now stores a score, through relays where needed, which takes no
+more calls than one full group. Larger studies still use the group, because 1,000 sites would make a million calls per
+scored model. There, the loss of a group's majority before the next entry can still lose a score.
+
 A wrong guess: estimates were left per site, as a site's whole previous report. A dashboard test then showed 0.9 for an
 expected 0.7, because a site that had reported only another metric dropped out of the mean. They are per metric now.
 

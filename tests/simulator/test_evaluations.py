@@ -131,3 +131,32 @@ def test_restarted_site_reports_a_score_with_a_bare_majority():
         assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("offline_indices", [(), (0, 1), (0, 4), (2, 3), (1, 5)])
+def test_majority_of_a_study_with_small_groups_stores_each_acknowledged_score(offline_indices):
+    async def report_and_count_holders(study, site):
+        await report_score(site, 0.9)
+        return sum(
+            any(item.signer == site.key for item in other.peer.gossip.pending.evaluations.values())
+            for other in study.sites
+            if other.peer is not None
+        )
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        # The six members form groups of one and two. No entry records a score, as after the final round.
+        entry_limit = entry_builder.MAX_ENTRY_EVALUATION_COUNT
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = 0
+        for index in offline_indices:
+            study.sites[index].stop_process(loses_power=True)
+        for site in (site for index, site in enumerate(study.sites) if index not in offline_indices):
+            holder_count = await asyncio.wait_for(
+                study.loop.start_task(site.process, report_and_count_holders(study, site)), 60
+            )
+            assert holder_count >= study.checker.state.members.majority
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = entry_limit
+        await wait_for_more_rounds(study, 3)
+        assert len(study.checker.history.scoreboard.get_values(1, "auc")) == 6 - len(offline_indices)
+
+    assert_scenario_passes(run_scenario, 6, max_group_size=3)

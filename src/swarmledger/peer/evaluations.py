@@ -24,7 +24,7 @@ def create_scoreboard(peer: Peer) -> Scoreboard:
 async def submit_evaluation(
     peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]
 ) -> dict[str, Any]:
-    """Return all of this site's evaluated metrics of the model, once a majority of its group has stored `metrics`."""
+    """Return all of this site's evaluated metrics of the model, once a majority of the replicas has `metrics`."""
     try:
         check_update_fields(sample_count, None, metrics=metrics)
     except LedgerError as error:

@@ -15,6 +15,7 @@ from swarmledger import tuning
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Evaluation, check_evaluation
 from swarmledger.ledger.governance import Proposal, SignedApprovals, compute_proposal_id
+from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, Signer, verify_record
 from swarmledger.peer.evaluation_handover import EvaluationHandover
 from swarmledger.protocol.messages import ProposalRecords, ProposalRequest, SequenceReport, SequenceRequest
@@ -130,11 +131,11 @@ class Gossip:
         Return None if so few members reply that all holders of an evaluation could be among the others.
         """
         if self._earlier_evaluations is None:
-            group = self._get_group()
-            reports = await self._call_members(SequenceRequest(), SequenceReport, group, self._detector.timeout_seconds)
-            other_holder_count = len(group) // 2
-            is_holder = len(group) == 1 or not self._replica.voter.state.has_lost_state
-            if len(reports.keys() & group) >= (other_holder_count if is_holder else len(group) - other_holder_count):
+            keys = self._get_evaluation_replicas()
+            reports = await self._call_members(SequenceRequest(), SequenceReport, keys, self._detector.timeout_seconds)
+            other_holder_count = len(keys) // 2
+            is_holder = len(keys) == 1 or not self._replica.voter.state.has_lost_state
+            if len(reports.keys() & keys) >= (other_holder_count if is_holder else len(keys) - other_holder_count):
                 self._earlier_evaluations = SequenceReport(
                     max((report.round for report in reports.values()), default=0),
                     max((report.sequence for report in reports.values()), default=0),
@@ -144,7 +145,7 @@ class Gossip:
     async def add_evaluation(
         self, round_number: int, sample_count: int | None, metrics: dict[str, float], earlier_sequence: int
     ) -> bool:
-        """Sign and store this site's evaluation, and return whether a majority of its group has stored it."""
+        """Sign and store this site's evaluation, and return whether a majority of its replicas has stored it."""
         history = self._history
         async with self._signing_lock:
             pending_sequence = self.create_sequence_report(self._signer.key).sequence
@@ -158,9 +159,9 @@ class Gossip:
             )
             records = ProposalRecords((), (), (self._signer.sign_record(unsigned),))
             await self.store_records(records)
-        group = self._get_group()
-        holders = await self._call_members(records, bool, group, self._detector.timeout_seconds)
-        return 1 + len(holders.keys() & group) > len(group) // 2
+        keys = self._get_evaluation_replicas()
+        holders = await self._call_members(records, bool, keys, self._detector.timeout_seconds)
+        return 1 + len(holders.keys() & keys) > len(keys) // 2
 
     def create_sequence_report(self, signer: Key) -> SequenceReport:
         sequences = (item.sequence for item in self.pending.evaluations.values() if item.signer == signer)
@@ -225,6 +226,11 @@ class Gossip:
         members = self._history.state.members
         return members.get_group(members.get_group_index(self._signer.key))
 
+    def _get_evaluation_replicas(self) -> tuple[Key, ...]:
+        """Return all members, or this site's group if an evaluation would need more calls than in the largest group."""
+        members = self._history.state.members
+        return members.keys if len(members) <= DEFAULT_MAX_GROUP_SIZE else self._get_group()
+
     def _choose_sequence(self, previous_sequences: Iterable[int]) -> int:
         """The wall clock lets a record supersede one that a lost disk signed, even if that one is unseen."""
         return max(max(previous_sequences, default=0) + 1, int(self._context.runtime.get_wall_time() * 1000))
@@ -242,13 +248,17 @@ class Gossip:
             await self._call_members(records, bool, keys, self._detector.timeout_seconds / 2)
 
     async def _call_members(
-        self, request: ProposalRequest, reply_type: type[ReplyT], keys: Iterable[Key], timeout_seconds: float
+        self, request: ProposalRequest, reply_type: type[ReplyT], keys: Collection[Key], timeout_seconds: float
     ) -> dict[Key, ReplyT]:
-        """Call the online members of `keys` and the leader, and return the replies that arrive in time."""
+        """Call the online members of `keys` and the leader, and return the replies that arrive in time.
+
+        Most members of other groups send no heartbeats to this peer, so all of those in `keys` are called.
+        """
+        other_group_keys = set(keys).difference(self._get_group())
         calls = {
             key: self._context.tasks.start_task(self._rpc.call(key, request, reply_type))
             for key in dict.fromkeys((*keys, self._replica.election.expected_leader))
-            if key != self._signer.key and key in self._detector.online
+            if key != self._signer.key and (key in self._detector.online or key in other_group_keys)
         }
         if calls:
             await asyncio.wait(calls.values(), timeout=timeout_seconds)
