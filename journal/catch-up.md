@@ -202,3 +202,9 @@ The rule for arriving replies gained nothing measurable by itself; the simulator
 The session, the downloader and the catch-up all wrote one `Download`, whose state was a combination of `None` fields. Now only its own methods write it, and it has a `DownloadState`. Its owner passes a `DownloadPlan`, which orders the steps and gets the chunks. `round/gather.py` has the plan of a merge, so `archive/` knows no difference.
 
 A second download class for the gather was rejected, because a commit passes a running gather to the catch-up, which would then need both types. A reply is decoded, verified and written as one `ChunkBatch` in one job, and the sync is a step of its own. So native batches change only `transfer/decoding.py` and `transfer/assembly.py`, and a vote on the difference changes the order of steps in `_MergePlan.run_steps`.
+
+## The price of the backfill's pause
+
+`test_keep_best_passes` failed once on 330a836 with `final_copies`. Two of three members stored the model of round 25, while the third had just been wiped. One holder was then replaced, and the checker stopped it three rounds later, although it still reported `leaving`. The other was wiped 6.5 s after the commit. The model was still on the leaver's disk, and the members warned that none of them had it.
+
+The checker had broken the manual's rule that a leaver keeps running, and now waits for its release. It had passed so far, probably because the backfill was faster. The pause after an outage, and slow start, lengthen the time in which a recent model has only a majority's copies, by a few seconds per recovery.
