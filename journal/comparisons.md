@@ -230,6 +230,18 @@ E had 4 links of 1,000 Mbit/s, 3 of 100 and 1 of 30, and one straggler. **Two mi
 | `int8`, 82 s | 15.8 | 54.9; 54.4 | 100% |
 | Secure, 140 s | 22.9 | unfinished; 60.9 | 34% |
 
+#### B and E on one machine
+
+d2b9e61 on an idle machine with 32 cores, with rate-limited namespaces and no delay. One run each; the checks passed.
+
+| Case | Commit: first; second round | Last adoption | Inclusion |
+|---|---|---|---|
+| B `int2`, 8 sites, 800 MB, spread over 14 s | 1.8 | 2.7 | 100% |
+| B secure, the same | 14.9; 8.5 | 15.4; 9.2 | 100% |
+| E `lossless`, 40 sites, 80 MB, rounds of 22 s | 0.3; 0.8 | 13.7; 13.8 | 100%; 42% |
+
+Secure B is no faster than workload A, and misses its 5 s; that was not traced. E's interval was too short for a second round, in which a site at 30 Mbit/s needs 14 s for its download and 14 s for its upload.
+
 #### The refused requests of 1,000 peers
 
 Each slow round had about 100 requests per peer refused with "the model of the merge is not held". In rounds 1, 3, 5 and 7 the leader sealed a second list, after `upload_too_slow` or `upload_incomplete`, and the largest bursts coincide with those changes. So they are mostly the waiting requests of an abandoned merge, and the cost is the repeated merge. No healthy leader was replaced in that run. Whether 32b10f5 would have been faster on those machines is not known.
