@@ -495,13 +495,22 @@ All 15 passed on cc88097 with `lossless`, `int8`, secure aggregation, and `int2`
 | cc88097 | The 20 peers in four groups | 140805 | 146; 133 | 203 | passed |
 | 1719f40 | 5 peers; 7 with secure aggregation | 140831, 140833 | 295; 246 | 118 | passed |
 | 1719f40 | 40 peers, `int8` | 140832 | 149; 119 | 500 | passed |
+| 330a836 | 5 peers | 150901 | 166; 138 | 49 | passed |
+| 330a836 | 12 peers, `int8` | 150902 | 151; 137 | 119 | passed |
+| 330a836 | 9 peers, `int2` | 150903 | 144; 131 | 76 | passed |
+| 330a836 | 7 peers, secure aggregation | 150904 | 137; 124 | 73 | passed |
+| 330a836 | 40 peers, 3 s rounds, `keep_last=6` | 150905 | 153; 131 | 432 | passed |
+| d2b9e61 | 5 peers | 150907 | 147; 128 | 56 | passed |
+| d2b9e61 | 6 peers, `max_group_size=3` | 150906 | 167; 146 | 63 | passed |
 
 | Failure | Cause and change |
 |---|---|
 | `inclusion` was just under 90% | The checker did not know that each group's masked sum needs three contributors. affad6e exempts a site that was excluded as `too_few_updates` while its group had too few timely ones, and the same history then has 99.9%. |
 | A wiped outbound-only site never came back | All founders with an address had left, so it had nobody to dial. It needs `seeds`, but its warning suggested a successor study. Since e984c04 the warning and the manual name `seeds`, and the checker sets them in exactly that case. The site still cannot recover by itself. |
 
-A second model read both changes of the checker. On 1719f40, the simulator's seeds 14000 to 14599 broke no promise, but four failed `missed_wake_up`: a sleeping peer probed its disk only with its next heartbeat. 330a836 adds that deadline, and all 600 then passed. It is the only change of the source after the repeat, and no history check ran on it.
+A second model read both changes of the checker. On 1719f40, the simulator's seeds 14000 to 14599 broke no promise, but four failed `missed_wake_up`: a sleeping peer probed its disk only with its next heartbeat. 330a836 adds that deadline, and all 600 then passed.
+
+A model that had written none of the code then started the five runs on 330a836 at once, and repeated none. Every recovery took at most one round. The last answer without a majority came 8.4 s after the cut with 40 peers, and at most 4.3 s in the others. Those runs missed [a lost score with small groups](scores.md#lost-metrics), which the test suite's run of the checker found and d2b9e61 fixes. Neither commit was checked on separate machines.
 
 | Script, on 9512e2e and on cc88097 | Result |
 |---|---|
