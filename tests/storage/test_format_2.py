@@ -7,15 +7,13 @@ evaluation of round 18 that no entry records. `recorded.json` has what that rele
 """
 
 import json
-import socket
 from pathlib import Path
 
 import pytest
 
-from swarmledger.ledger.views import describe_evaluations
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
-from tests.storage.test_upgrade import StoredCluster
+from tests.storage.test_upgrade import open_stored_cluster, read_metrics
 from tests.support.cluster import run_command, run_json_command, wait_until
 
 FIXTURE_PATH = Path(__file__).with_name("format-2-study")
@@ -26,32 +24,15 @@ RECORDED_ADDRESSES = [(f"127.80.60.{number}", 17060) for number in range(1, 5)]
 
 @pytest.fixture
 def cluster(tmp_path):
-    # The peers dial the addresses in the ledger until they learn the new ones, so the test holds those.
-    closed_ports = [socket.socket() for _ in RECORDED_ADDRESSES]
-    for closed_port, address in zip(closed_ports, RECORDED_ADDRESSES, strict=True):
-        closed_port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        closed_port.bind(address)
-    yield (cluster := StoredCluster(tmp_path / "study", FIXTURE_PATH))
-    cluster.close()
-    print(cluster.format_logs())
-    for closed_port in closed_ports:
-        closed_port.close()
-
-
-def read_metrics(site_path):
-    with SiteReader(Site(site_path)) as reader:
-        scoreboard = reader.create_scoreboard()
-        return [
-            {item["member"]: item["metrics"] for item in describe_evaluations(reader.history, scoreboard, number)}
-            for number in range(LAST_ROUND + 1)
-        ]
+    with open_stored_cluster(tmp_path / "study", FIXTURE_PATH, RECORDED_ADDRESSES) as cluster:
+        yield cluster
 
 
 def test_stored_sites_verify_and_have_every_score_and_model(cluster):
     for peer in cluster:
         report = run_json_command("verify", peer.path)
         assert {field: report[field] for field in RECORDED["verify"]} == RECORDED["verify"]
-        assert read_metrics(peer.path) == RECORDED["metrics"]
+        assert read_metrics(peer.path, LAST_ROUND) == RECORDED["metrics"]
         with SiteReader(Site(peer.path)) as reader:
             assert list(reader.history.retained.model_hashes) == RECORDED["retained_rounds"]
 
@@ -72,7 +53,7 @@ def test_study_continues_and_loses_no_score_or_model(cluster, tmp_path):
     assert [chain[number]["compression"] for number in (9, 11)] == ["lossless", "int8"]
     assert chain[14]["secure_aggregation"] and chain[-1]["secure_aggregation"]
     for peer in cluster:
-        metrics = read_metrics(peer.path)
+        metrics = read_metrics(peer.path, LAST_ROUND)
         assert metrics[:LAST_ROUND] == RECORDED["metrics"][:LAST_ROUND]
         assert metrics[LAST_ROUND]["beta"]["auc"] == RECORDED["metrics"][LAST_ROUND]["beta"]["auc"]
         assert peer.get_model(2) and peer.get_model(4)

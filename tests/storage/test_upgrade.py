@@ -4,6 +4,7 @@ Its keys are throwaways. alpha, beta and gamma founded it; it admitted delta, re
 members' approval records were deleted from its databases, because they name the ports of that run.
 """
 
+import contextlib
 import json
 import shutil
 import socket
@@ -15,6 +16,9 @@ import tomlkit
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.genesis import parse_genesis
 from swarmledger.ledger.settings import update_settings
+from swarmledger.ledger.views import describe_evaluations
+from swarmledger.site.directory import Site
+from swarmledger.site.reader import SiteReader
 from tests.support.cluster import Cluster, PeerProcess, run_command, run_json_command, wait_until
 
 FIXTURE_PATH = Path(__file__).with_name("format-1-study")
@@ -40,15 +44,34 @@ class StoredCluster(Cluster):
                 (peer.path / name).write_text(f"test-{name}")
 
 
+@contextlib.contextmanager
+def open_stored_cluster(directory, fixture_path, recorded_addresses):
+    """The peers dial `recorded_addresses` until they learn the new ones, so closed ports hold those."""
+    with contextlib.ExitStack() as stack:
+        for address in recorded_addresses:
+            closed_port = stack.enter_context(socket.socket())
+            closed_port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            closed_port.bind(address)
+        cluster = StoredCluster(directory, fixture_path)
+        stack.callback(lambda: print(cluster.format_logs()))
+        stack.callback(cluster.close)
+        yield cluster
+
+
+def read_metrics(site_path, last_round):
+    with SiteReader(Site(site_path)) as reader:
+        scoreboard = reader.create_scoreboard()
+        return [
+            {item["member"]: item["metrics"] for item in describe_evaluations(reader.history, scoreboard, number)}
+            for number in range(last_round + 1)
+        ]
+
+
 @pytest.fixture
 def cluster(tmp_path):
-    # A joiner dials the founders of the genesis, so the test holds the address of the one that left.
-    with socket.socket() as closed_port:
-        closed_port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        closed_port.bind(GAMMA_ADDRESS)
-        yield (cluster := StoredCluster(tmp_path / "study"))
-        cluster.close()
-        print(cluster.format_logs())
+    # A joiner dials the founders of the genesis, including the one that left.
+    with open_stored_cluster(tmp_path / "study", FIXTURE_PATH, [GAMMA_ADDRESS]) as cluster:
+        yield cluster
 
 
 def test_study_continues_admits_a_site_and_verifies_old_and_new_bundles(cluster, tmp_path):
