@@ -23,7 +23,7 @@ def assert_refused(study, entry, message):
     ("fields", "message"),
     [
         ({"format_version": 4}, "format version 4"),
-        ({"format_version": 1}, "format version 1, after version 3"),
+        ({"format_version": 1}, "format version 1, after version 4"),
         ({"round": 2}, "not the successor"),
         ({"parent_hash": bytes(32)}, "not the successor"),
         ({"leader": NON_MEMBER_KEY}, "leader that is not a member"),

@@ -15,7 +15,7 @@ from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.reserve import refill_reserve, retry_with_reserve
 
-DATA_FORMAT_VERSION = 3
+DATA_FORMAT_VERSION = 4
 _CHECKSUM_SIZE = 16
 _PAGE_ENTRY_COUNT = 8
 _SCHEMA = f"""
