@@ -22,7 +22,7 @@ def assert_refused(study, entry, message):
 @pytest.mark.parametrize(
     ("fields", "message"),
     [
-        ({"format_version": 4}, "format version 4"),
+        ({"format_version": 5}, "format version 5"),
         ({"format_version": 1}, "format version 1, after version 4"),
         ({"round": 2}, "not the successor"),
         ({"parent_hash": bytes(32)}, "not the successor"),
