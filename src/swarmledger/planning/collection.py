@@ -21,7 +21,9 @@ logger = logging.getLogger(__name__)
 class UpdateCollector:
     """The only part of the planner that changes the list. The list is sealed on signed headers, not on uploads."""
 
-    def __init__(self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector) -> None:
+    def __init__(
+        self, draft: PlanDraft, policy: ListPolicy, table: MemberTable, detector: FailureDetector, last_merge_round: int
+    ) -> None:
         self.mergeable: dict[Key, UpdateHeader] = {}
         """The announced updates that are no outliers, and whose groups have a possible owner."""
         self.outlier_inputs: dict[Key, UpdateHeader] = {}
@@ -35,6 +37,11 @@ class UpdateCollector:
         self._detector = detector
         self._state = draft.state
         self._rule = draft.state.contribution_rule
+        self._max_wait_seconds = (
+            self._state.round + 1 - last_merge_round
+        ) * self._state.settings.round_interval_seconds
+        """How long after the deadline updates that form no list wait for more. An online site may have no trainer, so
+        the wait has a limit. It grows with each round without a merge, so that a trainer of any speed is merged."""
         self._last_stalled_at = -math.inf
         """When the round last lacked `min_updates` after its deadline."""
         self._extended_until: float | None = None
@@ -158,10 +165,11 @@ class UpdateCollector:
         """Let a round without a list commit its changes, or commit in any case if it only excluded too many updates."""
         has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
         if self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
-            # Updates that are enough in number, but form no list, wait for the sites that can still announce.
+            # Updates that are enough in number, but form no list, wait for the sites that are training.
             # Repeated updates do not wait, because their sites reweight them in the next round.
             is_repeated = any(item.reason == ExclusionReason.REPEATED_UPDATE for item in self.selection.shortfalls)
-            is_waiting = bool(self._table.expected) and self._can_merge(len(self.mergeable)) and not is_repeated
+            may_arrive = bool(self._table.training) and self._draft.now < self._draft.deadline + self._max_wait_seconds
+            is_waiting = may_arrive and self._can_merge(len(self.mergeable)) and not is_repeated
             self._draft.propose_base_model(is_required=has_enough_updates and not is_waiting)
 
     def _extend_deadline(self) -> bool:

@@ -56,7 +56,8 @@ class Planner:
         self._detector = detector
         self._table = MemberTable(self._state, detector, history.departures)
         self._draft = PlanDraft(self._state, policy.predict_scale())
-        self._collector = UpdateCollector(self._draft, policy, self._table, detector)
+        last_merge_round = history.last_updates[0].round if history.last_updates else max(0, history.first_round - 1)
+        self._collector = UpdateCollector(self._draft, policy, self._table, detector, last_merge_round)
         self._slow_members = SlowMemberHandler(
             self._draft, self._collector, self._table, detector, policy.update_bytes, has_address
         )

@@ -91,7 +91,7 @@ class Merge:
         return True
 
     def set_max_distance(self, max_distance: float) -> None:
-        """Add no chunks while an update's `matrix_distance` is at least `max_distance`."""
+        """Add no chunks while an update's `matrix_distance` is at least `max_distance`, unless that is infinite."""
         if max_distance != self._max_distance:
             self._max_distance = max_distance
             self._inputs.changed.notify()
@@ -151,6 +151,8 @@ class Merge:
         def list_ready_indices(max_count: int = 1) -> list[int]:
             missing = itertools.islice(output.find_missing(indices), max_count)
             ready = list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
+            if self._max_distance == math.inf:
+                return ready
             # The distances are read last, because a worker thread may store further chunks.
             return ready if ready and all(chunks.matrix_distance < self._max_distance for chunks in inputs) else []
 
