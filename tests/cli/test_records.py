@@ -196,9 +196,23 @@ def test_successor_study_records_its_predecessor(cli, entries):
     cli.get_output("init", "new", "--name", "new", "--address", "127.0.0.1:7400")
     cli.get_output("export", "site", "--round", 4, "--output", "model")
     genesis = "genesis", "study.toml", "new/member.json", "--output", "genesis.json", "--continue-from", "site"
+    assert "min_updates from 3 to 1" in cli.get_error(*genesis, "--round", 4)
+    genesis += ("--allow-setting-changes",)
     assert "not the model of round 3" in cli.get_error(*genesis, "--round", 3, "--model", "model")
     assert cli.get_json(*genesis, "--round", 4)["model_hash"] == entries[4]["model_hash"]
     expected = {"study_id": entries[0]["entry_hash"], "round": 4, "entry_hash": entries[4]["entry_hash"]}
     assert json.loads(Path("genesis.json").read_bytes())["predecessor"] == expected
     cli.get_output("join", "new", "genesis.json", "--model", "model")
     cli.get_output("verify", "new")
+
+
+def test_successor_of_a_damaged_ledger_needs_a_statement_about_its_settings(cli, entries):
+    Path("study.toml").write_text('name = "successor"\nmin_updates = 3')
+    members = [f"{name}/member.json" for name in "abc"]
+    for index, name in enumerate("abc"):
+        cli.get_output("init", name, "--name", name, "--address", f"127.0.0.1:{7400 + index}")
+    with closing(sqlite3.connect("site/data/ledger.sqlite3", isolation_level=None)) as connection:
+        connection.execute("UPDATE entries SET content = zeroblob(100) WHERE round = 4")
+    genesis = "genesis", "study.toml", *members, "--output", "genesis.json", "--continue-from", "site", "--round", 3
+    assert "the settings after round 3 are unknown" in cli.get_error(*genesis)
+    assert "unknown after round 3" in cli.get_json(*genesis, "--allow-setting-changes")["changed_settings"][-1]

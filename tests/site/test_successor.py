@@ -3,12 +3,16 @@
 import pytest
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.settings import parse_settings
 from swarmledger.site.successor import check_successor_settings
+from tests.ledger.builders import Study
 
 
-def check_tables(*tables):
-    check_successor_settings(*(parse_settings({"name": "trial", **table}) for table in tables))
+def check_tables(*tables, member_count=12, successor_member_count=12):
+    counts = member_count, member_count, successor_member_count
+    founded, latest, successor = (
+        Study(count, **{"min_updates": None} | table).state for count, table in zip(counts, tables, strict=True)
+    )
+    check_successor_settings(founded.settings, latest, successor)
 
 
 @pytest.mark.parametrize(
@@ -16,7 +20,7 @@ def check_tables(*tables):
     [
         ({}, {"secure_aggregation": True}, {}, "secure_aggregation from true to false"),
         ({"secure_aggregation": True}, {"secure_aggregation": True}, {}, "secure_aggregation from true to false"),
-        ({"min_updates": 6}, {"min_updates": 6}, {}, "min_updates from 6 to unset"),
+        ({"min_updates": 6}, {"min_updates": 6}, {}, "min_updates from 6 to 3"),
         ({}, {"retention": {"keep_every": 5}}, {}, "retention.keep_every from 5 to unset"),
         ({"training": {"rate": 1}}, {"training": {"rate": 2}}, {"training": {"rate": 1}}, "training.rate from 2 to 1"),
     ],
@@ -25,3 +29,15 @@ def test_undone_or_weaker_setting_is_refused(founded, latest, successor, message
     with pytest.raises(SwarmLedgerError, match=f"agreed on: {message}. "):
         check_tables(founded, latest, successor)
     check_tables(founded, latest, latest | {"name": "successor", "max_rounds": 9})
+
+
+def test_default_min_updates_of_fewer_members_is_refused():
+    with pytest.raises(SwarmLedgerError, match="min_updates from 3 to 2"):
+        check_tables({}, {}, {}, member_count=5, successor_member_count=3)
+    check_tables({}, {}, {"min_updates": 3}, member_count=5, successor_member_count=3)
+
+
+def test_smaller_masked_sums_are_refused():
+    table = {"secure_aggregation": True, "min_updates": 6}
+    with pytest.raises(SwarmLedgerError, match="a group's sum from 6 to 3"):
+        check_tables(table, table, table | {"max_group_size": 8})

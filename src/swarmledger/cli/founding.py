@@ -22,6 +22,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis, Predecessor
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.state import create_initial_state
 from swarmledger.ledger.tensor_catalog import EMPTY_CATALOG
 from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
@@ -113,18 +114,16 @@ def genesis_command(
     other_fields: dict[str, object] = {}
     if continue_from is not None and round_number is not None:
         with SiteReader(Site(continue_from)) as reader:
-            latest_settings = reader.history.state.settings
-            if not allow_setting_changes:
-                check_successor_settings(reader.genesis.settings, latest_settings, settings)
             layout, digest, predecessor = _read_predecessor(reader, round_number, model_path)
-        changes = [change.format_change() for change in list_setting_changes(latest_settings, settings)]
+            genesis = create_genesis(settings, founders, layout, digest, predecessor)
+            changes = _compare_with_predecessor(reader, genesis, allow_setting_changes)
         other_fields["changed_settings"] = changes if as_json else "; ".join(changes) or "none"
     elif model_path is not None:
         check_complete_checkpoint(model_path)
-        (layout, digest), predecessor = hash_model_file(model_path), None
+        layout, digest = hash_model_file(model_path)
+        genesis = create_genesis(settings, founders, layout, digest)
     else:
         raise click.UsageError("pass --model with the initial model")
-    genesis = create_genesis(settings, founders, layout, digest, predecessor)
     write_file(output_path, encode_genesis(genesis))
     print_study(genesis, layout, as_json, link_mbit and link_mbit * 1e6 / 8, **other_fields)
     if not as_json:
@@ -205,6 +204,22 @@ def _estimate_daily_bytes(settings: StudySettings, model_bytes: int) -> int:
     retention = settings.retention
     keep_every = 1 if retention.keeps_everything else retention.keep_every
     return round(model_bytes * _SECONDS_PER_DAY / settings.round_interval_seconds / keep_every) if keep_every else 0
+
+
+def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_setting_changes: bool) -> list[str]:
+    """Return the changed settings, or refuse those that need `--allow-setting-changes`."""
+    latest = reader.history.state
+    changes = [change.format_change() for change in list_setting_changes(latest.settings, genesis.settings)]
+    if reader.database_error is not None:
+        changes.append(f"unknown after round {latest.round}, because {reader.database_error}")
+        if not allow_setting_changes:
+            raise SwarmLedgerError(
+                f"{reader.site.data_path}: {reader.database_error}, so the settings after round {latest.round} are "
+                "unknown. Continue from another site, or check study.toml and pass --allow-setting-changes"
+            )
+    if not allow_setting_changes:
+        check_successor_settings(reader.genesis.settings, latest, create_initial_state(genesis))
+    return changes
 
 
 def _read_predecessor(

@@ -6,7 +6,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.settings import DEFAULT_MIN_UPDATES, StudySettings, flatten_table
+from swarmledger.ledger.settings import StudySettings, flatten_table
+from swarmledger.ledger.state import StudyState
 
 
 class SettingChange(NamedTuple):
@@ -30,16 +31,26 @@ def list_setting_changes(old: StudySettings, new: StudySettings) -> list[Setting
     return [change for change in changes if change.predecessor_value != change.value]
 
 
-def check_successor_settings(founded: StudySettings, latest: StudySettings, successor: StudySettings) -> None:
-    """Refuse to undo a `study set` by reusing the `founded` settings, and to protect the sites' updates less."""
-    refused_keys = {change.key for change in list_setting_changes(founded, latest)}
-    refused_keys -= {change.key for change in list_setting_changes(founded, successor)}
-    if latest.secure_aggregation:
+def check_successor_settings(founded: StudySettings, latest: StudyState, successor: StudyState) -> None:
+    """Refuse to undo a `study set` by reusing the `founded` settings, and to protect the sites' updates less.
+
+    The counts in effect also depend on the members, of which a successor usually has fewer.
+    """
+    refused_keys = {change.key for change in list_setting_changes(founded, latest.settings)}
+    refused_keys -= {change.key for change in list_setting_changes(founded, successor.settings)}
+    if latest.settings.secure_aggregation:
         refused_keys.add("secure_aggregation")
-    if (successor.min_updates or DEFAULT_MIN_UPDATES) < (latest.min_updates or DEFAULT_MIN_UPDATES):
-        refused_keys.add("min_updates")
-    if changes := [change for change in list_setting_changes(latest, successor) if change.key in refused_keys]:
-        change_list = "; ".join(change.format_change() for change in changes)
+    changes = {change.key: change for change in list_setting_changes(latest.settings, successor.settings)}
+    refused = {key: change for key, change in changes.items() if key in refused_keys}
+    is_grouped = successor.members.group_count > 1
+    if successor.min_updates < latest.min_updates:
+        refused["min_updates"] = SettingChange("min_updates", latest.min_updates, successor.min_updates)
+    elif latest.settings.secure_aggregation and successor.settings.secure_aggregation and is_grouped:
+        old_count, new_count = (state.contribution_rule.min_group_updates for state in (latest, successor))
+        if new_count < old_count:
+            refused["min_updates"] = SettingChange("the fewest updates in a group's sum", old_count, new_count)
+    if refused:
+        change_list = "; ".join(change.format_change() for change in refused.values())
         raise SwarmLedgerError(
             f"the successor would change what the members agreed on: {change_list}. "
             "Write the former values into study.toml, or pass --allow-setting-changes"
