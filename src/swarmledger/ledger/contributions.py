@@ -4,7 +4,8 @@
 |---|---|
 | The merged model | `min_updates` |
 | With secure aggregation, each group's sum | `min_group_updates` |
-| With secure aggregation, a weighted difference of two sums from one base model | `min_group_updates` |
+| A weighted difference of a sum and an earlier masked sum from the same base model | `min_group_updates` |
+| A masked sum without the updates that an earlier round received unmasked | `min_group_updates` |
 
 The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
 """
@@ -81,7 +82,7 @@ class ContributionRule:
         return max(MIN_SUM_UPDATE_COUNT, min(self.min_updates, group_size // 2 + 2))
 
     def select_updates(self, updates: Iterable[UpdateHeader]) -> Selection:
-        """Keep the order of `updates`, which has no outliers. A sum is merged or left out as a whole."""
+        """Keep the order of `updates`, which has no outliers."""
         selected = list(updates)
         shortfalls = []
         if self.settings.secure_aggregation:
@@ -116,9 +117,22 @@ class ContributionRule:
         if (count := len(contributors or keys)) < required_count:
             return Shortfall(ExclusionReason.TOO_FEW_UPDATES, group_index, keys, count, required_count)
         earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
+        unmasked_keys = set()
         for update in updates:
             for earlier in update.earlier_sums:
-                earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
+                if earlier.was_unmasked:
+                    unmasked_keys.add(update.signer)
+                else:
+                    earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
+        contributors -= unmasked_keys
+        hidden_keys = frozenset(update.signer for update in updates if update.distance) - unmasked_keys
+        if unmasked_keys and hidden_keys and len(contributors) < self.min_group_updates:
+            # A merge of the other updates reveals nothing new, and gives the next round another base model.
+            others = [update for update in updates if update.signer not in hidden_keys]
+            keys = keys if self._find_shortfall(others, group_index, required_count) else hidden_keys
+            return Shortfall(
+                ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
+            )
         changed_count = sum(update.distance > 0 for update in updates)
         for records in earlier_sums.values():
             if _is_same_sum(records, changed_count):
@@ -134,6 +148,7 @@ def describe_earlier_sums(
     members: MemberSet,
     settings: StudySettings,
     weight_ratio: float | None,
+    is_verified: bool = True,
 ) -> list[EarlierSum]:
     """Return the records of site `key` for an earlier round, which had these `listed` updates, members and settings.
 
@@ -154,6 +169,7 @@ def describe_earlier_sums(
             weight_ratio=weight_ratio or 1.0,
             contributor_count=len(contributors),
             was_contributor=key in contributors,
+            is_verified=is_verified,
         )
         records.append(record)
     return records
@@ -162,7 +178,7 @@ def describe_earlier_sums(
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
     """Return whether a sum of `changed_count` changed updates is a multiple of the earlier sum of `records`."""
     has_same_sites = all(record.changed_count == changed_count == len(records) for record in records.values())
-    has_same_values = all(record.is_repeated for record in records.values())
+    has_same_values = all(record.is_repeated and record.is_verified for record in records.values())
     return has_same_sites and has_same_values and len({record.weight_ratio for record in records.values()}) == 1
 
 

@@ -14,12 +14,14 @@ ALL_GROUPS = -1
 
 
 class EarlierSum(Record, frozen=True):
-    """A sum of a decided list, which had an update of the same site from the same base model.
+    """A sum of an earlier round, which had an update of the same site from the same base model.
 
     `group_index` is ALL_GROUPS for the total of several groups. `changed_count` is the sum's number of updates at a
     distance above 0, and `was_contributor` says whether the site is among its `contributor_count` contributors.
     `is_repeated` says that the site's two updates have equal values, and in format 2 also an equal weight.
-    `weight_ratio` is then the new weight divided by the earlier one.
+    `weight_ratio` is then the new weight divided by the earlier one. Unless `is_verified`, the site could not compare
+    the values, as after a replacement of its key, and assumes a repeat because the distances are equal.
+    `was_unmasked` says that the earlier round was not secure, so its members may know the repeated update.
     """
 
     round: int
@@ -29,6 +31,8 @@ class EarlierSum(Record, frozen=True):
     weight_ratio: float = 1.0
     contributor_count: int = 0
     was_contributor: bool = False
+    is_verified: bool = True
+    was_unmasked: bool = False
 
 
 def check_masking_members(members: MemberSet) -> None:

@@ -1,22 +1,27 @@
-"""The earlier masked sums from the same base model that contain a site's update, which its next header declares.
+"""The earlier sums from the same base model that contain a site's update, which its next header declares.
 
 A base model recurs after a revert or an unrecoverable sum, and a deterministic trainer then repeats itself. If that
 stops a merge, the sites multiply their weights by different factors in the next round. No multiple of the earlier sum
 then cancels more than a fifth of the repeated updates (journal/contribution-rule.md).
 """
 
+import itertools
+import math
+
 from swarmledger.ledger.contributions import describe_earlier_sums
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader, find_masked_list
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
-from swarmledger.ledger.masked_sums import EarlierSum
+from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.settings import StudySettings
-from swarmledger.ledger.signing import Key
+from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.seeds import round_up_distance
 
 # Any two differ by more than CANCELLING_WEIGHT_RATIO. The first is the median, and the first few are the closest.
 _WEIGHT_FACTORS = (5, 3, 8, 2, 12)
+_DISTANCE_TOLERANCE = 1e-6
 
 
 def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
@@ -36,7 +41,9 @@ def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
 
 def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     """Return False if `state` alone shows that `header` has no earlier sum to declare."""
-    if not (state.settings.secure_aggregation and header.distance) or header.round <= state.round:
+    if not ((state.settings.secure_aggregation or state.previous_masked_list) and header.distance):
+        return False
+    if header.round <= state.round:
         return False
     updates = state.previous_masked_list.updates if state.previous_masked_list else ()
     is_merged_model = (
@@ -47,28 +54,63 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
 
 
 def list_rounds_with_base(history: History, base_model_hash: bytes) -> list[int]:
-    """Return the committed secure rounds that started from the model `base_model_hash`."""
+    """Return the committed rounds that started from `base_model_hash`. One of two rounds must be secure."""
+    is_secure = history.state.settings.secure_aggregation
     return [
         round_number
         for round_number, model_hash in enumerate(history.model_hashes[: history.state.round], 1)
-        if model_hash == base_model_hash and history.get_settings(round_number).secure_aggregation
+        if model_hash == base_model_hash and (is_secure or history.get_settings(round_number).secure_aggregation)
     ]
 
 
 def list_earlier_sums(
-    history: History, entry: Entry, site: Key, header: UpdateHeader, manifest_hash: bytes
+    history: History, entry: Entry, signer: Signer, header: UpdateHeader, distances: tuple[float, float]
 ) -> list[EarlierSum]:
-    """Return the sums of `entry` that `site` changed. `manifest_hash` is that of `header`, blinded for that round."""
+    """Return the sums of `entry` that the site of `signer` changed, under this key or an earlier one.
+
+    The hashes of `header` are not blinded, and `distances` are its `distance` and `matrix_distance` before rounding.
+    """
+    members, settings = history.get_members(entry.round), history.get_settings(entry.round)
+    name = history.find_name(signer.key)
+
+    def is_same_site(update: UpdateHeader) -> bool:
+        return update.signer == signer.key or members.get_member(update.signer).name == name
+
+    if not settings.secure_aggregation:
+        # The owners pull an update before the seal, so an excluded one is as exposed as a merged one.
+        is_repeated = any(
+            update.update_hash == header.update_hash or (is_same_site(update) and _has_distances(update, distances))
+            for update in (*entry.updates, *entry.excluded_updates)
+        )
+        return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
     masked_list = find_masked_list(entry.decisions)
     updates = masked_list.updates if masked_list else ()
-    listed = next((update for update in updates if update.signer == site and update.distance), None)
-    if listed is None:
+    changed = [update for update in updates if update.distance]
+    rounded_distances = tuple(map(round_up_distance, distances))
+    similar = [update for update in changed if (update.distance, update.matrix_distance) == rounded_distances]
+    # A departed site may have returned under any name.
+    candidates = itertools.chain(
+        (update for update in changed if update.signer == signer.key),
+        (update for update in similar if update.signer not in history.state.members),
+        filter(is_same_site, changed),
+    )
+    if (listed := next(candidates, None)) is None:
         return []
-    settings = history.get_settings(entry.round)
+    has_same_file = listed.update_hash == signer.blind_hash(entry.round, header.update_hash)
+    is_repeated = has_same_file or listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
+    # Only its signer can check a blinded hash, and the manifest of a plain update depends on the encoding.
+    is_comparable = listed.signer == signer.key and history.state.settings.secure_aggregation
+    is_assumed = not (is_repeated or is_comparable) and listed in similar
     weight_ratio = None
-    if listed.manifest_hash == manifest_hash and (listed_weight := _compute_weight(listed, settings)):
+    if (is_repeated or is_assumed) and (listed_weight := _compute_weight(listed, settings)):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
-    return describe_earlier_sums(site, updates, history.get_members(entry.round), settings, weight_ratio)
+    return describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
+
+
+def _has_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:
+    """The same values in a file with other metadata have another hash. Each encoding rounds the distances its way."""
+    pairs = zip((update.distance, update.matrix_distance), distances, strict=True)
+    return all(math.isclose(*pair, rel_tol=_DISTANCE_TOLERANCE) for pair in pairs)
 
 
 def _compute_weight(header: UpdateHeader, settings: StudySettings) -> float:

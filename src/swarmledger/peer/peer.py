@@ -17,6 +17,7 @@ from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
+from swarmledger.masking.consent import UnmaskingConsent
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.driver import Driver
@@ -64,7 +65,8 @@ class PeerConfig:
     address: str | None
     seeds: tuple[str, ...] = ()
     is_restored: bool = False
-    require_secure_aggregation: bool = False
+    require_secure_aggregation: bool | None = None
+    """None requires it if the study has turned it off without this site's approval."""
     require_min_updates: int = 1
 
     def find_unmet_requirement(self, state: StudyState) -> str | None:
@@ -181,6 +183,7 @@ class Peer:
             self._index_history,
         )
         self._disk_watchdog = DiskWatchdog(disk, detector, context)
+        self.signer, self.consent = signer, UnmaskingConsent(history)
         self.trainer = TrainerTracker(signer.key, history, stored.database, context)
         self._maintained_round = history.state.round
         self._maintained_at = -math.inf
@@ -344,9 +347,18 @@ class Peer:
         if quorum.is_current and self.key in state.members and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)
 
+    def find_unmet_requirement(self) -> str | None:
+        """Return why this site takes no update from its trainer in the open round, or None if it does."""
+        if self.config.require_secure_aggregation is None and self.consent.is_missing(self.key):
+            return (
+                "the study has turned secure_aggregation off without this site's approval; to send unmasked updates, "
+                "add require_secure_aggregation = false to peer.toml and restart the peer"
+            )
+        return self.config.find_unmet_requirement(self.history.state)
+
     def get_trainer_state(self) -> TrainerState:
         state = self.trainer.state
-        is_refused = state is not TrainerState.ENDED and self.config.find_unmet_requirement(self.history.state)
+        is_refused = state is not TrainerState.ENDED and self.find_unmet_requirement()
         return TrainerState.REFUSED if is_refused else state
 
     def create_status(self) -> DataStatus:

@@ -8,7 +8,7 @@ import msgspec
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, UpdateHeader, check_update_fields
+from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields, find_masked_list
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.masking.earlier_sums import (
     choose_weight_factor,
@@ -24,6 +24,7 @@ from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.models import CorruptModelError
+from swarmledger.text import format_list
 
 _MAX_CONCURRENT_SUBMISSIONS = 3
 
@@ -39,15 +40,18 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     if merged_hash := await _find_merged_repeat(peer, request, body):
         return merged_hash
     _check_round(peer, request)
+    if peer.consent.needs_history:
+        await require_history(peer, 0)
+        _check_round(peer, request)
     own_update = peer.data.session.own_update
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
     weighted_request = _apply_weight_factor(peer, request)
-    with own_update.open_submission(weighted_request.sample_count) as submission:
+    with own_update.open_submission(weighted_request.sample_count, may_stream=_may_stream(peer)) as submission:
         header = await _read_update(peer, submission, weighted_request, body)
         header = msgspec.structs.replace(
             header,
-            earlier_sums=await _find_earlier_sums(peer, header),
+            earlier_sums=await _find_earlier_sums(peer, header, submission.compute_distances()),
             reported_sample_count=None if header.sample_count == request.sample_count else request.sample_count,
         )
         merged = await _find_merged_update(peer, request.round)
@@ -105,15 +109,14 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         raise RequestError("wrong_base_model", f"round {request.round} starts from model {expected}, not {actual}")
     if state.configuration.is_paused:
         raise RequestError("paused", "the study is paused")
-    if cause := peer.config.find_unmet_requirement(state):
+    if cause := peer.find_unmet_requirement():
         raise RequestError("requirement_unmet", f"the update for round {request.round} stays at this site: {cause}")
 
 
 def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:
     """Return `request` with the update's weight as its `sample_count`. An invalid count stays as it is."""
     latest = peer.replica.replication.latest
-    is_secure = peer.history.state.settings.secure_aggregation
-    if latest is None or not is_secure or not 0 < request.sample_count <= MAX_SAMPLE_COUNT:
+    if latest is None or not 0 < request.sample_count <= MAX_SAMPLE_COUNT:
         return request
     factor = choose_weight_factor(peer.history, latest.entry, peer.key)
     return dataclasses.replace(request, sample_count=min(factor * request.sample_count, MAX_SAMPLE_COUNT))
@@ -163,7 +166,9 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
     return body_hash if _has_update_hash(peer, merged, body_hash) else None
 
 
-async def _find_earlier_sums(peer: Peer, header: UpdateHeader) -> tuple[EarlierSum, ...]:
+async def _find_earlier_sums(
+    peer: Peer, header: UpdateHeader, distances: tuple[float, float]
+) -> tuple[EarlierSum, ...]:
     history = peer.history
     if not may_have_earlier_sums(history.state, header):
         return ()
@@ -171,9 +176,32 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader) -> tuple[EarlierS
     earlier_sums = []
     for round_number in list_rounds_with_base(history, header.base_model_hash):
         entry = (await read_entry(peer, round_number)).entry
-        manifest_hash = peer.data.compute_listed_hash(round_number, header.manifest_hash)
-        earlier_sums += list_earlier_sums(history, entry, peer.key, header, manifest_hash)
+        records = list_earlier_sums(history, entry, peer.signer, header, distances)
+        if any(record.is_repeated for record in records):
+            _check_consent_to_repeat(peer, entry)
+        earlier_sums += records
     return tuple(earlier_sums)
+
+
+def _may_stream(peer: Peer) -> bool:
+    """A plain update may repeat a part of a masked sum, which is known only after its last byte."""
+    state = peer.history.state
+    if state.settings.secure_aggregation or state.previous_masked_list is None:
+        return True
+    return not list_rounds_with_base(peer.history, state.model_hash)
+
+
+def _check_consent_to_repeat(peer: Peer, entry: Entry) -> None:
+    """The members could subtract unmasked repeats from the masked sum of `entry`, whatever the round then merges."""
+    masked_list = find_masked_list(entry.decisions)
+    keys = [update.signer for update in (masked_list.updates if masked_list else ()) if update.distance]
+    if names := peer.history.list_names(filter(peer.consent.is_missing, keys)):
+        raise RequestError(
+            "requirement_unmet",
+            f"the update repeats this site's part of the masked sum of round {entry.round}, which hides the update of "
+            f"{format_list(names)}, who did not approve turning secure_aggregation off; submit other weights, for "
+            "example with a random seed derived from the round",
+        )
 
 
 def _has_update_hash(peer: Peer, signed: UpdateHeader, update_hash: bytes) -> bool:

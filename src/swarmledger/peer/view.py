@@ -135,7 +135,7 @@ def create_view(peer: Peer) -> PeerView:
         download_seconds=peer.data.catch_up.download_seconds,
         last_submitted_round=next(reversed(peer.data.submitted_hashes), None),
         has_missed_merges=peer.trainer.has_missed_merges,
-        unmet_requirement=peer.config.find_unmet_requirement(peer.history.state),
+        unmet_requirement=peer.find_unmet_requirement(),
         layout=peer.layout,
         update_bytes=peer.data.session.update_bytes,
         model_round=peer.store.newest_round if peer.store.newest_round >= 0 else None,

@@ -73,6 +73,10 @@ class Submission:
         """The running sum of that list, whose rounding depends on the order of the threads."""
         self._distance_lock = threading.Lock()
 
+    def compute_distances(self) -> tuple[float, float]:
+        """Return the `distance` and the `matrix_distance` of the chunks that were read."""
+        return math.sqrt(math.fsum(self._squared_distances)), math.sqrt(math.fsum(self._squared_matrix_distances))
+
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         """Return the unsigned header. Raises SchemaError as soon as the stream is found invalid."""
         layout, runtime = self._layout, self._runtime
@@ -114,6 +118,7 @@ class Submission:
         if missing_indices := set(range(layout.chunk_count)) - self._digests.keys():
             tensor, _ = layout.find_element(sum(layout.get_chunk_range(min(missing_indices))) - 1)
             raise SchemaError(f"the file is truncated: data is missing in or before {describe_tensor(tensor.name)}")
+        distance, matrix_distance = self.compute_distances()
         return UpdateHeader(
             signer=b"",
             signature=b"",
@@ -125,9 +130,9 @@ class Submission:
             step_count=request.step_count,
             metrics={name: float(value) for name, value in request.metrics.items()},
             base_model_metrics={name: float(value) for name, value in request.base_model_metrics.items()},
-            distance=math.sqrt(math.fsum(self._squared_distances)),
+            distance=distance,
             update_id=self.update_id,
-            matrix_distance=math.sqrt(math.fsum(self._squared_matrix_distances)),
+            matrix_distance=matrix_distance,
             evaluation_sample_count=request.evaluation_sample_count,
         )
 

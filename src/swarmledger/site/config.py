@@ -26,7 +26,7 @@ _COMMENTS = {
     "api_listen": "The HTTP API for trainers and commands. It is not encrypted.",
     "seeds": "Addresses of current members, for when the known addresses are outdated.",
     "proxy": "The HTTP proxy through which this peer dials. With a password, this file must not be world-readable.",
-    "require_secure_aggregation": "Refuse this site's updates while the study's secure_aggregation is off.",
+    "require_secure_aggregation": "Whether to refuse this site's updates while the study's secure_aggregation is off.",
     "require_min_updates": "Refuse this site's updates while the study's min_updates is lower.",
 }
 

@@ -21,7 +21,7 @@ _REMEDY_BY_REASON = {
     ExclusionReason.TRAINER_LOST: f"the trainer has stopped; start it, or {END_TRAINING_REMEDY}",
     ExclusionReason.TRAINING_ENDED: "the site has ended its training or only evaluates; start a trainer there",
     ExclusionReason.UPDATE_REFUSED: (
-        "the study does not meet require_secure_aggregation or require_min_updates in the site's peer.toml; "
+        "the study does not meet the site's require_secure_aggregation or require_min_updates; "
         "`swarmledger status` there names the setting to change"
     ),
     ExclusionReason.UPLOAD_INCOMPLETE: "the upload was interrupted; check the site's connection and its peer's log",

@@ -1,0 +1,28 @@
+# Two committed models from one base model revealed a masked update
+
+- **Found by:** a model acting as tester of secure aggregation, in two ways.
+- **Symptom:** after a revert with deterministic trainers, the difference of two models was one site's update, to within 2%. Either the earlier round was plain, or a site had replaced its key.
+- **Cause:** a header declared only earlier *masked* sums that had its own *key*, and only in a secure round.
+
+## Fix
+
+| Earlier round | This round | Rule |
+|---|---|---|
+| Plain | Secure | A repeated update hides nothing. If too few other contributors remain, those are left out and the repeats are merged, so the next round has a new base model. |
+| Secure | Plain | The rule for differences applies, with reweighting. If a site of the masked sum did not approve plain rounds, a peer does not send its repeat at all. |
+| Secure, with a key that has left | Either | The site with that name, or with the same public distances, takes that key's part. |
+
+A plain update from such a base model is announced only once it is complete, because only then is a repeat known.
+
+## Options that failed on paper
+
+- Reweighting after a plain round. The owners saw parts of each plain update, so they can subtract the repeats one by one, whatever the weights.
+- Assuming that each new key repeats a departed one. Three sites with one replaced key would never merge after a revert, whatever their trainers did. Equal distances are necessary for a repeat, so they limit the assumption.
+- Treating an assumed repeat like a verified one. A sum of only repeats is merged as the same sum, and a wrong assumption would then expose the difference of one site's two updates. `EarlierSum.is_verified` prevents that.
+- Comparing a plain update by its rounded distances. A false repeat would make a hidden update count as known, and a sum of only known updates is merged. The comparison uses the file's hash, or the exact distances.
+
+## Cost
+
+`EarlierSum` has two more fields. Distances have 8 bits, so a new key's update can be taken for a repeat by chance, which can cost a round. Sign updates always have equal distances, and then need another learning rate.
+
+**Test:** `tests/peer/test_earlier_sums.py`
