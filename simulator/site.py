@@ -12,6 +12,7 @@ from simulator.disk import SimulatedDisk, is_injected_error
 from simulator.loop import Process
 from simulator.network import Fabric, Host, SimulatedNetwork
 from simulator.runtime import Hardware, SimulatedRuntime
+from swarmledger.errors import RestartRequiredError
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.peer.peer import Peer, PeerConfig
@@ -88,7 +89,7 @@ class Site:
             if not process.is_alive:
                 return
             self.peer, self.is_restored = peer, False
-            with contextlib.suppress(CorruptDatabaseError):
+            with contextlib.suppress(RestartRequiredError):
                 async with peer.run():
                     on_start(self, peer)
                     await peer.wait_for_failure()

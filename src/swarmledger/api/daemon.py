@@ -12,13 +12,12 @@ import uvloop
 from swarmledger.api.log_format import configure_logging
 from swarmledger.api.process_tuning import start_periodic_collection, tune_process
 from swarmledger.api.server import serve_api
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.peer.peer import Peer, PeerConfig
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import ThreadRuntime
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
-from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.transport.native_connection import find_fallback_reason
 from swarmledger.transport.tls import TlsNetwork
@@ -54,7 +53,7 @@ async def _run_with_recovery(site: Site, is_restored: bool, local_peer_count: in
     while True:
         try:
             await _run_once(site, is_restored, local_peer_count)
-        except CorruptDatabaseError as error:
+        except RestartRequiredError as error:
             logger.error("%s; restarting the peer to recover", error)
             is_restored = False
             await asyncio.sleep(1)

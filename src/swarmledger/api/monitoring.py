@@ -1,6 +1,5 @@
 """The endpoints that describe this peer and the members."""
 
-import asyncio
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -138,7 +137,8 @@ async def get_metrics(request: web.Request) -> web.Response:
 
 
 async def run_warning_log(application: web.Application) -> AsyncIterator[None]:
-    task = asyncio.create_task(log_warnings(lambda: create_view(application[PEER])))
+    peer = application[PEER]
+    task = peer.tasks.start_task(log_warnings(lambda: create_view(peer)))
     yield
     task.cancel()
 

@@ -136,6 +136,8 @@ def _has_token(request: web.Request, token: str) -> bool:
 @web.middleware
 async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
+        if request.app[PEER].tasks.failure.done():
+            raise RequestError("recovering", "this peer is stopping after an error")
         return await handler(request)
     except RequestError as error:
         code, message = error.code, str(error)

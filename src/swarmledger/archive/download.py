@@ -206,7 +206,8 @@ class Download:
         assert self._assembly is not None, f"a download in the state {self.state.name} got chunks"
         try:
             decode_batch = functools.partial(decoder.decode_batch, batch, self._manifest)
-            await self._assembly.add_chunks(len(batch.indices), decode_batch)
+            with store.invalidate_on_corruption():
+                await self._assembly.add_chunks(len(batch.indices), decode_batch)
         except RpcError:
             # The base is not verified when it is read, because the result is.
             if batch.base is not None and batch.base.model_hash in store.held:

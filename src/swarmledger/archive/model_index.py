@@ -16,6 +16,8 @@ from swarmledger.storage.disk import File
 from swarmledger.storage.models import StoredModel
 
 _MAX_IDLE_OPEN_MODELS = 4
+# Each open model holds up to two descriptors. A closed one stays leased, and its next request verifies it again.
+_MAX_LEASED_OPEN_MODELS = 40
 
 
 class ModelIndex:
@@ -133,13 +135,17 @@ class ModelIndex:
 
     def _add_open_model(self, model: StoredModel) -> None:
         self._open_models[model.model_hash] = model, hash_manifest(model.manifest)
-        current_hashes = self.list_current_hashes()
-        idle_hashes = [
-            value for value in self._open_models if value not in current_hashes and value not in self._lease_ends
-        ]
-        for model_hash in idle_hashes[:-_MAX_IDLE_OPEN_MODELS]:
-            del self._open_models[model_hash]
+        self._close_surplus_models()
         self._context.on_change()
+
+    def _close_surplus_models(self) -> None:
+        """Close the idle models that were opened first, and the leased ones that were requested least recently."""
+        current_hashes = self.list_current_hashes()
+        other_hashes = [value for value in self._open_models if value not in current_hashes]
+        idle_hashes = [value for value in other_hashes if value not in self._lease_ends]
+        leased_hashes = sorted(filter(self._lease_ends.__contains__, other_hashes), key=self._lease_ends.__getitem__)
+        for model_hash in idle_hashes[:-_MAX_IDLE_OPEN_MODELS] + leased_hashes[:-_MAX_LEASED_OPEN_MODELS]:
+            del self._open_models[model_hash]
 
     def _invalidate_model(self, model_hash: bytes) -> None:
         del self.held[model_hash]

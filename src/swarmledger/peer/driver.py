@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import VoterReport
+from swarmledger.errors import RestartRequiredError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import CommittedEntry, Decision, Entry, check_certificate
 from swarmledger.ledger.history import History
@@ -143,7 +144,7 @@ class Driver:
         return EntriesReply(Segment(tuple(entries), decisions if is_complete else ()), fork.evidence if fork else None)
 
     async def _run_action(self, action: _ConcurrentAction) -> None:
-        result, get_time = None, self._context.get_time
+        result = None
         try:
             result = await self._perform_action(action)
         except LedgerError as error:
@@ -152,21 +153,30 @@ class Driver:
         except TRANSIENT_ERRORS as error:
             self._context.tasks.on_transient_error(error)
             await asyncio.sleep(RETRY_SECONDS)
-        self._replica.handle_result(action, result, get_time())
+        self._replica.handle_result(action, result, self._context.get_time())
         if isinstance(action, Write) and result:
-            if action.checkpoint is not None:
-                logger.info("skipped to the checkpoint of round %d", action.checkpoint.committed.entry.round)
-                self._replica.commit_checkpoint(action.checkpoint)
-                self._on_checkpoint()
-            for record, state in action.records:
-                dropped = self._replica.commit_record(record, state, get_time())
-                if isinstance(record, CommittedEntry):
-                    log_commit(self._replica.history, record.entry)
-                    self._on_commit(record.entry, dropped)
-                else:
-                    claim_count = len(record.decision.incarnation_claims)
-                    logger.info("round %d: decision %d records %d incarnations", *record.decision.position, claim_count)
+            try:
+                self._apply_write(action)
+            except TRANSIENT_ERRORS as error:
+                self._context.tasks.report_failure(RestartRequiredError(f"cannot apply a stored entry: {error}"))
+            except Exception as error:
+                self._context.tasks.report_failure(error)
         self._stepper.wake()
+
+    def _apply_write(self, write: Write) -> None:
+        """An error leaves a record half applied, so this cannot be repeated. A start replays the stored records."""
+        if write.checkpoint is not None:
+            logger.info("skipped to the checkpoint of round %d", write.checkpoint.committed.entry.round)
+            self._replica.commit_checkpoint(write.checkpoint)
+            self._on_checkpoint()
+        for record, state in write.records:
+            dropped = self._replica.commit_record(record, state, self._context.get_time())
+            if isinstance(record, CommittedEntry):
+                log_commit(self._replica.history, record.entry)
+                self._on_commit(record.entry, dropped)
+            else:
+                claim_count = len(record.decision.incarnation_claims)
+                logger.info("round %d: decision %d records %d incarnations", *record.decision.position, claim_count)
 
     async def _perform_action(self, action: _ConcurrentAction) -> object:
         match action:

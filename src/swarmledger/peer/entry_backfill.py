@@ -1,9 +1,10 @@
 """Fetches and verifies the entries that a checkpoint has skipped, while the peer takes part in the open round."""
 
 import asyncio
+import contextlib
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from swarmledger import tuning
@@ -125,8 +126,9 @@ class EntryBackfill:
         def append_entries() -> None:
             states = validate_records(prefix.state, entries)
             self._database.write({}, entries)
-            for committed, state in zip(entries, states, strict=True):
-                prefix.append_entry(committed.entry, state)
+            with self._discard_prefix_on_error():
+                for committed, state in zip(entries, states, strict=True):
+                    prefix.append_entry(committed.entry, state)
             limit_unsaved_rows(self._database, prefix)
 
         await self._context.runtime.run_blocking(append_entries)
@@ -135,9 +137,19 @@ class EntryBackfill:
         """Each job is short, because a shutdown waits for it."""
         while prefix.state.round < get_last_round():
             last_round = min(get_last_round(), prefix.state.round + tuning.CHECKPOINT_ROUND_COUNT)
-            await self._context.runtime.run_blocking(
-                functools.partial(replay_entries, self._database, prefix, last_round)
-            )
+            with self._discard_prefix_on_error():
+                await self._context.runtime.run_blocking(
+                    functools.partial(replay_entries, self._database, prefix, last_round)
+                )
+
+    @contextlib.contextmanager
+    def _discard_prefix_on_error(self) -> Iterator[None]:
+        """An error may leave an entry half applied, so the next job starts from the stored snapshot."""
+        try:
+            yield
+        except Exception:
+            self._prefix = None
+            raise
 
     def _list_sources(self) -> list[Key]:
         """Prefer a neighbor with all entries. Another may have the next ones, and a former member sees no statuses."""

@@ -87,13 +87,12 @@ class Stepper:
         self._run_step(None)
 
     def _run_step(self, lag_seconds: float | None) -> None:
-        if not self._is_running:
+        if not self._is_running or self._tasks.failure.done():
             return
         try:
             result = self._step(lag_seconds)
             self._stepped.notify()
         except Exception as error:
-            self._is_running = False
             self._tasks.report_failure(error)
             return
         now = self._tasks.loop.time()

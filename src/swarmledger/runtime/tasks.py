@@ -35,8 +35,11 @@ class Tasks:
         return [getattr(task.get_coro(), "__qualname__", "") for task in self._tasks]
 
     def report_failure(self, error: BaseException) -> None:
+        """Cancel every task at once, because `error` may have left a state that none may store or send."""
         if not self.failure.done():
             self.failure.set_exception(error)
+            for task in self._tasks:
+                task.cancel()
 
     async def cancel_all(self) -> None:
         while self._tasks:

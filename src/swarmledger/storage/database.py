@@ -9,7 +9,7 @@ from typing import TypeVar, cast
 
 import msgspec
 
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
@@ -29,7 +29,7 @@ COMMIT;
 ValueT = TypeVar("ValueT")
 
 
-class CorruptDatabaseError(SwarmLedgerError):
+class CorruptDatabaseError(RestartRequiredError):
     """The database fails an integrity check or a checksum."""
 
     def __init__(self, cause: object) -> None:

@@ -8,7 +8,7 @@ import errno
 import hashlib
 import random
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.errors import TransientError
@@ -135,6 +135,11 @@ class StoredModel(NamedTuple):
         if self.content.hash_chunks(block) != expected:
             raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {first_index}")
         return block
+
+    def read_unverified_chunks(self, indices: Iterable[int]) -> Sequence[Buffer]:
+        """Return chunks for a caller that verifies its result, or raise UnreadableModelError."""
+        with _detect_unreadable_file(self.model_hash):
+            return self.content.read_chunk_list(indices).buffers
 
     def read_chunk_set(self, indices: Iterable[int]) -> dict[int, Buffer]:
         """Return verified chunks by their index, or raise CorruptModelError."""

@@ -40,7 +40,7 @@ class ChunkDecoder:
         chunks = dict(zip(batch.indices, batch.chunks, strict=True))
         buffers = {index: chunk.data for index, chunk in chunks.items()}
         if batch.base is not None and (indices := [index for index, chunk in chunks.items() if chunk.encoding]):
-            bases = batch.base.content.read_chunk_list(indices).buffers
+            bases = batch.base.read_unverified_chunks(indices)
             steps = {
                 index: self._get_codec(chunks[index].encoding).create_decoding_steps(index, buffers[index], base_data)
                 for index, base_data in zip(indices, bases, strict=True)

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from swarmledger.api.warnings import exclusions, ledger, members, models, no_merge, scores, site, training
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.peer.view import PeerView
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,12 @@ async def log_warnings(get_view: Callable[[], PeerView]) -> None:
     while True:
         await asyncio.sleep(_LOG_INTERVAL_TIMEOUTS * get_view().timeout_seconds)
         current: set[tuple[str, str]] = set()
-        for alert in find_warnings(get_view()):
+        try:
+            alerts = find_warnings(get_view())
+        except TRANSIENT_ERRORS as error:
+            logger.warning("cannot determine the warnings: %s", error)
+            continue
+        for alert in alerts:
             subjects = {(alert.code, subject) for subject in alert.subjects or ("",)}
             if not subjects <= logged:
                 logger.warning("%s", alert.message)

@@ -1,0 +1,82 @@
+"""A failed read leaves no entry half applied, and blocks no catch-up."""
+
+import asyncio
+import errno
+import sqlite3
+
+import pytest
+
+from swarmledger.archive.maintenance import DiskMaintenance
+from swarmledger.ledger.scores import Scoreboard
+from swarmledger.storage.models import get_model_name
+from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
+from tests.simulator.test_model_copies import replace_disk
+
+
+def fail_one_read(study, site, round_number):
+    """Make `site` fail once in the middle of the entry of `round_number`. Return the list of raised errors."""
+    add_entry, errors = Scoreboard.add_entry, []
+
+    def add_entry_or_fail(scoreboard, entry, *arguments):
+        is_own_scoreboard = scoreboard is not study.checker.history.scoreboard and study.get_current_site() is site
+        if is_own_scoreboard and entry.round == round_number and not errors:
+            errors.append(sqlite3.OperationalError("disk I/O error"))
+            raise errors[0]
+        add_entry(scoreboard, entry, *arguments)
+
+    Scoreboard.add_entry = add_entry_or_fail
+    return errors
+
+
+async def assert_complete_history(study, site):
+    await wait_for_more_rounds(study, 3)
+    await wait_until(study, lambda: site.peer and site.peer.history.is_complete, "a complete history")
+    history = site.peer.history
+    assert list(history.retained.model_hashes) == list(range(history.state.round + 1))
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_read_error_in_a_commit_restarts_the_peer(is_leader):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        state = study.checker.state
+        site = next(site for site in study.sites if (site.key == state.next_leader) == is_leader)
+        errors = fail_one_read(study, site, state.round + 1)
+        await wait_until(study, lambda: errors, "the read error")
+        await assert_complete_history(study, site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_read_error_in_the_entry_backfill_discards_its_history():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        replace_disk(study, site := study.sites[0])
+        errors = fail_one_read(study, site, 2)
+        await wait_until(study, lambda: errors, "the read error")
+        await assert_complete_history(study, site)
+
+    assert_scenario_passes(run_scenario, 3, checkpoint_round_count=2)
+
+
+def test_unreadable_base_model_does_not_block_the_catch_up(monkeypatch):
+    monkeypatch.setattr(DiskMaintenance, "_scrub_model", lambda maintenance: asyncio.sleep(0))
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await asyncio.sleep(0.5)
+        site = study.sites[1]
+        base_hash = site.peer.store.get_newest_model().model_hash
+        site.trainer_task.cancel()
+        paths = isolate_site(study, site)
+        await wait_for_more_rounds(study, 3)
+        site.disk.files[get_model_name(base_hash)].read_errno = errno.EIO
+        # The holders send a delta only against a base that they have open.
+        for other in study.sites:
+            if other is not site:
+                await study.loop.start_task(other.process, other.peer.store.open_model(base_hash))
+        study.fabric.unblock_paths(paths)
+        last_round = study.checker.state.round
+        await wait_until(study, lambda: site.peer.store.newest_round >= last_round, "the catch-up", 12)
+
+    assert_scenario_passes(run_scenario, 3)
