@@ -16,7 +16,7 @@ import msgspec
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import Proposer, VoterReport
-from swarmledger.ledger import contributions, ranking
+from swarmledger.ledger import contributions
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.keep_best import BestModels
@@ -185,15 +185,20 @@ def plant_evaluation_replaces_metrics() -> None:
 
 def plant_prune_before_scores() -> None:
     """`keep_best` ranks and prunes a model without waiting for the members' scores."""
-    _wrap_function(BestModels, "_is_score_awaited")(lambda *arguments: False)
+
+    @_wrap_function(BestModels, "_count_merges_after")
+    def end_wait(count_merges: Any, best: Any, round_number: int) -> Any:
+        return count_merges(best, round_number) * 1000
 
 
 def plant_worst_model_kept() -> None:
     """`keep_best` ranks the models in the opposite direction."""
 
-    @_wrap_function(ranking, "find_winner")
-    def swap_mode(find_winner: Any, first: Any, second: Any, mode: str) -> Any:
-        return find_winner(first, second, "min" if mode == "max" else "max")
+    @_wrap_function(BestModels, "add_entry")
+    def swap_mode(add_entry: Any, best: Any, entry: Any, policy: Any) -> Any:
+        return add_entry(
+            best, entry, policy and msgspec.structs.replace(policy, mode="min" if policy.mode == "max" else "max")
+        )
 
 
 def plant_statistics_counted() -> None:

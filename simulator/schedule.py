@@ -71,6 +71,8 @@ class Schedule:
     changes: tuple[PlannedChange, ...]
     faults: tuple[Fault, ...]
     should_finish: bool
+    score_timeout_merges: tuple[int, int] = (20, 100)
+    """Both timeouts of `keep_best`. A random schedule has too few merges for the documented ones."""
     scratch_memory_bytes: int | None = None
     """A memory budget that is small enough to make temporary chunks spill to the disk."""
     lasting_fault: Fault | None = None
@@ -148,6 +150,7 @@ def create_schedule(seed: int) -> Schedule:
         should_finish=generator.random() < 0.1 and interval_seconds <= 60,
         scratch_memory_bytes=1500 if generator.random() < 0.15 else None,
         lasting_fault=_draw_fault(generator, LASTING_FAULT_KINDS, 1) if has_lasting_fault else None,
+        score_timeout_merges=(2, 5),
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )

@@ -17,6 +17,7 @@ from simulator.retention import check_retention
 from simulator.schedule import Schedule, create_schedule
 from simulator.study import Study
 from swarmledger import tuning
+from swarmledger.ledger import keep_best
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +45,7 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     gc.disable()
     loop = VirtualLoop()
     _configure_logging(loop, should_log)
+    keep_best.SCORE_TIMEOUT_MERGES, keep_best.MAX_SCORE_TIMEOUT_MERGES = schedule.score_timeout_merges
     if schedule.scratch_memory_bytes is not None:
         tuning.SCRATCH_MEMORY_BYTES = schedule.scratch_memory_bytes
     if schedule.has_small_input_backups:
@@ -69,7 +71,7 @@ async def _run_study(study: Study, scenario: Scenario) -> None:
     for site in study.active_sites:
         study.start_site(site)
     await scenario(study)
-    check_retention(study.checker)
+    check_retention(study.checker, study.schedule.score_timeout_merges)
 
 
 async def _run_schedule(study: Study) -> None:

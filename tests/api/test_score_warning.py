@@ -41,3 +41,28 @@ def test_score_of_one_site_alone_is_no_collapse():
     study = Study()
     commit_scores(study, "auc", [0.5, 0.9])
     assert commit_scores(study, "auc", [0.1], site_count=1) == []
+
+
+@pytest.mark.parametrize("keep_best", [None, {"metric": "auc", "mode": "max"}])
+@pytest.mark.parametrize("length", [20, 90])
+def test_warning_advises_no_other_round_than_the_best(length, keep_best):
+    study = Study(retention={"keep_best": keep_best})
+    (message,) = commit_scores(study, "auc", [0.5, 0.6, 0.95, *[0.9] * length, 0.1])
+    assert study.history.scoreboard.find_best_round("auc", "max") == 2
+    assert message.endswith("--round 2`" if keep_best or length == 20 else "names the best one")
+
+
+def test_work_per_commit_is_independent_of_the_number_of_metric_names(monkeypatch):
+    study, decoded_rounds = Study(1), []
+    for index in range(50):
+        metrics = {f"round_{index}/dice_{label}": 0.5 for label in range(32)}
+        study.commit_entry(study.create_entry([study.create_update(0, base_model_metrics=metrics)]))
+    get_site_scores = study.history.scoreboard.get_site_scores
+
+    def record_call(round_number, *arguments, **options):
+        decoded_rounds.append(round_number)
+        return get_site_scores(round_number, *arguments, **options)
+
+    monkeypatch.setattr(study.history.scoreboard, "get_site_scores", record_call)
+    assert check_score_drop(study.history) == ()
+    assert decoded_rounds and len(decoded_rounds) == len(set(decoded_rounds))

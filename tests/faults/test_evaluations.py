@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from swarmledger import Client
+from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from tests.support.cluster import run_command, run_json_command, wait_until
 
 KEEP_BEST = {"metric": "auc", "mode": "max"}
@@ -54,7 +55,7 @@ def test_concurrent_metrics_survive_a_wiped_disk_with_their_own_counts(create_cl
 
 def test_scores_that_follow_the_next_commit_keep_the_best_model(create_cluster):
     cluster, clients = start_study(create_cluster, retention={"keep_best": KEEP_BEST})
-    for auc in (0.5, 0.9, 0.8, 0.7, 0.6):
+    for auc in (0.5, 0.9, 0.8, 0.7, *[0.6] * SCORE_TIMEOUT_MERGES):
         round_number = merge_round(cluster, clients)
         for client in clients:
             client.submit_evaluation(round_number - 1, {"auc": auc}, 50)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from tests.support.cluster import create_weights, run_command, wait_until
 from tests.support.faults import get_refusal
 from tests.support.invariants import check_invariants
@@ -98,16 +99,21 @@ def test_failed_or_killed_run_leaves_no_mount(tmp_path):
 
 def test_retention_keeps_the_last_periodic_and_best_models(create_study):
     retention = {"keep_last": 2, "keep_every": 5, "keep_best": {"metric": "mean", "mode": "max", "count": 2}}
-    cluster = create_study(2, start=False, close_early=True, max_rounds=17, retention=retention)
+    final_round = 17 + SCORE_TIMEOUT_MERGES
+    cluster = create_study(2, start=False, close_early=True, max_rounds=final_round, retention=retention)
     cluster.start()
     cluster.start_trainers()
-    cluster.wait_for_round(17)
+    cluster.wait_for_round(final_round)
     cluster[1].wipe()
     cluster[1].start()
-    cluster.wait_for_round(17)
+    cluster.wait_for_round(final_round)
     chain = check_invariants(cluster)
-    scores = {entry["round"] - 1: entry["updates"][0]["base_model_metrics"]["mean"] for entry in chain[1:]}
-    expected_rounds = {16, 17, 0, 5, 10, 15, *sorted(scores, key=scores.get)[-2:]}
+    scores = {entry["round"] - 1: entry["updates"][0]["base_model_metrics"]["mean"] for entry in chain[1:19]}
+    # The scores of the models after round 17 can still be corrected.
+    best_rounds = sorted(scores, key=scores.get)[-2:]
+    expected_rounds = {0, 5, 10, 15, *best_rounds, *range(18, final_round + 1)}
+    # A revert to a multiple of 5 needs the best model up to that round.
+    expected_rounds |= {max(range(target + 1), key=scores.get) for target in (5, 10, 15)}
     expected_hashes = {chain[round_number]["model_hash"] for round_number in expected_rounds}
     for peer in cluster:
         wait_until(lambda peer=peer: peer.list_model_hashes() == expected_hashes, f"the models of {peer.name}")

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.ledger.history import History
+from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.settings import KeepBest, Retention
 from tests.ledger.builders import Study
 
@@ -29,7 +30,7 @@ def create_format_2_study(**settings):
 
 
 def create_policy(generator, format_version):
-    """The `keep_best` of format 3 waits for scores. test_keep_best.py and the simulator check that."""
+    """From format 3 on, `keep_best` waits for scores. test_keep_best.py and the simulator check that."""
     keep_best = KeepBest(generator.choice(["auc", "loss"]), generator.choice(["max", "min"]), generator.randint(1, 3))
     values = generator.randint(1, 5), generator.randint(1, 7), keep_best if format_version < 3 else None
     return Retention(*(generator.choice([None, value]) for value in values))
@@ -53,7 +54,7 @@ def select_rounds(rounds, models, scores, policy, format_version):
 
 
 @pytest.mark.parametrize("first_seed", range(0, 200, 50))
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_retention_matches_a_naive_implementation(format_version, first_seed):
     """Format 1 treats the model of each round as a distinct one."""
     for seed in range(first_seed, first_seed + 50):
@@ -105,7 +106,9 @@ def test_misspelled_metric_prunes_nothing_until_it_is_corrected():
         rounds = commit_round(study, score)
     assert rounds == [0, 1, 2, 3, 4]
     study.commit_change(SetSettings({"retention": Retention(keep_best=KeepBest("auc", "max"))}))
-    assert commit_round(study, 0.8) == [1, 6]
+    for _ in range(SCORE_TIMEOUT_MERGES + 1):
+        rounds = commit_round(study, 0.8)
+    assert rounds == [1, *range(7, 7 + SCORE_TIMEOUT_MERGES)]
 
 
 def test_models_without_a_common_site_are_both_kept():

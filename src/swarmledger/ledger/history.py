@@ -15,6 +15,7 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import compute_proposal_id, find_revert
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import Divergence, find_divergences
+from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.retention import RetainedModels, RetentionSnapshot
 from swarmledger.ledger.rows import RowStore
 from swarmledger.ledger.scores import Scoreboard, ScoreIndex
@@ -84,6 +85,7 @@ class History:
         self.retained = RetainedModels(state.round, state.model_hash, self.scoreboard)
         self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
         self.departures = dict(departures)
+        self._link_keys()
         self.last_merged_rounds: dict[Key, int] = {}
         self.absences: dict[Key, dict[ExclusionReason, int]] = {}
         """For each member that the last merge excluded, each reason's first round in the consecutive exclusions."""
@@ -210,7 +212,7 @@ class History:
             self.recent_divergences.append(list(divergences))
         for update in entry.updates:
             self.last_merged_rounds[update.signer] = entry.round
-            self.sample_counts[update.signer] = update.sample_count
+            self.sample_counts[update.signer] = get_data_size(update)
         if entry.updates:
             self.last_updates = entry.updates
             self.recent_exclusions.append({members[index].key: reason for index, reason in entry.excluded})
@@ -229,6 +231,12 @@ class History:
             self.rows.set_row(f"checkpoint/{entry.round}", encode_value(create_checkpoint(previous)))
             self.membership_rounds.append(entry.round)
             record_departures(self.departures, entry, previous.members, self.state.members)
+            self._link_keys()
+
+    def _link_keys(self) -> None:
+        departures = sorted(self.departures.items(), key=lambda item: (item[1].round, item[0]))
+        former_names = [(key, departure.name) for key, departure in departures]
+        self.scoreboard.link_keys([*former_names, *((member.key, member.name) for member in self.state.members)])
 
 
 @functools.lru_cache(maxsize=2)

@@ -1,176 +1,212 @@
 """The models that `retention.keep_best` keeps: the best ones, and those that could still become one of them.
 
-Pruning is irreversible. So a model enters the ranking, where it can displace another or be displaced, only once no
-member's score of it is awaited. Entries of format 2 keep that format's rule, which ranked every model but the newest,
-because the members have deleted what it dropped. The constants are a part of the ledger format.
+Pruning is irreversible. So a model is open, and neither displaces another nor is displaced, while a score or a
+correction of it is awaited. A model that a revert would make the best one is kept too. The constants are a part of the
+ledger format.
 """
 
 import bisect
-from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+import itertools
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import msgspec
 
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.members import MemberSet
-from swarmledger.ledger.ranking import Candidate, Ranking
+from swarmledger.ledger.ranking import Candidate, compute_precedence, is_outranked
+from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.settings import KeepBest
 from swarmledger.ledger.signing import Key
 
 SCORE_TIMEOUT_MERGES = 20
-"""How long a member's score is awaited. That covers an outage of three hours at the default round interval."""
+"""How long any score or correction is awaited. That covers an outage of three hours at the default round interval."""
 MAX_SCORE_TIMEOUT_MERGES = 100
-"""The same for a member that is still scoring earlier models. It bounds the disk space that one member can occupy."""
+"""The same for a missing score of a member that still reports. It bounds the disk space that one member can occupy."""
 
 
-class _Progress(NamedTuple):
-    """The newest model that a site has scored, and the round whose entry recorded that score."""
+class BestModelsState(msgspec.Struct):
+    """None of it depends on the policy, so a change of the policy ends no wait."""
 
-    origin_round: int
-    recorded_round: int
+    merge_rounds: list[int] = []
+    """The last `MAX_SCORE_TIMEOUT_MERGES` rounds that merged updates."""
+    report_rounds: dict[Key, int] = {}
+    """The last round that recorded any score of each key."""
+    last_format_2_round: int = -1
+    last_format_3_round: int = -1
+    inherited_hashes: set[bytes] = set()
+    """The best models by an earlier format's rule. Only newer models displace them, so an upgrade prunes none."""
 
 
-class BestModelsSnapshot(msgspec.Struct):
-    policy: KeepBest | None
-    is_format_2: bool
-    last_format_2_round: int
-    merge_rounds: list[int]
-    progress: dict[Key, _Progress]
-    defeat_counts: dict[bytes, int]
+class Selection:
+    """The verdicts on the models after one entry.
+
+    `models` has the retained rounds of each model that is yet to be decided, and `model_hashes` those of all models.
+    """
+
+    def __init__(
+        self,
+        scoreboard: Scoreboard,
+        state: BestModelsState,
+        policy: KeepBest,
+        models: Mapping[bytes, Sequence[int]],
+        model_hashes: Mapping[int, bytes],
+        open_hashes: set[bytes],
+        load_candidate: Callable[[int], Candidate],
+    ) -> None:
+        self.open_hashes = open_hashes
+        self._scoreboard, self._state, self._policy = scoreboard, state, policy
+        self._models, self._model_hashes, self._load_candidate = models, model_hashes, load_candidate
+        self._retained_rounds = list(model_hashes)
+        self._candidates = {
+            model_hash: [item for item in map(load_candidate, _list_origin_rounds(scoreboard, rounds)) if item.values]
+            for model_hash, rounds in models.items()
+            if model_hash not in open_hashes
+        }
+        """The scored origin rounds of each model that is not open. Several merges can produce the same model."""
+        pairs = [(item, model_hash) for model_hash, items in self._candidates.items() for item in items]
+        pairs.sort(key=lambda pair: compute_precedence(pair[0], policy.mode), reverse=True)
+        self._ranked = {item.origin_round: (item, model_hash) for item, model_hash in pairs}
+        """By origin round, in descending order of precedence."""
+
+    def is_among_best(self, model_hash: bytes) -> bool:
+        return any(self._is_candidate_among_best(item, model_hash) for item in self._candidates[model_hash])
+
+    def find_dependent_model(self, model_hash: bytes) -> bytes | None:
+        """Return a retained model after a revert to which no model would outrank this one."""
+        reverts = self._scoreboard.index.reverts
+        for candidate in self._candidates[model_hash]:
+            # Between two reverts, a later round descends from all that an earlier one does, so the first one decides.
+            for first_round in [candidate.origin_round, *(item for item in reverts if item > candidate.origin_round)]:
+                target_round = next(self._iterate_other_rounds(model_hash, first_round, 1), None)
+                if target_round is not None and self._is_best_after_revert(candidate, model_hash, target_round):
+                    return self._model_hashes[target_round]
+        return None
+
+    def discard_model(self, model_hash: bytes) -> None:
+        for candidate in self._candidates[model_hash]:
+            del self._ranked[candidate.origin_round]
+        for round_number in self._models[model_hash]:
+            del self._retained_rounds[bisect.bisect_left(self._retained_rounds, round_number)]
+
+    def _is_candidate_among_best(self, candidate: Candidate, model_hash: bytes) -> bool:
+        if reverting_round := self._scoreboard.find_reverting_round(candidate.origin_round):
+            # Format 2 ranked reverted models too, and an upgrade prunes none.
+            return reverting_round <= self._state.last_format_2_round
+        first_round = self._state.last_format_3_round + 1 if model_hash in self._state.inherited_hashes else 0
+        rivals = (
+            (rival, rival_hash)
+            for rival, rival_hash in self._iterate_rivals(candidate, model_hash)
+            if rival.origin_round >= first_round and not self._scoreboard.find_reverting_round(rival.origin_round)
+        )
+        count = self._policy.count
+        first_rivals, winner_hashes = list(itertools.islice(rivals, count)), set()
+        # A model with too few rivals needs no comparison, so that a large `count` costs linear time.
+        for rival, rival_hash in itertools.chain(first_rivals, rivals) if len(first_rivals) == count else ():
+            if is_outranked(candidate, rival, self._policy.mode):
+                winner_hashes.add(rival_hash)
+                if len(winner_hashes) == count:
+                    return False
+        return True
+
+    def _is_best_after_revert(self, candidate: Candidate, model_hash: bytes, target_round: int) -> bool:
+        reverts = {key: value for key, value in self._scoreboard.index.reverts.items() if key <= target_round}
+        reverted_ranges = list_reverted_ranges(reverts)
+
+        def is_ancestor(item: Candidate) -> bool:
+            return item.origin_round <= target_round and all(item.origin_round not in span for span in reverted_ranges)
+
+        # A model that is kept permanently is no longer ranked, so the two adjacent models are read again.
+        previous_rounds = itertools.islice(self._iterate_other_rounds(model_hash, candidate.origin_round, -1), 1)
+        neighbors = (
+            self._load_candidate(self._scoreboard.origin_rounds[number])
+            for number in (target_round, *previous_rounds)
+            if self._model_hashes[number] not in self.open_hashes
+        )
+        rivals = itertools.chain(neighbors, (rival for rival, _ in self._iterate_rivals(candidate, model_hash)))
+        return is_ancestor(candidate) and not any(
+            is_ancestor(rival) and is_outranked(candidate, rival, self._policy.mode) for rival in rivals
+        )
+
+    def _iterate_rivals(self, candidate: Candidate, model_hash: bytes) -> Iterator[tuple[Candidate, bytes]]:
+        """Yield the other ranked models that have a higher precedence than `candidate`."""
+        pairs = itertools.takewhile(lambda pair: pair[0] is not candidate, self._ranked.values())
+        return (pair for pair in pairs if pair[1] != model_hash)
+
+    def _iterate_other_rounds(self, model_hash: bytes, first_round: int, step: int) -> Iterator[int]:
+        """Yield the retained rounds of other models: from `first_round` on, or with a `step` of -1 those before it."""
+        rounds, position = self._retained_rounds, bisect.bisect_left(self._retained_rounds, first_round)
+        positions = range(position, len(rounds)) if step > 0 else reversed(range(position))
+        return (rounds[index] for index in positions if self._model_hashes[rounds[index]] != model_hash)
 
 
 class BestModels:
+    """Tracks which scores are awaited."""
+
     def __init__(self, scoreboard: Scoreboard) -> None:
+        self.state = BestModelsState()
         self._scoreboard = scoreboard
         self._policy: KeepBest | None = None
-        self._is_format_2 = False
-        self._last_format_2_round = -1
-        self._merge_rounds: list[int] = []
-        """The last `MAX_SCORE_TIMEOUT_MERGES` rounds that merged updates."""
-        self._progress: dict[Key, _Progress] = {}
-        self._scored_rounds: set[int] = set()
-        """The origin rounds that the newest entry has scores for."""
-        self._candidates: dict[bytes, Candidate] = {}
-        """A cache of the scoreboard's values."""
-        self._ranking = Ranking("max")
-
-    def create_snapshot(self) -> BestModelsSnapshot:
-        return BestModelsSnapshot(
-            self._policy,
-            self._is_format_2,
-            self._last_format_2_round,
-            self._merge_rounds,
-            self._progress,
-            self._ranking.defeat_counts,
-        )
-
-    def restore_snapshot(self, snapshot: BestModelsSnapshot, models: Mapping[bytes, Sequence[int]]) -> None:
-        """`models` has the retained rounds of each model."""
-        self._reset_ranking(snapshot.policy, snapshot.is_format_2)
-        self._last_format_2_round = snapshot.last_format_2_round
-        self._merge_rounds = snapshot.merge_rounds
-        self._progress = snapshot.progress
-        self._ranking.defeat_counts = snapshot.defeat_counts
-        self._ranking.candidates = {value: self._load_candidate(models[value]) for value in snapshot.defeat_counts}
+        self._candidates: dict[int, Candidate] = {}
+        """A cache of the scoreboard's values, by origin round."""
+        self._known_size_count = 0
 
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
-        is_format_2 = entry.format_version <= 2
-        if (policy, is_format_2) != (self._policy, self._is_format_2):
-            self._reset_ranking(policy, is_format_2)
-        if is_format_2:
-            self._last_format_2_round = entry.round
+        state, known_size_count = self.state, len(self._scoreboard.index.first_data_sizes)
+        if entry.format_version <= 2:
+            state.last_format_2_round = entry.round
+        if entry.format_version <= 3:
+            state.last_format_3_round = entry.round
         if entry.updates:
-            self._merge_rounds = [*self._merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES:]
-        if policy is None:
-            return
-        reports = [(item.signer, item.round, item.metrics) for item in entry.evaluations]
-        reports += ((item.signer, entry.round - 1, item.base_model_metrics) for item in entry.updates)
-        self._scored_rounds = {self._scoreboard.origin_rounds[number] for _, number, _ in reports}
-        for key, round_number, metrics in reports:
-            origin_round, previous = self._scoreboard.origin_rounds[round_number], self._progress.get(key)
-            if policy.metric in metrics and (previous is None or previous.origin_round < origin_round):
-                self._progress[key] = _Progress(origin_round, entry.round)
+            state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES:]
+        if entry.changes_members or (policy, known_size_count) != (self._policy, self._known_size_count):
+            self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
+        reports = [(item.signer, item.round) for item in entry.evaluations]
+        reports += ((item.signer, entry.round - 1) for item in entry.updates if item.base_model_metrics)
+        for key, round_number in reports:
+            state.report_rounds[key] = entry.round
+            self._candidates.pop(self._scoreboard.origin_rounds[round_number], None)
 
-    def rank_models(
-        self, models: Mapping[bytes, Sequence[int]], newest_hashes: Sequence[bytes], members: MemberSet
-    ) -> set[bytes]:
-        """Update the ranking after `add_entry`, and return the models that it must not decide on yet.
-
-        `models` has the retained rounds of each model. `newest_hashes` are those of `keep_last`, the newest first.
-        """
-        # The metric may be misspelled, and any model may be the best by the intended one.
-        if self._policy is None or self._policy.metric not in self._scoreboard.index.metric_names:
-            return set(models)
-        # A revert to the oldest model of `keep_last` would undo the newer ones, so they displace no model yet.
-        undecided = {newest_hashes[0], *(() if self._is_format_2 else newest_hashes[:-1])}
+    def create_selection(
+        self,
+        models: Mapping[bytes, Sequence[int]],
+        model_hashes: Mapping[int, bytes],
+        newest_hashes: Sequence[bytes],
+        members: MemberSet,
+    ) -> Selection:
+        """Call it after `add_entry` with a policy. `newest_hashes` are the models of `keep_last`, the newest first."""
+        scoreboard, policy = self._scoreboard, self._policy
+        assert policy is not None
         cached_candidates, self._candidates = self._candidates, {}
-        for model_hash, rounds in models.items():
-            if model_hash in undecided:
-                self._ranking.discard_candidate(model_hash)
-                continue
-            candidate = cached_candidates.get(model_hash)
-            if candidate is None or not self._scored_rounds.isdisjoint(self._list_origin_rounds(rounds)):
-                candidate = self._load_candidate(rounds)
-            self._candidates[model_hash] = candidate
-            is_reverted = not self._is_format_2 and all(map(self._scoreboard.find_reverting_round, rounds))
-            if is_reverted:
-                # An upgrade prunes nothing that format 2 retained, and that format ranked reverted models too.
-                reverting_round = self._scoreboard.find_reverting_round(rounds[-1]) or 0
-                if reverting_round <= self._last_format_2_round and candidate.values:
-                    undecided.add(model_hash)
-            elif not self._is_format_2 and self._is_score_awaited(candidate, rounds[-1], members):
-                undecided.add(model_hash)
-            if is_reverted or model_hash in undecided or not candidate.values:
-                self._ranking.discard_candidate(model_hash)
-            else:
-                self._ranking.set_candidate(model_hash, candidate)
-        return undecided
 
-    def is_among_best(self, model_hash: bytes) -> bool:
-        """Return whether the model is ranked, and fewer than `keep_best.count` ranked models beat it."""
-        defeat_count = self._ranking.defeat_counts.get(model_hash)
-        return self._policy is not None and defeat_count is not None and defeat_count < self._policy.count
+        def load_candidate(number: int) -> Candidate:
+            candidate = self._candidates.get(number) or cached_candidates.get(number)
+            self._candidates[number] = candidate or Candidate(number, scoreboard.get_values(number, policy.metric))
+            return self._candidates[number]
 
-    def discard_model(self, model_hash: bytes) -> None:
-        self._ranking.discard_candidate(model_hash)
+        reporting_keys = {
+            scoreboard.get_site_key(key)
+            for key, round_number in self.state.report_rounds.items()
+            if self._count_merges_after(round_number) < SCORE_TIMEOUT_MERGES
+        }.intersection(map(scoreboard.get_site_key, members.keys))
 
-    def list_unbeaten_rounds(self) -> list[int]:
-        ranking = self._ranking
-        return [ranking.candidates[value].origin_round for value, count in ranking.defeat_counts.items() if not count]
+        def is_score_awaited(rounds: Sequence[int]) -> bool:
+            age = self._count_merges_after(rounds[-1])
+            candidates = map(load_candidate, _list_origin_rounds(scoreboard, rounds))
+            return age < SCORE_TIMEOUT_MERGES or (
+                age < MAX_SCORE_TIMEOUT_MERGES and any(reporting_keys - item.values.keys() for item in candidates)
+            )
 
-    def _reset_ranking(self, policy: KeepBest | None, is_format_2: bool) -> None:
-        self._policy = policy
-        self._is_format_2 = is_format_2
-        self._progress = {}
-        self._candidates = {}
-        self._ranking = Ranking(policy.mode if policy else "max")
-
-    def _is_score_awaited(self, candidate: Candidate, last_round: int, members: MemberSet) -> bool:
-        """`last_round` is the last one that had the model."""
-        age = self._count_merges_after(last_round)
-        if age >= MAX_SCORE_TIMEOUT_MERGES:
-            return False
-        missing_keys = members.indices.keys() - candidate.values.keys()
-        if age < SCORE_TIMEOUT_MERGES:
-            return bool(missing_keys)
-        return any(
-            progress.origin_round < candidate.origin_round
-            and self._count_merges_after(progress.recorded_round) < SCORE_TIMEOUT_MERGES
-            for progress in filter(None, map(self._progress.get, missing_keys))
-        )
+        # The metric may be misspelled, and any model may be the best by the intended one.
+        is_metric_known = policy.metric in scoreboard.index.metric_names
+        # A revert to the oldest model of `keep_last` would undo the newer ones, so they displace no model yet.
+        open_hashes = set(newest_hashes[:-1])
+        open_hashes.update(key for key, rounds in models.items() if not is_metric_known or is_score_awaited(rounds))
+        return Selection(scoreboard, self.state, policy, models, model_hashes, open_hashes, load_candidate)
 
     def _count_merges_after(self, round_number: int) -> int:
-        return len(self._merge_rounds) - bisect.bisect_right(self._merge_rounds, round_number)
+        return len(self.state.merge_rounds) - bisect.bisect_right(self.state.merge_rounds, round_number)
 
-    def _list_origin_rounds(self, rounds: Sequence[int]) -> Collection[int]:
-        """Several merges can produce the same model. Format 2 counted only the scores of the last one."""
-        return {self._scoreboard.origin_rounds[number] for number in (rounds[-1:] if self._is_format_2 else rounds)}
 
-    def _load_candidate(self, rounds: Sequence[int]) -> Candidate:
-        assert self._policy is not None
-        origin_rounds = sorted(self._list_origin_rounds(rounds))
-        values: dict[Key, tuple[int, float]] = {}
-        for origin_round in origin_rounds:
-            values |= self._scoreboard.get_values(origin_round, self._policy.metric, is_format_2=self._is_format_2)
-        return Candidate(origin_rounds[0], values)
+def _list_origin_rounds(scoreboard: Scoreboard, rounds: Sequence[int]) -> Collection[int]:
+    return {scoreboard.origin_rounds[number] for number in rounds}

@@ -1,10 +1,12 @@
 """The one definition of the better model.
 
 Sites have data of different difficulty, so two models are only ever compared on the sites that scored both.
+Whether one model outranks another depends on no third one. So a model that `keep_best` has pruned stays outranked, and
+`find_best_candidate` never returns it, unless a score of those two changes. The rules are a part of the ledger format.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from swarmledger.ledger.signing import Key
@@ -17,44 +19,39 @@ class Candidate(NamedTuple):
     values: Mapping[Key, tuple[int, float]]
 
 
-class Ranking:
-    """How many of the other candidates beat each one, by model hash. A change takes one comparison per candidate."""
-
-    def __init__(self, mode: str) -> None:
-        self.mode = mode
-        self.candidates: dict[bytes, Candidate] = {}
-        self.defeat_counts: dict[bytes, int] = {}
-
-    def set_candidate(self, model_hash: bytes, candidate: Candidate) -> None:
-        if self.candidates.get(model_hash) != candidate:
-            self.discard_candidate(model_hash)
-            self.defeat_counts[model_hash] = self._count_defeats(candidate, 1)
-            self.candidates[model_hash] = candidate
-
-    def discard_candidate(self, model_hash: bytes) -> None:
-        if candidate := self.candidates.pop(model_hash, None):
-            del self.defeat_counts[model_hash]
-            self._count_defeats(candidate, -1)
-
-    def _count_defeats(self, candidate: Candidate, increment: int) -> int:
-        """Add `increment` to the count of each model that `candidate` beats, and return how many beat it."""
-        defeat_count = 0
-        for model_hash, other in self.candidates.items():
-            winner = find_winner(candidate, other, self.mode)
-            defeat_count += winner is other
-            self.defeat_counts[model_hash] += increment * (winner is candidate)
-        return defeat_count
+def compute_precedence(candidate: Candidate, mode: str) -> tuple[int, float, int]:
+    """Return the sort key of a scored model: its site count, its mean over those sites, and its age."""
+    mean = compute_mean(candidate.values.values())
+    return len(candidate.values), mean if mode == "max" else -mean, -candidate.origin_round
 
 
-def find_best_candidate(candidates: Iterable[Candidate], mode: str) -> Candidate | None:
-    """Of models that no site scored together, the best is the one scored with the most weight."""
-    unbeaten: list[Candidate] = []
-    for candidate in candidates:
-        winners = [find_winner(candidate, other, mode) for other in unbeaten]
-        if candidate.values and all(winner is None or winner is candidate for winner in winners):
-            unbeaten = [other for other, winner in zip(unbeaten, winners, strict=True) if winner is None]
-            unbeaten.append(candidate)
-    return max(unbeaten, key=lambda item: sum(weight for weight, _ in item.values.values()), default=None)
+def is_outranked(candidate: Candidate, rival: Candidate, mode: str) -> bool:
+    """Return whether `rival` is better on the common sites and has the higher precedence.
+
+    The comparison on common sites alone has cycles. The precedence is a total order, so this relation has none.
+    """
+    return (
+        len(rival.values) >= len(candidate.values)
+        and find_winner(candidate, rival, mode) is rival
+        and compute_precedence(rival, mode) > compute_precedence(candidate, mode)
+    )
+
+
+def find_best_candidate(iterate_candidates: Callable[[], Iterable[Candidate]], mode: str) -> Candidate | None:
+    """Return the best of the models that no model outranks. The order of the candidates has no effect.
+
+    They are iterated twice, so that a long study's scores need not be in memory at once.
+    """
+    finalists: list[Candidate] = []
+    for candidate in iterate_candidates():
+        if candidate.values and not any(is_outranked(candidate, other, mode) for other in finalists):
+            finalists = [*(other for other in finalists if not is_outranked(other, candidate, mode)), candidate]
+    # The relation is not transitive, so a discarded candidate can outrank a finalist.
+    for candidate in iterate_candidates() if len(finalists) > 1 else ():
+        finalists = [other for other in finalists if not is_outranked(other, candidate, mode)]
+    # Of two finalists, the one with the lower precedence wins on any common sites, so these comparisons have no cycle.
+    winners = [item for item in finalists if all(find_winner(item, other, mode) is not other for other in finalists)]
+    return max(winners, key=lambda item: (_sum_weights(item), compute_precedence(item, mode)), default=None)
 
 
 def find_winner(first: Candidate, second: Candidate, mode: str) -> Candidate | None:
@@ -80,3 +77,7 @@ def compute_mean(pairs: Collection[tuple[int, float]]) -> float:
     total_weight = sum([weight for weight, _ in pairs])
     # Halving keeps the sum finite for values near the float64 maximum.
     return 2 * math.fsum([weight / total_weight / 2 * value for weight, value in pairs])
+
+
+def _sum_weights(candidate: Candidate) -> int:
+    return sum(weight for weight, _ in candidate.values.values())

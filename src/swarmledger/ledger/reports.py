@@ -1,10 +1,11 @@
 """How the signed reports of one site on one model combine.
 
-Each metric has the value and the sample count of the newest report that names it, and every evaluation is newer than
-every update. The result depends only on the set of reports, so their order and repetitions have no effect.
+Each metric has the value and the sample count of the newest evaluation that names it, or else of the first update.
+A later update from the same model follows a revert, and may have scored it with the local tensors of undone rounds.
+The result depends only on the set of reports, so their order and repetitions have no effect.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from swarmledger.ledger.entry import Evaluation, UpdateHeader
@@ -14,13 +15,18 @@ _TIEBREAKER_BYTES = 8
 
 
 class Report(NamedTuple):
-    """An evaluation, or the `base_model_metrics` of an update. `weight` is a sample count if `is_count_stated`."""
+    """An evaluation, or the `base_model_metrics` of an update.
+
+    `weight` is the score's sample count if `is_count_stated`, and else the size of the site's data, or 0 if that is
+    unknown. `signed_weight` is what ledger formats 2 and 3 used in its place.
+    """
 
     sequence: int
     tiebreaker: bytes
     weight: int
     is_count_stated: bool
     metrics: dict[str, float]
+    signed_weight: int
 
     @property
     def version(self) -> tuple[int, bytes]:
@@ -35,13 +41,21 @@ class Report(NamedTuple):
         return self.weight if self.is_count_stated else None
 
 
-def create_report(record: Evaluation | UpdateHeader) -> Report:
+def get_data_size(update: UpdateHeader) -> int:
+    """Return the trainer's sample count, without the factor of a reweighted secure round."""
+    return update.reported_sample_count or update.sample_count
+
+
+def create_report(record: Evaluation | UpdateHeader, data_size: int = 0) -> Report:
+    """`data_size` is the weight of an evaluation that states no count."""
     if isinstance(record, Evaluation):
         tiebreaker = record.signature[:_TIEBREAKER_BYTES]
-        return Report(record.sequence, tiebreaker, record.sample_count, record.is_count_stated, record.metrics)
+        weight = record.sample_count if record.is_count_stated else data_size
+        return Report(record.sequence, tiebreaker, weight, record.is_count_stated, record.metrics, record.sample_count)
     count = record.evaluation_sample_count
     tiebreaker = record.round.to_bytes(_TIEBREAKER_BYTES)
-    return Report(_UPDATE_SEQUENCE, tiebreaker, count or record.sample_count, bool(count), record.base_model_metrics)
+    weight, signed_weight = count or get_data_size(record), count or record.sample_count
+    return Report(_UPDATE_SEQUENCE, tiebreaker, weight, bool(count), record.base_model_metrics, signed_weight)
 
 
 def is_superseded(report: Report, others: Iterable[Report]) -> bool:
@@ -51,16 +65,22 @@ def is_superseded(report: Report, others: Iterable[Report]) -> bool:
 
 
 def compact_reports(reports: Iterable[Report]) -> list[Report]:
-    """Return the reports in ascending order, without those that newer ones of the same kind supersede."""
+    """Return the reports in ascending order, without the evaluations that newer ones supersede."""
     kept: list[Report] = []
     for report in sorted(reports, key=lambda item: item.version, reverse=True):
-        if not is_superseded(report, (other for other in kept if other.is_evaluation == report.is_evaluation)):
+        if not (report.is_evaluation and is_superseded(report, kept)):
             kept.append(report)
     return kept[::-1]
 
 
+def order_site_reports(reports: Sequence[Report]) -> list[Report]:
+    """Return the ascending reports of a site's keys, the oldest key's first, in the order of `index_reports`."""
+    updates = sorted((item for item in reports if not item.is_evaluation), key=lambda item: item.version, reverse=True)
+    return [*updates, *(item for item in reports if item.is_evaluation)]
+
+
 def index_reports(reports: Iterable[Report]) -> dict[str, Report]:
-    """Return the report that counts for each metric. `reports` are in ascending order."""
+    """Return the report that counts for each metric. A later one of `reports` overrides an earlier one."""
     return {name: report for report in reports for name in report.metrics}
 
 

@@ -11,7 +11,9 @@ import msgspec
 
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.format_1_retention import Format1Retention
-from swarmledger.ledger.keep_best import BestModels, BestModelsSnapshot
+from swarmledger.ledger.format_3_keep_best import Format3BestModels, Format3BestModelsSnapshot
+from swarmledger.ledger.governance import find_revert
+from swarmledger.ledger.keep_best import BestModels, BestModelsState, Selection
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.settings import Retention
@@ -22,7 +24,8 @@ class RetentionSnapshot(msgspec.Struct):
     policy: Retention | None
     candidates: list[bytes]
     format_1: Format1Retention
-    best: BestModelsSnapshot
+    format_3: Format3BestModelsSnapshot
+    best: BestModelsState
 
 
 class RetainedModels:
@@ -35,6 +38,7 @@ class RetainedModels:
         self._checkpoint_hash = model_hash if round_number else b""
         """The model of a checkpoint is never dropped, because `keep_every` may select an earlier round of it."""
         self._format_1 = Format1Retention()
+        self._format_3 = Format3BestModels(scoreboard)
         self._policy: Retention | None = None
         self._candidates: dict[bytes, None] = {}
         """The models that the policy has yet to drop or to keep permanently, so that an entry does not rescan all."""
@@ -47,7 +51,12 @@ class RetainedModels:
         """The result shares state with this object, so it must be encoded before the next entry."""
         rounds = list(self._rounds.values())
         return RetentionSnapshot(
-            rounds, self._policy, list(self._candidates), self._format_1, self.best.create_snapshot()
+            rounds,
+            self._policy,
+            list(self._candidates),
+            self._format_1,
+            self._format_3.create_snapshot(),
+            self.best.state,
         )
 
     def restore_snapshot(self, snapshot: RetentionSnapshot, model_hashes: Sequence[bytes]) -> None:
@@ -55,11 +64,17 @@ class RetainedModels:
         self.model_hashes = {number: model_hashes[number] for number in sorted(itertools.chain(*snapshot.rounds))}
         self._policy, self._format_1 = snapshot.policy, snapshot.format_1
         self._candidates = dict.fromkeys(snapshot.candidates)
-        self.best.restore_snapshot(snapshot.best, self._rounds)
+        self._format_3.restore_snapshot(snapshot.format_3, self._rounds)
+        self.best.state = snapshot.best
 
     def has_score(self, metric: str) -> bool:
         rounds = reversed(self.model_hashes) if metric in self._scoreboard.index.metric_names else ()
         return any(self._scoreboard.get_values(number, metric) for number in rounds)
+
+    def list_contending_rounds(self) -> list[int]:
+        """Return the origin rounds of the models that `keep_best` ranks among the best, or awaits a score of."""
+        model_hashes = self._candidates if self._policy and self._policy.keep_best else ()
+        return [self._scoreboard.origin_rounds[self._rounds[model_hash][-1]] for model_hash in model_hashes]
 
     def add_entry(self, entry: Entry, members: MemberSet, policy: Retention) -> list[tuple[int, bytes]]:
         """Retain the model of `entry`, and return the (round, model hash) pairs that `policy` drops.
@@ -70,6 +85,11 @@ class RetainedModels:
         rounds = self._rounds[entry.model_hash] = self._rounds.pop(entry.model_hash, [])
         rounds.append(entry.round)
         self.best.add_entry(entry, policy.keep_best)
+        if entry.format_version <= 3:
+            self._format_3.add_entry(entry, policy.keep_best)
+        elif ranked_hashes := self._format_3.list_ranked_models():
+            self.best.state.inherited_hashes = set(ranked_hashes)
+            self._format_3 = Format3BestModels(self._scoreboard)
         dropped: Iterable[int]
         if entry.format_version == 1:
             dropped = self._format_1.add_entry(entry, members, policy)
@@ -80,7 +100,8 @@ class RetainedModels:
         return [(round_number, self._drop_round(round_number)) for round_number in sorted(dropped)]
 
     def _select_dropped_models(self, entry: Entry, members: MemberSet, policy: Retention) -> list[bytes]:
-        if policy != self._policy:
+        # After a revert, a model that was kept permanently can be among the best again.
+        if policy != self._policy or (entry.format_version >= 4 and find_revert(entry.proposals)):
             self._policy, self._candidates = policy, dict.fromkeys(() if policy.keeps_everything else self._rounds)
         if policy.keeps_everything:
             return []
@@ -88,17 +109,38 @@ class RetainedModels:
         newest_hashes = list(itertools.islice(reversed(self._rounds), policy.keep_last or 1))
         protected = {self._checkpoint_hash, *newest_hashes}
         protected.update(self.model_hashes[number] for number in entry.pinned_rounds if number in self.model_hashes)
+        models = {model_hash: self._rounds[model_hash] for model_hash in self._candidates}
+        if policy.keep_best is not None and entry.format_version >= 4:
+            selection = self.best.create_selection(models, self.model_hashes, newest_hashes, members)
+            return self._apply_selection(selection, protected | selection.open_hashes, policy)
         if policy.keep_best is not None:
-            models = {model_hash: self._rounds[model_hash] for model_hash in self._candidates}
-            protected |= self.best.rank_models(models, newest_hashes, members)
+            protected |= self._format_3.rank_models(models, newest_hashes, members)
         dropped = []
         for model_hash in [value for value in self._candidates if value not in protected]:
-            if not self.best.is_among_best(model_hash):
-                self.best.discard_model(model_hash)
+            if not self._format_3.is_among_best(model_hash):
+                self._format_3.discard_model(model_hash)
                 del self._candidates[model_hash]
-                if not (policy.keep_every and any(item % policy.keep_every == 0 for item in self._rounds[model_hash])):
+                if not self._is_periodic(model_hash, policy):
                     dropped.append(model_hash)
         return dropped
+
+    def _apply_selection(self, selection: Selection, protected: set[bytes], policy: Retention) -> list[bytes]:
+        """The newest model is decided first, because an older one may be needed only for a revert to it."""
+        dropped = []
+        for model_hash in sorted(self._candidates.keys() - protected, key=lambda value: -self._rounds[value][-1]):
+            if selection.is_among_best(model_hash):
+                continue
+            if not self._is_periodic(model_hash, policy):
+                if (target_hash := selection.find_dependent_model(model_hash)) is None:
+                    selection.discard_model(model_hash)
+                    dropped.append(model_hash)
+                elif target_hash in self._candidates:
+                    continue
+            del self._candidates[model_hash]
+        return dropped
+
+    def _is_periodic(self, model_hash: bytes, policy: Retention) -> bool:
+        return bool(policy.keep_every and any(number % policy.keep_every == 0 for number in self._rounds[model_hash]))
 
     def _drop_round(self, round_number: int) -> bytes:
         model_hash = self.model_hashes.pop(round_number)

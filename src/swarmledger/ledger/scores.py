@@ -1,6 +1,7 @@
 """What the sites measured on each model, and the one definition of a model's score.
 
-A model is identified by the round that produced it, its origin round.
+A model is identified by the round that produced it, its origin round. A site is identified by its name, and is
+represented by the newest key with that name.
 """
 
 import bisect
@@ -14,6 +15,7 @@ from typing import Self
 
 import msgspec
 
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Entry, Evaluation, UpdateHeader
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.ranking import Candidate, compute_mean, find_best_candidate
@@ -21,8 +23,10 @@ from swarmledger.ledger.reports import (
     Report,
     compact_reports,
     create_report,
+    get_data_size,
     index_reports,
     is_superseded,
+    order_site_reports,
     select_format_2_reports,
 )
 from swarmledger.ledger.reverts import list_reverted_ranges
@@ -50,6 +54,12 @@ class ScoreIndex(msgspec.Struct):
     metric_names: set[str] = set()
     reverts: dict[int, int] = {}
     """The target of each round that reverts."""
+    successor_keys: dict[Key, Key] = {}
+    """For each former key whose name another key has taken, the newest such key. The oldest former key is first."""
+    data_sizes: dict[Key, int] = {}
+    """The sample count of each site's newest merged update."""
+    first_data_sizes: dict[Key, int] = {}
+    """That of its first one, which weights the evaluations that preceded it."""
 
 
 class Scoreboard:
@@ -67,7 +77,23 @@ class Scoreboard:
     def copy_index(self) -> ScoreIndex:
         return ScoreIndex(*map(copy.copy, msgspec.structs.astuple(self.index)))
 
+    def link_keys(self, named_keys: Iterable[tuple[Key, str]]) -> None:
+        """Make the keys of one name one site. `named_keys` has the former and current members, the oldest first."""
+        names, index = dict(named_keys), self.index
+        newest_keys = {name: key for key, name in names.items()}
+        index.successor_keys = {key: newest_keys[name] for key, name in names.items() if newest_keys[name] != key}
+        for key, newest_key in reversed(index.successor_keys.items()):
+            for sizes in (index.data_sizes, index.first_data_sizes):
+                if key in sizes:
+                    sizes.setdefault(newest_key, sizes[key])
+
+    def get_site_key(self, key: Key) -> Key:
+        return self.index.successor_keys.get(key, key)
+
     def add_entry(self, entry: Entry) -> None:
+        for update in entry.updates:
+            size = self.index.data_sizes[update.signer] = get_data_size(update)
+            self.index.first_data_sizes.setdefault(update.signer, size)
         self.add_reports(entry.round - 1, [update for update in entry.updates if update.base_model_metrics])
         if revert := find_revert(entry.proposals):
             self.index.reverts[entry.round] = revert.round
@@ -77,7 +103,10 @@ class Scoreboard:
     def add_reports(self, round_number: int, records: Iterable[UpdateHeader | Evaluation]) -> None:
         """Record evaluations of a round's model, and the scores in updates that were trained from it."""
         origin_round, index = self.origin_rounds[round_number], self.index
-        new_reports = [(self._get_site_index(record.signer), create_report(record)) for record in records]
+        new_reports = [
+            (self._get_site_index(record.signer), create_report(record, index.data_sizes.get(record.signer, 0)))
+            for record in records
+        ]
         if not new_reports:
             return
         row = dict(self._get_row(origin_round))
@@ -87,7 +116,7 @@ class Scoreboard:
                 index.metric_spans[site_index, name] = min(first_round, origin_round), max(last_round, origin_round)
             index.metric_names.update(report.metrics)
             row[site_index] = compact_reports([*row[site_index], report]) if site_index in row else [report]
-        self._rows.set_row(f"reports/{origin_round}", msgspec.msgpack.encode(row))
+        self._rows.set_row(f"scores/{origin_round}", msgspec.msgpack.encode(row))
         if not self._is_scored(origin_round):
             bisect.insort(index.scored_rounds, origin_round)
 
@@ -111,21 +140,38 @@ class Scoreboard:
         """Return whether adding `evaluation` of a committed round would change nothing."""
         return is_superseded(create_report(evaluation), self.list_site_reports(evaluation.signer, evaluation.round))
 
-    def get_site_scores(self, round_number: int, *, is_format_2: bool = False) -> dict[Key, SiteScores]:
-        """`is_format_2` applies that format's rule, by which a report replaced all metrics of the previous one."""
-        keys = list(self.index.site_indices)
-        return {
-            keys[site_index]: index_reports(select_format_2_reports(reports) if is_format_2 else reports)
-            for site_index, reports in self._get_row(self.origin_rounds[round_number]).items()
-        }
+    def get_site_scores(self, round_number: int, format_version: int = LEDGER_FORMAT_VERSION) -> dict[Key, SiteScores]:
+        """Return each site's scores under its newest key.
 
-    def get_values(self, round_number: int, metric: str, *, is_format_2: bool = False) -> _SiteValues:
+        Up to format 3, each key was a site and the last update counted. Format 2 also counted only the last evaluation.
+        """
+        keys, successors = list(self.index.site_indices), self.index.successor_keys
+        reports = {keys[index]: items for index, items in self._get_row(self.origin_rounds[round_number]).items()}
+        if format_version <= 3:
+            return {
+                key: index_reports(select_format_2_reports(items) if format_version <= 2 else items)
+                for key, items in reports.items()
+            }
+        for key, newest_key in reversed(successors.items()):
+            if key in reports:
+                reports[newest_key] = reports.pop(key) + reports.get(newest_key, [])
+        return {key: index_reports(order_site_reports(items) if items[1:] else items) for key, items in reports.items()}
+
+    def get_values(self, round_number: int, metric: str, format_version: int = LEDGER_FORMAT_VERSION) -> _SiteValues:
         """Return the weight and the value of each site that reported `metric` for a round's model."""
-        return {
-            key: (report.weight, report.metrics[metric])
-            for key, scores in self.get_site_scores(round_number, is_format_2=is_format_2).items()
-            if (report := scores.get(metric))
-        }
+        site_scores = self.get_site_scores(round_number, format_version)
+        reports = {key: report for key, scores in site_scores.items() if (report := scores.get(metric))}
+        if format_version <= 3:
+            return {key: (report.signed_weight, report.metrics[metric]) for key, report in reports.items()}
+        return self._weigh_reports(reports, metric)
+
+    def get_metric_values(self, round_number: int) -> dict[str, _SiteValues]:
+        """Return the result of `get_values` for each metric of a round's model."""
+        reports: dict[str, dict[Key, Report]] = {}
+        for key, scores in self.get_site_scores(round_number).items():
+            for name, report in scores.items():
+                reports.setdefault(sys.intern(name), {})[key] = report
+        return {name: self._weigh_reports(items, name) for name, items in reports.items()}
 
     def compute_scores(
         self, member_keys: Container[Key], first_round: int = 0, last_round: int = sys.maxsize
@@ -141,7 +187,7 @@ class Scoreboard:
         scores: dict[int, dict[str, float]] = {}
         for round_number in rounds[bisect.bisect_left(rounds, first_round) : bisect.bisect_right(rounds, last_round)]:
             scores[round_number] = {}
-            for name, site_values in self._get_metric_values(round_number).items():
+            for name, site_values in self.get_metric_values(round_number).items():
                 member_values = {key: pair for key, pair in site_values.items() if key in member_keys}
                 counted_values = estimates.get(name, {}) | member_values
                 scores[round_number][name] = compute_mean((counted_values if member_values else site_values).values())
@@ -159,36 +205,37 @@ class Scoreboard:
     def find_best_round(self, metric: str, mode: str, round_numbers: Iterable[int] | None = None) -> int | None:
         """Return the origin round of the best model of `round_numbers` that has `metric` and is not reverted."""
         numbers = self.index.scored_rounds if round_numbers is None else round_numbers
-        candidates = (
-            Candidate(number, self.get_values(number, metric))
-            for number in sorted({self.origin_rounds[item] for item in numbers})
-            if self.find_reverting_round(number) is None
-        )
-        best = find_best_candidate(candidates, mode)
+        origin_rounds = sorted({self.origin_rounds[item] for item in numbers})
+        rounds = [number for number in origin_rounds if self.find_reverting_round(number) is None]
+        best = find_best_candidate(lambda: (Candidate(item, self.get_values(item, metric)) for item in rounds), mode)
         return None if best is None else best.origin_round
 
-    def _get_metric_values(self, round_number: int) -> dict[str, _SiteValues]:
-        values: dict[str, _SiteValues] = {}
-        for key, scores in self.get_site_scores(round_number).items():
-            for name, report in scores.items():
-                values.setdefault(sys.intern(name), {})[key] = report.weight, report.metrics[name]
-        return values
+    def _weigh_reports(self, reports: Mapping[Key, Report], metric: str) -> _SiteValues:
+        """A site that has neither stated a count nor merged an update has the mean weight of the others."""
+        weights = {key: report.weight or self.index.first_data_sizes.get(key, 0) for key, report in reports.items()}
+        known_weights = list(filter(None, weights.values())) or [1]
+        mean_weight = sum(known_weights) // len(known_weights)
+        return {key: (weights[key] or mean_weight, report.metrics[metric]) for key, report in reports.items()}
 
     def _find_estimates(self, member_keys: Container[Key], first_round: int) -> dict[str, _SiteValues]:
         """Return each member's last value of each metric before `first_round`, or else its first one."""
         index, site_keys = self.index, list(self.index.site_indices)
         series_by_round: dict[int, list[tuple[Key, str]]] = {}
         previous_position = bisect.bisect_left(index.scored_rounds, first_round) - 1
-        for (site_index, name), (first, last) in index.metric_spans.items():
-            if site_keys[site_index] in member_keys:
-                start_round = first if first >= first_round else min(last, index.scored_rounds[previous_position])
-                series_by_round.setdefault(start_round, []).append((site_keys[site_index], name))
+        spans: dict[tuple[Key, str], tuple[int, ...]] = {}
+        for (site_index, name), span in index.metric_spans.items():
+            if (key := self.get_site_key(site_keys[site_index])) in member_keys:
+                spans[key, name] = spans.get((key, name), ()) + span
+        for series, bounds in spans.items():
+            first, last = min(bounds), max(bounds)
+            start_round = first if first >= first_round else min(last, index.scored_rounds[previous_position])
+            series_by_round.setdefault(start_round, []).append(series)
         estimates: dict[str, _SiteValues] = {}
         missing_series: list[tuple[Key, str]] = []
         for round_number in reversed(index.scored_rounds):
             missing_series += series_by_round.get(round_number, [])
             if missing_series and self.find_reverting_round(round_number) is None:
-                values = self._get_metric_values(round_number)
+                values = self.get_metric_values(round_number)
                 for key, name in missing_series:
                     if pair := values.get(name, {}).get(key):
                         estimates.setdefault(name, {})[key] = pair
@@ -206,7 +253,7 @@ class Scoreboard:
 
     def _get_row(self, origin_round: int) -> Mapping[int, list[Report]]:
         """Return the ascending reports of each site index."""
-        content = self._is_scored(origin_round) and self._rows.get_row(f"reports/{origin_round}")
+        content = self._is_scored(origin_round) and self._rows.get_row(f"scores/{origin_round}")
         return _decode_row(content) if content else {}
 
     def _get_site_index(self, key: Key) -> int:

@@ -150,7 +150,7 @@ def describe_best_round(
     round_numbers = range(first_round, len(scoreboard.origin_rounds))
     if (best_round := scoreboard.find_best_round(metric, mode, round_numbers)) is None:
         return None
-    scoring_keys, members = scoreboard.get_values(best_round, metric), history.get_members(best_round + 1)
+    scoring_keys = scoreboard.get_values(best_round, metric)
     retained_rounds = (number for number in round_numbers if history.model_hashes[number] in history.retained)
     is_retained = history.model_hashes[best_round] in history.retained
     estimated_keys = scoreboard.find_estimated_keys(history.state.members, best_round, metric)
@@ -159,7 +159,7 @@ def describe_best_round(
         "metric": metric,
         "mode": mode,
         "value": scoreboard.compute_scores(history.state.members, best_round, best_round)[best_round][metric],
-        "members_without_score": [member.name for member in members if member.key not in scoring_keys],
+        "members_without_score": [member.name for member in history.state.members if member.key not in scoring_keys],
         "estimated_members": [member.name for member in history.state.members if member.key in estimated_keys],
         "model_hash": history.model_hashes[best_round].hex(),
         "best_retained_round": best_round if is_retained else scoreboard.find_best_round(metric, mode, retained_rounds),

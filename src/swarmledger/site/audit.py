@@ -145,7 +145,8 @@ def _summarize_entries(
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
-    names = later_names | {member.key: member.name for member in history.state.members}
+    member_names = {member.key: member.name for member in history.state.members}
+    names = member_names | {key: name for key, name in later_names.items() if key not in member_names}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
     frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
     summary = {

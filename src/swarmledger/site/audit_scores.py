@@ -47,7 +47,10 @@ def find_last_admission(history: History, model_round: int, scores: ModelScores)
 def summarize_scores(
     state: StudyState, names: Mapping[Key, str], scores: ModelScores, format_version: int
 ) -> list[dict[str, Any]]:
-    """Verify the scores of the model of `state`. `names` has the members of that and of the bundle's later rounds."""
+    """Verify the scores of the model of `state`.
+
+    `names` has the members of that and of the bundle's later rounds, in the order of their admissions.
+    """
     records: list[tuple[Evaluation | UpdateHeader, bytes]] = [(item, item.model_hash) for item in scores.evaluations]
     records += ((item, item.base_model_hash) for item in scores.next_updates)
     for record, model_hash in records:
@@ -56,12 +59,13 @@ def summarize_scores(
         if not verify_record(state.study_id, record):
             raise SwarmLedgerError(f"the score of {names[record.signer]!r} has an invalid signature")
     scoreboard = Scoreboard()
+    scoreboard.link_keys(names.items())
     scoreboard.add_reports(0, [record for record, _ in records])
     descriptions = []
-    for key, site_scores in scoreboard.get_site_scores(0, is_format_2=format_version <= 2).items():
+    for key, site_scores in scoreboard.get_site_scores(0, format_version).items():
         descriptions.append(describe_site_scores(names[key], site_scores))
         if format_version <= 2:
             # That format stated one count for all metrics: the newest evaluation's, or else the training set's.
             descriptions[-1].pop("sample_counts", None)
-            descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].weight
+            descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].signed_weight
     return sorted(descriptions, key=lambda description: str(description["member"]))

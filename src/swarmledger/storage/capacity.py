@@ -4,6 +4,7 @@ import bisect
 
 from swarmledger import tuning
 from swarmledger.ledger.history import History
+from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
@@ -55,7 +56,9 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
     horizon_count = min(_HORIZON_ROUND_COUNT, int(_HORIZON_SECONDS / settings.round_interval_seconds) + 1)
     if settings.max_rounds is not None:
         horizon_count = min(horizon_count, settings.max_rounds - history.state.round)
-    rotating_count = (policy.keep_last or 1) + (policy.keep_best.count if policy.keep_best else 0)
+    rotating_count = policy.keep_last or 1
+    if policy.keep_best is not None:
+        rotating_count = max(rotating_count, SCORE_TIMEOUT_MERGES) + policy.keep_best.count
     unfilled_count = max(0, rotating_count - len(history.retained.model_hashes))
 
     def compute_required_bytes(round_count: int) -> int:

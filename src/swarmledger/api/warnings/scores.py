@@ -1,6 +1,7 @@
 """The warning about a collapse of the study's metric. It reads only the ledger, so every peer shows the same one."""
 
 import functools
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -15,8 +16,9 @@ _MIN_DROP_FRACTIONS = {"max": 0.2, "min": 1.0}
 _MIN_DROPS = {"max": 0.05, "min": 0.0}
 # A loss near 0 doubles by chance, so a drop must also undo this fraction of the gain since the first scored model.
 _MIN_LOST_GAIN_FRACTION = 0.5
-# The distance between the compared models grows by this factor, so that a long study costs only about 50 rows.
+# Beyond the newest models, the distance between the compared ones grows by this factor, which limits the rows to read.
 _SAMPLE_GROWTH = 1.25
+_NEWEST_MODEL_COUNT = 32
 
 
 def check_score_drop(history: History) -> tuple[Alert, ...]:
@@ -26,28 +28,29 @@ def check_score_drop(history: History) -> tuple[Alert, ...]:
 @functools.lru_cache(maxsize=1)
 def _find_drops(history: History, _first_round: int, _last_round: int) -> tuple[Alert, ...]:
     """Without `keep_best`, each metric counts whose name shows its direction. The rounds are only the cache's key."""
-    keep_best = history.state.settings.retention.keep_best
-    names = sorted(history.scoreboard.index.metric_names)
+    keep_best, rounds = history.state.settings.retention.keep_best, _select_rounds(history)
+    candidates: dict[str, list[Candidate]] = {}
+    for round_number in rounds:
+        for name, values in history.scoreboard.get_metric_values(round_number).items():
+            candidates.setdefault(name, []).append(Candidate(round_number, values))
+    names = sorted(name for name, items in candidates.items() if len(items) > 1)
     modes = {keep_best.metric: keep_best.mode} if keep_best else {name: infer_mode(name) for name in names}
-    candidates: dict[str, list[Candidate]] = {name: [] for name, mode in modes.items() if mode}
-    for round_number in _select_rounds(history) if candidates else ():
-        for name, items in candidates.items():
-            if values := history.scoreboard.get_values(round_number, name):
-                items.append(Candidate(round_number, values))
-    return tuple(
+    alerts = (
         alert
         for name, mode in modes.items()
-        if mode and candidates[name]
+        if mode and name in candidates
         for alert in _check_metric(history, name, mode, candidates[name])
-    )[:1]
+    )
+    return tuple(itertools.islice(alerts, 1))
 
 
 def _select_rounds(history: History) -> list[int]:
-    """Return ascending origin rounds that are not reverted: the first, a sample of the others, and the ranked best."""
+    """Return ascending origin rounds that are not reverted: the first, a sample of the others, and the ranked ones."""
     scoreboard = history.scoreboard
     scored_rounds = scoreboard.index.scored_rounds
-    rounds = {*scored_rounds[:1], scoreboard.origin_rounds[-1], *history.retained.best.list_unbeaten_rounds()}
-    offset = 1
+    rounds = {*scored_rounds[:1], *scored_rounds[-_NEWEST_MODEL_COUNT:], scoreboard.origin_rounds[-1]}
+    rounds.update(history.retained.list_contending_rounds())
+    offset = _NEWEST_MODEL_COUNT
     while offset <= len(scored_rounds):
         rounds.add(scored_rounds[-offset])
         offset = math.floor(offset * _SAMPLE_GROWTH) + 1
@@ -56,7 +59,7 @@ def _select_rounds(history: History) -> list[int]:
 
 def _check_metric(history: History, metric: str, mode: str, candidates: list[Candidate]) -> Iterator[Alert]:
     """Compare the best model with the newest later one that at least half of its sites have scored."""
-    best = find_best_candidate(candidates, mode)
+    best = find_best_candidate(lambda: candidates, mode)
     assert best is not None
     later = [
         item
@@ -71,11 +74,16 @@ def _check_metric(history: History, metric: str, mode: str, candidates: list[Can
     gain = abs(first_means[0] - first_means[1]) if first_means else 0.0
     min_drop = max(_MIN_DROP_FRACTIONS[mode] * abs(best_value), _MIN_DROPS[mode], _MIN_LOST_GAIN_FRACTION * gain)
     if (best_value - value if mode == "max" else value - best_value) > min_drop:
-        is_retained = best.origin_round in history.retained.model_hashes
+        # A sample may lack the best model, which `keep_best` would have kept among the ranked ones.
+        is_exhaustive = len(history.scoreboard.index.scored_rounds) <= _NEWEST_MODEL_COUNT
+        is_best = is_exhaustive or history.state.settings.retention.keep_best is not None
+        target = "N` with a retained round; `swarmledger log SITE_DIR --best METRIC --mode MODE` names the best one"
+        if is_best and best.origin_round in history.retained.model_hashes:
+            target = f"{best.origin_round}`"
         yield Alert(
             "score_dropped",
             f"the metric {metric!r} went from {best_value:.4g} for the model of round {best.origin_round} to "
             f"{value:.4g} for that of round {later[-1].origin_round}, on the same sites; compare the sites in "
             "`swarmledger log SITE_DIR --csv`, correct the data or the trainer, and run `swarmledger study revert "
-            f"SITE_DIR --round {best.origin_round if is_retained else 'N'}`",
+            f"SITE_DIR --round {target}",
         )
