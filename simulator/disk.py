@@ -8,6 +8,7 @@ hit there: the crash copies the disk, and the dead process finishes its job on t
 import copy
 import dataclasses
 import errno
+import itertools
 import math
 import os
 import random
@@ -20,6 +21,7 @@ from swarmledger.storage.disk import DirtyPages
 
 _UNLIMITED_FREE_BYTES = 2**40
 _DATABASE_PAGE_BYTES = 4096
+_IDENTITIES = itertools.count()
 
 
 @dataclasses.dataclass(eq=False)
@@ -45,6 +47,12 @@ class Inode:
             for start, stop in ((first, min(first + byte_count, offset)), (max(first, end), first + byte_count))
             if start < stop
         )
+
+    def sync_data(self) -> None:
+        data = bytearray(self.data)
+        for offset, byte_count in self.dropped_ranges:
+            data[offset : offset + byte_count] = bytes(len(data[offset : offset + byte_count]))
+        self.synced, self.unsynced_writes = (bytes(data), self.size), ()
 
     def lose_unsynced_writes(self, generator: random.Random, survival_probability: float) -> None:
         self.data, self.size = self.synced
@@ -90,12 +98,7 @@ class SimulatedFile:
 
     def sync(self) -> None:
         self._draw_writeback_error()
-        inode = self._inode
-        data = bytearray(inode.data)
-        for offset, byte_count in inode.dropped_ranges:
-            data[offset : offset + byte_count] = bytes(len(data[offset : offset + byte_count]))
-        inode.synced = bytes(data), inode.size
-        inode.unsynced_writes = ()
+        self._inode.sync_data()
         self._disk.on_operation()
 
     def _draw_writeback_error(self) -> None:
@@ -146,6 +149,10 @@ class SimulatedDisk:
         self.database = self.synced_database = b""
         self.marker = b""
         """In the machine's memory, so a power loss erases it."""
+        self.identity = next(_IDENTITIES).to_bytes(16)
+        """A snapshot preserves it, and a file-level copy does not."""
+        self.is_database_file_synced = True
+        """False for an unsynced copy. A commit syncs only the log, which SQLite deletes beside an empty file."""
         self.capacity_bytes = math.inf
         self.dirty_limit_bytes = math.inf
         self.is_capacity_a_quota = False
@@ -183,6 +190,15 @@ class SimulatedDisk:
         self.synced_files = {name: inode for name, inode in self.synced_files.items() if not name.startswith(prefix)}
         self.synced_files |= {name: inode for name, inode in self.files.items() if name.startswith(prefix)}
         self.on_operation()
+
+    def sync_stored_files(self) -> None:
+        for name, inode in self.files.items():
+            if name.startswith(("models/", "masked/")):
+                inode.sync_data()
+        self.synced_database, self.is_database_file_synced = self.database, True
+
+    def read_identity(self) -> bytes:
+        return self.identity
 
     def read_marker(self) -> bytes:
         return self.marker
@@ -239,15 +255,17 @@ class SimulatedDisk:
         snapshot.synced_files = {name: inodes[inode] for name, inode in self.synced_files.items()}
         snapshot.database, snapshot.synced_database = self.database, self.synced_database
         snapshot.capacity_bytes, snapshot.marker = self.capacity_bytes, self.marker
+        snapshot.identity, snapshot.is_database_file_synced = self.identity, self.is_database_file_synced
         return snapshot
 
-    def copy_files(self) -> "SimulatedDisk":
-        """Return a synced file-level copy, which has no marker."""
+    def copy_files(self, *, is_synced: bool = True) -> "SimulatedDisk":
+        """Return a file-level copy, which has no marker. Without `is_synced`, a power loss empties its files."""
         target = SimulatedDisk(self._generator)
         for name, inode in self.files.items():
-            target.files[name] = Inode(inode.data, inode.size, (inode.data, inode.size))
+            target.files[name] = Inode(inode.data, inode.size, (inode.data, inode.size) if is_synced else (b"", 0))
         target.synced_files = dict(target.files)
         target.database = target.synced_database = self.database
+        target.is_database_file_synced = is_synced
         return target
 
     def lose_power(self) -> None:
@@ -263,6 +281,8 @@ class SimulatedDisk:
         self.synced_files = dict(self.files)
         if generator.random() < survival_probability:
             self.synced_database = self.database
+        if not self.is_database_file_synced:
+            self.synced_database, self.is_database_file_synced = b"", True
         self.database, self.marker = self.synced_database, b""
 
     def _get_inode(self, name: str) -> Inode:

@@ -67,7 +67,10 @@ async def run_planned_change(study: Study, planned: PlannedChange) -> None:
 
 
 async def confirm_disks(study: Study) -> None:
-    """Run `confirm-disk` on intact disks that lack a quorum: always if a member is gone, and in some schedules."""
+    """Run `confirm-disk` on intact disks that lack a quorum.
+
+    If every member has only rebooted, rounds must resume without it, so it then runs only in some schedules.
+    """
 
     async def confirm_site(peer: Peer) -> None:
         try:
@@ -80,14 +83,17 @@ async def confirm_disks(study: Study) -> None:
     is_eager = random.Random(f"{study.schedule.seed}/confirm").random() < 0.3
     while True:
         await asyncio.sleep(max(_RETRY_SECONDS, study.checker.state.settings.round_interval_seconds / 4))
-        if is_eager or any(site.is_retired for site in study.members):
+        reports = [site.peer.replica.voter.create_report() for site in study.members if site.peer]
+        has_lost_model = any(report.has_lost_model for report in reports)
+        is_needed = has_lost_model or any(report.is_replaced for report in reports)
+        if is_eager or is_needed or any(site.is_retired for site in study.members):
             for site in study.members:
                 peer, is_intact = site.peer, site not in study.checker.damaged
                 if (
                     is_intact
                     and peer
                     and site.process
-                    and not peer.replica.quorum.has_quorum
+                    and (has_lost_model or not peer.replica.quorum.has_quorum)
                     and not peer.replica.voter.is_trusted
                 ):
                     study.loop.start_task(site.process, confirm_site(peer))

@@ -1,10 +1,11 @@
 """Reading the files that people edit or mail, and writing files durably. Every error names the file."""
 
 import contextlib
+import errno
 import json
 import os
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
@@ -103,6 +104,23 @@ def open_atomically(path: Path, mode: int = PUBLIC_MODE, *, overwrite: bool = Fa
 def write_file(path: Path, content: bytes, mode: int = PUBLIC_MODE, *, overwrite: bool = False) -> None:
     with open_atomically(path, mode, overwrite=overwrite) as file:
         file.write(content)
+
+
+def sync_files(paths: Iterable[Path]) -> None:
+    """Make files durable that another program may have written. One that cannot be opened cannot be read either."""
+    for path in paths:
+        try:
+            descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        except (FileNotFoundError, PermissionError):
+            continue
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            # A read-only file system, or a special file.
+            if error.errno not in (errno.EROFS, errno.EINVAL):
+                raise SwarmLedgerError(f"cannot sync {path}: {error.strerror}") from error
+        finally:
+            os.close(descriptor)
 
 
 def sync_directory(path: Path) -> None:

@@ -157,7 +157,7 @@ def test_failed_start_is_reported_with_its_cause(create_cluster):
 def test_copied_cluster_trains_and_its_trainers_end_with_the_launcher(create_cluster):
     cluster = create_cluster(3, start=False, weights=create_initial_weights(0), min_updates=3, max_rounds=2)
     shutil.copytree(cluster.directory.rename("original"), cluster.directory)
-    with launch_cluster(cluster, "--train", "--straggler-fraction", "0") as (_, launcher, _):
+    with launch_cluster(cluster, "--confirm-disks", "--train", "--straggler-fraction", "0") as (_, launcher, _):
         process = psutil.Process(launcher.pid)
         wait_until(lambda: len(process.children(recursive=True)) > len(cluster) + 1, "the trainer pool's workers")
         descendants = process.children(recursive=True)

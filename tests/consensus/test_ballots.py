@@ -6,7 +6,13 @@ from msgspec.structs import replace
 from swarmledger.consensus.acceptor import Prepare, VoterState, accept_value, promise_ballot
 from swarmledger.consensus.proposer import Acceptance, Proposer, VoterReport, create_ballot
 from swarmledger.consensus.quorum import QuorumCounter
-from swarmledger.consensus.recovery import DistrustCause, confirm_disk, is_known_lost, renew_incarnation
+from swarmledger.consensus.recovery import (
+    DistrustCause,
+    confirm_disk,
+    is_known_lost,
+    is_unrecorded_copy,
+    renew_incarnation,
+)
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Ballot, CommittedEntry, sign_vote
 from swarmledger.ledger.state import validate_committed_entry
@@ -58,7 +64,7 @@ class Scenario:
 
     def distrust_voters(self, indices, cause):
         for index in indices:
-            voter = self.voters[index] if cause is DistrustCause.UNCONFIRMED else VoterState(b"")
+            voter = VoterState(b"") if cause is DistrustCause.EMPTY else self.voters[index]
             incarnation = hash_text(repr(self.voters[index]))[:16]
             self.voters[index] = renew_incarnation(voter, self.state, self.keys[index], cause, incarnation)
 
@@ -77,6 +83,7 @@ class Scenario:
             index in self.lost_model_indices,
             voter.confirmed_incarnation,
             voter.unnamed_members,
+            is_unrecorded_copy(voter, self.state, self.keys[index]),
         )
 
 
@@ -161,12 +168,11 @@ def test_wiped_voter_cannot_complete_a_majority_that_misses_the_commit():
     assert scenario.voters[1].promised is None
 
 
-def test_all_member_ballot_recovers_the_commit_after_a_wipe_and_a_copy():
+def test_all_member_ballot_recovers_the_commit_after_two_reboots():
     scenario, indices = Scenario(3), [0, 1, 2]
     entry = scenario.create_entry("first")
     scenario.run_ballot(entry, [0, 1], [0, 1])
-    scenario.distrust_voters([0], DistrustCause.EMPTY)
-    scenario.distrust_voters([1], DistrustCause.UNCONFIRMED)
+    scenario.distrust_voters([0, 1], DistrustCause.UNCONFIRMED)
     proposer = scenario.start_ballot(indices, find_quorum_incarnations(scenario.state, scenario.get_reports(indices)))
     assert scenario.evaluate_promises(proposer, [0, 2]) is None
     assert scenario.evaluate_promises(proposer, indices).constraint.value_hash == hash_value(entry)
@@ -177,19 +183,42 @@ def test_all_member_ballot_recovers_the_commit_after_a_wipe_and_a_copy():
 
 
 def run_all_member_phase_one(scenario, lost_model_hash):
+    """The ballot starts without `QuorumCounter`, whose reports may be outdated."""
     indices = list(range(len(scenario.voters)))
-    named_incarnations = find_quorum_incarnations(scenario.state, scenario.get_reports(indices))
-    assert named_incarnations
+    named_incarnations = {scenario.keys[index]: scenario.voters[index].incarnation for index in indices}
     return scenario.evaluate_promises(scenario.start_ballot(indices, named_incarnations), indices, [lost_model_hash])
 
 
-@pytest.mark.parametrize("copied_indices", [[1], [0, 1, 2]])
-def test_all_member_ballot_skips_the_vote_of_a_minority_that_lost_the_model(copied_indices):
+@pytest.mark.parametrize("cause", [DistrustCause.EMPTY, DistrustCause.COPIED])
+@pytest.mark.parametrize("member_count", [1, 2, 3, 4, 5])
+def test_one_replaced_disk_needs_half_of_the_members_trusted(member_count, cause):
+    for untrusted_count in range(1, member_count + 1):
+        scenario, is_allowed = Scenario(member_count), 2 * untrusted_count <= member_count
+        scenario.distrust_voters([0], cause)
+        scenario.distrust_voters(range(untrusted_count), DistrustCause.UNCONFIRMED)
+        assert QuorumCounter(scenario.state, scenario.get_reports(range(member_count))).has_quorum == is_allowed
+        assert run_all_member_phase_one(scenario, b"") == ((None,) if is_allowed else None)
+
+
+def test_trusted_half_recovers_the_commit_after_a_wipe_and_a_copy():
+    scenario = Scenario(4)
+    entry = scenario.create_entry("first")
+    assert scenario.run_ballot(entry, [0, 1, 2], [0, 1, 2])[1] is not None
+    scenario.distrust_voters([0], DistrustCause.EMPTY)
+    scenario.distrust_voters([1], DistrustCause.COPIED)
+    assert run_all_member_phase_one(scenario, b"").constraint.value_hash == hash_value(entry)
+
+
+@pytest.mark.parametrize("rebooted_indices", [[1], [0, 1, 2]])
+def test_vote_for_a_lost_model_is_skipped_only_with_half_of_the_other_disks_trusted(rebooted_indices):
     scenario = Scenario(3)
     entry = scenario.create_entry("first")
     scenario.run_ballot(entry, [0, 1, 2], [0])
-    scenario.distrust_voters(copied_indices, DistrustCause.UNCONFIRMED)
+    scenario.distrust_voters(rebooted_indices, DistrustCause.UNCONFIRMED)
     scenario.lost_model_indices = {0}
+    assert run_all_member_phase_one(scenario, entry.model_hash) is None
+    for index in (1, 2):
+        scenario.voters[index] = confirm_disk(scenario.voters[index], scenario.state, scenario.keys[index])
     assert run_all_member_phase_one(scenario, entry.model_hash) == (None,)
 
 

@@ -27,7 +27,12 @@ def find_distrust_cause(study, voter, entry, voter_indices):
 def test_renewal_keeps_the_vote_and_only_an_unconfirmed_disk_keeps_its_state(cause):
     study = Study()
     voter = VoterState(INCARNATION, sequence=2, round=1, accepted_entry=study.create_entry())
-    expected = replace(voter, incarnation=NEW_INCARNATION, has_lost_state=cause is not DistrustCause.UNCONFIRMED)
+    expected = replace(
+        voter,
+        incarnation=NEW_INCARNATION,
+        has_lost_state=cause not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED),
+        is_copy=cause is DistrustCause.COPIED,
+    )
     assert renew_incarnation(voter, study.state, KEY, cause, NEW_INCARNATION) == expected
 
 
@@ -69,9 +74,10 @@ def test_claim_of_another_directory_supersedes_this_one():
         (VoteWitness(INCARNATION, 3), None),
         (VoteWitness(INCARNATION, 5), DistrustCause.ROLLED_BACK),
         (VoteWitness(NEW_INCARNATION, 4), DistrustCause.UNCONFIRMED),
+        (VoteWitness(NEW_INCARNATION, 5), DistrustCause.ROLLED_BACK),
         (None, DistrustCause.UNCONFIRMED),
     ],
-    ids=["current", "crash_before_the_marker", "rolled_back", "other_incarnation", "rebooted"],
+    ids=["current", "crash_before_the_marker", "rolled_back", "other_incarnation", "across_a_reboot", "rebooted"],
 )
 def test_only_a_matching_marker_keeps_a_disk_trusted(marker, expected):
     assert check_marker(VoterState(INCARNATION, sequence=4), marker) is expected

@@ -100,13 +100,17 @@ def test_rebooted_majority_stalls_until_its_disks_are_confirmed(create_study):
     assert sorted(recorded_names) == [peer.name for peer in cluster[:2]]
 
 
-def test_copied_directories_vote_before_the_first_round_closes(create_study, tmp_path):
+def test_confirmed_copies_vote_before_the_first_round_closes(create_study, tmp_path):
     cluster = create_study(5, start=False, round_interval_seconds=600, close_early=True, min_updates=3)
     for peer in cluster:
         shutil.copytree(peer.path.rename(tmp_path / f"original-{peer.name}"), peer.path)
     cluster.start()
+    for peer in cluster[:3]:
+        wait_until(lambda peer=peer: "unconfirmed_disks" in list_warning_codes(peer), "the warning")
+        run_command("confirm-disk", peer.path)
     for peer in cluster:
         peer.wait_until_voting()
+    wait_until(lambda: all(row["voting"] for row in cluster[4].request("GET", "/v1/members")["members"]), "all votes")
     assert cluster.get_committed_round() == 0
     for peer in cluster:
         peer.kill()

@@ -5,9 +5,12 @@ import collections
 
 import pytest
 
+from simulator.operators import apply_change
 from swarmledger.errors import RequestError
+from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.queries import get_latest_round
 from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
+from swarmledger.replica import voter
 from swarmledger.transport.rpc import Rpc
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
 
@@ -81,3 +84,36 @@ def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch
 
     monkeypatch.setattr(Rpc, "call", count_call)
     assert_scenario_passes(run_scenario, member_count, max_group_size=8)
+
+
+@pytest.mark.parametrize("is_third_member_online", [True, False])
+def test_vote_that_a_later_ballot_superseded_does_not_block_the_answer(is_third_member_online):
+    """The vote is for a decision in a paused study, where no commit ever clears it."""
+
+    async def run_scenario(study):
+        study.is_healed = True
+        await apply_change(study, SetLifecycle("pause"))
+        await asyncio.sleep(5)
+        (leader,) = (site for site in study.sites if site.peer.replica.election.led_ballot)
+        claimant, third = (site for site in study.sites if site is not leader)
+        accept_value = voter.accept_value
+        voter.accept_value = lambda *arguments: accept_value(*arguments) if arguments[2] == leader.key else None
+        claimant.stop_process(loses_power=False)
+        original, claimant.disk = claimant.disk, claimant.disk.copy_files()
+        study.start_site(claimant)
+        await wait_until(study, lambda: leader.peer.replica.voter.current.accepted_value, "the leader's vote")
+        for site in study.sites:
+            site.stop_process(loses_power=False)
+        voter.accept_value, claimant.disk = accept_value, original
+        for site in (claimant, third):
+            study.start_site(site)
+        await asyncio.sleep(20)
+        study.start_site(leader)
+        await asyncio.sleep(10)
+        if not is_third_member_online:
+            follower = next(site for site in (claimant, third) if not site.peer.replica.election.led_ballot)
+            follower.stop_process(loses_power=False)
+        assert leader.peer.replica.voter.current.accepted_value
+        assert await request_latest_round(study, leader) == study.checker.state.round
+
+    assert_scenario_passes(run_scenario, 3)

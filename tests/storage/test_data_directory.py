@@ -48,7 +48,7 @@ def is_trusted(study, stored):
 
 def test_only_the_original_directory_stays_trusted(study, data_path, tmp_path):
     copy = load_state(shutil.copytree(data_path, tmp_path / "copy"), study)
-    assert (copy.distrust_cause, copy.voter.has_lost_state) == (DistrustCause.UNCONFIRMED, False)
+    assert (copy.distrust_cause, copy.voter.has_lost_state) == (DistrustCause.COPIED, False)
     empty = load_state(tmp_path / "empty", study)
     assert (empty.distrust_cause, empty.voter.has_lost_state) == (DistrustCause.EMPTY, True)
     original = load_state(data_path, study)
@@ -74,7 +74,7 @@ def test_bit_flip_in_the_database_is_detected_or_harmless(study, data_path, tmp_
             assert stored.history.state.entry_hash == study.state.entry_hash
             assert stored.voter.sequence == expected_voter.sequence
         shutil.rmtree(path)
-    assert causes == {DistrustCause.CORRUPT, DistrustCause.UNCONFIRMED}
+    assert causes == {DistrustCause.CORRUPT, DistrustCause.COPIED}
 
 
 def test_directory_of_another_study_or_a_later_format_is_refused_and_kept(study, data_path):

@@ -108,4 +108,4 @@ def test_start_on_a_failing_disk_names_the_cause(cluster, disk):
     cluster[0].kill()
     disk.start_failing("sync")
     result = run_command("run", cluster[0].path, check=False, env=disk.environment)
-    assert result.stderr == f"error: cannot use the database in {cluster[0].path / 'data'}: disk I/O error\n"
+    assert result.stderr == f"error: cannot sync {cluster[0].path / 'data' / 'ledger.sqlite3'}: Input/output error\n"

@@ -46,6 +46,7 @@ def test_site_verifies(site_path):
 
 
 def test_peer_continues_the_study(peer):
+    run_json_command("confirm-disk", peer.path)
     peer.start()
     peer.wait_for_state("ready")
     wait_until(lambda: peer.get_status()["voting"], "the new incarnation to be recorded")

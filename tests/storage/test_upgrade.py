@@ -34,6 +34,7 @@ class StoredCluster(Cluster):
     def __init__(self, directory, fixture_path=FIXTURE_PATH):
         super().__init__(shutil.copytree(fixture_path, directory))
         self.peers = [PeerProcess(directory / name) for name in ("alpha", "beta", "delta")]
+        self._unconfirmed_peers = self.peers[:2]
         ports = [self.ports.reserve(2) for _ in self.peers]
         self.addresses = [f"127.0.0.1:{port}" for port in ports]
         for peer, address, port in zip(self.peers, self.addresses, ports, strict=True):
@@ -42,6 +43,13 @@ class StoredCluster(Cluster):
             (peer.path / "peer.toml").write_text(tomlkit.dumps(config | {"seeds": seeds}))
             for name in ("api.token", "read.token"):
                 (peer.path / name).write_text(f"test-{name}")
+
+    def start(self, *arguments, **options):
+        """The sites are copies, so a majority is confirmed before the first start."""
+        unconfirmed_peers, self._unconfirmed_peers = self._unconfirmed_peers, []
+        for peer in unconfirmed_peers:
+            run_command("confirm-disk", peer.path)
+        super().start(*arguments, **options)
 
 
 @contextlib.contextmanager

@@ -36,6 +36,7 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
     with site.lock():
         if cause := find_bind_error(site.config.api_listen):
             raise SwarmLedgerError(f"cannot listen on {site.config.api_listen} (api_listen in peer.toml): {cause}")
+        site.sync_files()
         uvloop.run(_run_until_signal(site, is_restored, local_peer_count))
 
 

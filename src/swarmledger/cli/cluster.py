@@ -68,8 +68,14 @@ def initialize_cluster(
 @click.option("--train", is_flag=True, help="Also run stand-in trainers. The study must use the stand-in model.")
 @click.option("--straggler-fraction", type=NumberRange(0, 1), help="The probability of a missed deadline.")
 @click.option("--stop-on-failure", is_flag=True, help="Stop all peers and exit with code 1 once one has exited.")
+@click.option("--confirm-disks", is_flag=True, help="First run `confirm-disk` at each site, as after a copy.")
 def start_cluster(
-    directory: Path, host: str | None, train: bool, straggler_fraction: float | None, stop_on_failure: bool
+    directory: Path,
+    host: str | None,
+    train: bool,
+    straggler_fraction: float | None,
+    stop_on_failure: bool,
+    confirm_disks: bool,
 ) -> None:
     """Run one process per site, until SIGINT or SIGTERM."""
     if straggler_fraction is not None and not train:
@@ -82,7 +88,8 @@ def start_cluster(
     if straggler_fraction is not None:
         trainer_command += ["--straggler-fraction", str(straggler_fraction)]
     trainer_command += [str(site.path.absolute()) for site in sites]
-    Launcher(sites, print_line, stop_on_failure=stop_on_failure).run(trainer_command if train else None)
+    launcher = Launcher(sites, print_line, stop_on_failure=stop_on_failure, confirm_disks=confirm_disks)
+    launcher.run(trainer_command if train else None)
 
 
 @cluster_command.command("approve")

@@ -1,6 +1,5 @@
 """`run`, `status`, `dashboard`, `confirm-disk` and `end-training`."""
 
-import secrets
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -87,15 +86,10 @@ def end_training_command(site_directory: Path, as_json: bool) -> None:
 
 
 def _confirm_stopped_peer(site_directory: Path) -> None:
+    from swarmledger.site.confirmation import confirm_stopped_site
     from swarmledger.site.directory import Site
-    from swarmledger.storage.data_directory import confirm_data_directory
-    from swarmledger.storage.disk import LocalDisk
 
-    site = Site(site_directory)
-    with site.lock():
-        confirm_data_directory(
-            LocalDisk(site.data_path), site.read_genesis(), site.read_public_key(), secrets.token_bytes
-        )
+    confirm_stopped_site(Site(site_directory))
 
 
 def _summarize_status(status: dict[str, Any]) -> dict[str, object]:

@@ -21,6 +21,7 @@ from swarmledger.api.daemon import run_peer
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.processes import get_core_count, set_batch_scheduling, set_parent_death_signal
+from swarmledger.site.confirmation import confirm_stopped_site
 from swarmledger.site.directory import Site
 from swarmledger.text import format_message
 
@@ -38,10 +39,13 @@ _MAX_RUN_QUEUE_SECONDS = 1.0
 
 
 class Launcher:
-    def __init__(self, sites: Sequence[Site], report: Callable[[str], None], *, stop_on_failure: bool) -> None:
+    def __init__(
+        self, sites: Sequence[Site], report: Callable[[str], None], *, stop_on_failure: bool, confirm_disks: bool
+    ) -> None:
         self._sites = sites
         self._report = report
         self._stop_on_failure = stop_on_failure
+        self._confirm_disks = confirm_disks
         self._sites_by_pid: dict[int, Site] = {}
         self._trainer_pid: int | None = None
         self._is_stopping = False
@@ -79,7 +83,7 @@ class Launcher:
         for site in self._sites:
             if self._is_stopping:
                 return
-            pid = _fork_child(partial(_run_logged_peer, site, len(self._sites)), signal.SIGKILL)
+            pid = _fork_child(partial(_run_logged_peer, site, len(self._sites), self._confirm_disks), signal.SIGKILL)
             self._sites_by_pid[pid] = site
             (site.path / PID_NAME).write_text(f"{pid}\n")
 
@@ -190,10 +194,12 @@ def _choose_slice_seconds(peer_count: int) -> float:
     return min(_MAX_SLICE_SECONDS, _MAX_RUN_QUEUE_SECONDS / peers_per_core)
 
 
-def _run_logged_peer(site: Site, peer_count: int) -> None:
+def _run_logged_peer(site: Site, peer_count: int, should_confirm_disk: bool) -> None:
     with open(os.devnull, "rb") as null_file, open(site.path / LOG_NAME, "ab") as log_file:
         for descriptor, file in enumerate([null_file, log_file, log_file]):
             os.dup2(file.fileno(), descriptor)
     # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
     set_batch_scheduling(_choose_slice_seconds(peer_count))
+    if should_confirm_disk:
+        confirm_stopped_site(site)
     run_peer(site, is_restored=False, local_peer_count=peer_count)

@@ -26,8 +26,8 @@ class VoterState(Record, frozen=True):
     """All persistent consensus state of a peer.
 
     `sequence` counts the stored promises and accepts, so that other peers can witness a rollback.
-    `has_lost_state` is meaningful while the ledger has not recorded `incarnation`. Until then, the directory also votes
-    as `confirmed_incarnation`, whose every vote it holds according to the operator.
+    `has_lost_state` and `is_copy` are meaningful while the ledger has not recorded `incarnation`. Until then, the
+    directory also votes as `confirmed_incarnation`, whose every vote it holds according to the operator.
     """
 
     incarnation: bytes
@@ -43,6 +43,8 @@ class VoterState(Record, frozen=True):
     confirmed_incarnation: bytes = b""
     unnamed_members: tuple[int, ...] = ()
     """The indices of the members that took part in every promised all-member ballot with their recorded incarnation."""
+    is_copy: bool = False
+    """Whether the files were copied, so that they may be a backup of any age."""
 
     @property
     def position(self) -> Position:
@@ -63,6 +65,7 @@ class VoterState(Record, frozen=True):
             round=position[0],
             decision_count=position[1],
             confirmed_incarnation=self.confirmed_incarnation,
+            is_copy=self.is_copy,
         )
 
 

@@ -6,7 +6,7 @@ The caller stores its own promise before it sends the prepare, so that no ballot
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from swarmledger.consensus.acceptor import Prepare, is_voter
+from swarmledger.consensus.acceptor import Prepare, is_trusted_voter, is_voter
 from swarmledger.ledger.encoding import Record, hash_value
 from swarmledger.ledger.entry import Ballot, Certificate, Decision, Entry, Position, verify_vote
 from swarmledger.ledger.signing import Key
@@ -39,6 +39,12 @@ class VoterReport(Record, frozen=True):
     has_lost_model: bool = False
     confirmed_incarnation: bytes = b""
     unnamed_members: tuple[int, ...] = ()
+    is_copy: bool = False
+
+    @property
+    def is_replaced(self) -> bool:
+        """Whether the disk may lack votes for another reason than a reboot."""
+        return self.has_lost_state or self.is_copy
 
 
 class PhaseOneResult(NamedTuple):
@@ -85,14 +91,19 @@ class Proposer:
         self._result: PhaseOneResult | None = None
         self._votes: dict[int, bytes] = {}
 
+    @property
+    def is_unconstrained(self) -> bool:
+        return self._result is not None and self._result.constraint is None
+
     def evaluate_promises(
         self, reports: Mapping[Key, VoterReport], is_model_available: Callable[[bytes], bool]
     ) -> PhaseOneResult | None:
         """Return the result of phase 1, or None while it lacks a quorum. The first result is final.
 
-        The promises of voters without lost state must intersect every majority. Voters that accepted an unobtainable
-        model are left out of them. In an all-member ballot, an old backup may pass as a copy and hide its vote, so
-        only a voter that has lost the model is left out: it is one of the minority that may lose state.
+        The promises of ordinary voters must intersect every majority. Voters that accepted an unobtainable model are
+        left out of them; in an all-member ballot, only those that have lost the model. That ballot also relies on
+        untrusted disks if all of them were only rebooted, and no vote is left out. Nothing else limits how many members
+        of a ledger have lost state, because the ledger may be outdated.
         """
         members = self._state.members
         if self._result is None and len(reports) >= members.majority:
@@ -102,16 +113,20 @@ class Proposer:
                 if (report.position, report.promised) == (self.prepare.position, self.prepare.ballot)
                 and is_voter(self._state, self.prepare, key, report)
             }
-            is_all_member = bool(self.prepare.named_incarnations)
-            promises = list(promised.values()) if is_all_member else select_ordinary_voters(self._state, promised)
-            if len(promises) >= (len(members) if is_all_member else members.majority):
-                self._result = self._select_constraint(promises, is_model_available)
+            trusted = {key: report for key, report in promised.items() if is_trusted_voter(self._state, key, report)}
+            voters = select_ordinary_voters(self._state, trusted)
+            if not self.prepare.named_incarnations and len(voters) >= members.majority:
+                self._result = self._select_constraint(voters, voters, is_model_available)
+            elif self.prepare.named_incarnations and len(promised) == len(members):
+                self._result = self._select_constraint(list(promised.values()), voters, is_model_available)
         return self._result
 
     def _select_constraint(
-        self, promises: list[VoterReport], is_model_available: Callable[[bytes], bool]
+        self, promises: list[VoterReport], voters: list[VoterReport], is_model_available: Callable[[bytes], bool]
     ) -> PhaseOneResult | None:
-        intact_count, constraint = sum(not report.has_lost_state for report in promises), None
+        """`voters` are the ordinary voters among `promises`."""
+        intact_count, constraint = len(voters), None
+        is_complete = not any(report.is_replaced for report in promises)
         votes = [(report.acceptance, report) for report in promises if report.acceptance]
         for acceptance, report in sorted(votes, key=lambda vote: vote[0].ballot, reverse=True):
             if acceptance.model_hash is None or is_model_available(acceptance.model_hash):
@@ -119,8 +134,8 @@ class Proposer:
                 break
             if self.prepare.named_incarnations and not report.has_lost_model:
                 return None
-            intact_count -= not report.has_lost_state
-        return PhaseOneResult(constraint) if intersects_majorities(self._state, intact_count) else None
+            intact_count, is_complete = intact_count - (report in voters), False
+        return PhaseOneResult(constraint) if is_complete or intersects_majorities(self._state, intact_count) else None
 
     def propose_value(self, value: Entry | Decision) -> None:
         value_hash = hash_value(value)

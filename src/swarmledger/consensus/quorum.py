@@ -17,7 +17,7 @@ class QuorumCounter:
         self._reports: dict[Key, VoterReport] = {}
         self._all_member_keys: set[Key] = set()
         """The trusted voters that have promised an all-member ballot."""
-        self._lost_keys: set[Key] = set()
+        self._replaced_keys: set[Key] = set()
         for key, report in reports.items():
             self.set_report(key, report)
 
@@ -26,18 +26,22 @@ class QuorumCounter:
         return self._has_all_member_quorum or self._has_ordinary_quorum
 
     @property
+    def _ordinary_voter_count(self) -> int:
+        return len(self._list_ordinary_voters() if self._all_member_keys else self.trusted_keys)
+
+    @property
     def _has_ordinary_quorum(self) -> bool:
-        voters = self._list_ordinary_voters() if self._all_member_keys else self.trusted_keys
-        return len(voters) >= self._state.members.majority
+        return self._ordinary_voter_count >= self._state.members.majority
 
     @property
     def _has_all_member_quorum(self) -> bool:
-        """Fewer than a majority may have lost state, so that each earlier majority has a member with its vote."""
-        members = self._state.members
-        return len(self._reports) == len(members) and len(self._lost_keys) < members.majority
+        """Each earlier majority must have a member with its vote; see `Proposer.evaluate_promises`."""
+        if len(self._reports) < len(self._state.members):
+            return False
+        return not self._replaced_keys or intersects_majorities(self._state, self._ordinary_voter_count)
 
     def set_report(self, key: Key, report: VoterReport | None) -> None:
-        for keys in (self.trusted_keys, self._all_member_keys, self._lost_keys):
+        for keys in (self.trusted_keys, self._all_member_keys, self._replaced_keys):
             keys.discard(key)
         if report is None or key not in self._state.members:
             self._reports.pop(key, None)
@@ -47,22 +51,17 @@ class QuorumCounter:
             self.trusted_keys.add(key)
             if report.has_promised_all_member_ballot:
                 self._all_member_keys.add(key)
-        elif report.has_lost_state:
-            self._lost_keys.add(key)
+        elif report.is_replaced:
+            self._replaced_keys.add(key)
 
     def find_quorum_incarnations(self) -> dict[Key, bytes] | None:
-        """Return the incarnations that a ballot must name, or None without a quorum. An ordinary ballot names none.
-
-        An all-member ballot is also chosen when lost models could block an ordinary one, because it counts the
-        promises of unconfirmed data directories.
-        """
-        intact_count = sum(not report.has_lost_model for report in self._list_ordinary_voters())
-        if self._has_ordinary_quorum and intersects_majorities(self._state, intact_count):
+        """Return the incarnations that a ballot must name, or None without a quorum. An ordinary ballot names none."""
+        if self._has_ordinary_quorum:
             return {}
-        if self._has_all_member_quorum:
-            untrusted_keys = [key for key in self._reports if key not in self.trusted_keys]
-            return {key: self._reports[key].incarnation for key in untrusted_keys or self._reports}
-        return {} if self._has_ordinary_quorum else None
+        if not self._has_all_member_quorum:
+            return None
+        untrusted_keys = [key for key in self._reports if key not in self.trusted_keys]
+        return {key: self._reports[key].incarnation for key in untrusted_keys or self._reports}
 
     def _list_ordinary_voters(self) -> list[VoterReport]:
         return select_ordinary_voters(self._state, {key: self._reports[key] for key in self.trusted_keys})

@@ -20,7 +20,8 @@ from swarmledger.ledger.state import StudyState
 class DistrustCause(enum.Enum):
     EMPTY = "the data directory is empty"
     CORRUPT = "the database failed an integrity check"
-    UNCONFIRMED = "after a reboot or a copy, nothing shows that the data directory is current"
+    UNCONFIRMED = "after a reboot, nothing shows that the data directory is current"
+    COPIED = "the data directory is a copy, and nothing shows that it is current"
     ROLLED_BACK = "the data directory was rolled back"
     RESTORED = "the peer was started with --restored"
     SUPERSEDED = "the ledger superseded this data directory"
@@ -39,15 +40,16 @@ def renew_incarnation(
     voter: VoterState, state: StudyState, key: Key, cause: DistrustCause, incarnation: bytes
 ) -> VoterState:
     """Return `voter` under a new incarnation. It keeps its votes, which an all-member ballot needs."""
-    has_lost_state = cause is not DistrustCause.UNCONFIRMED or is_known_lost(voter, state, key)
+    has_lost_state = cause not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED) or is_known_lost(voter, state, key)
+    is_copy = cause is DistrustCause.COPIED or is_unrecorded_copy(voter, state, key)
     return msgspec.structs.replace(
-        voter, incarnation=incarnation, has_lost_state=has_lost_state, confirmed_incarnation=b""
+        voter, incarnation=incarnation, has_lost_state=has_lost_state, confirmed_incarnation=b"", is_copy=is_copy
     )
 
 
 def confirm_disk(voter: VoterState, state: StudyState, key: Key) -> VoterState:
     """Return `voter` as a holder of all votes of the recorded incarnation, unless it is known to lack some."""
-    if key not in state.members or is_trusted_voter(state, key, voter):
+    if is_trusted_voter(state, key, voter):
         return voter
     if voter.has_lost_state:
         raise RequestError(
@@ -55,11 +57,21 @@ def confirm_disk(voter: VoterState, state: StudyState, key: Key) -> VoterState:
             "this data directory is known to have lost votes, so it cannot be confirmed; it votes again once the other "
             "members record it",
         )
-    return msgspec.structs.replace(voter, confirmed_incarnation=state.members.get_member(key).incarnation)
+    if key not in state.members:
+        raise RequestError(
+            "not_member", f"this site is no member in round {state.round + 1}, so its disk has no votes to confirm"
+        )
+    return msgspec.structs.replace(
+        voter, confirmed_incarnation=state.members.get_member(key).incarnation, is_copy=False
+    )
 
 
 def is_known_lost(voter: VoterState, state: StudyState, key: Key) -> bool:
     return voter.has_lost_state and not state.is_trusted(key, voter.incarnation)
+
+
+def is_unrecorded_copy(voter: VoterState, state: StudyState, key: Key) -> bool:
+    return voter.is_copy and not state.is_trusted(key, voter.incarnation)
 
 
 def may_skip_certificates(
@@ -76,10 +88,13 @@ def may_skip_certificates(
 
 
 def check_marker(voter: VoterState, marker: VoteWitness | None) -> DistrustCause | None:
-    """Return the evidence against a stored `voter`. A crash between the writes leaves the marker behind the disk."""
-    if marker is None or marker.incarnation != voter.incarnation:
-        return DistrustCause.UNCONFIRMED
-    return DistrustCause.ROLLED_BACK if marker.sequence > voter.sequence else None
+    """Return the evidence against a stored `voter`. A crash between the writes leaves the marker behind the disk.
+
+    The sequence continues through a directory's incarnations, so it also shows a rollback to an earlier one.
+    """
+    if marker is not None and marker.sequence > voter.sequence:
+        return DistrustCause.ROLLED_BACK
+    return DistrustCause.UNCONFIRMED if marker is None or marker.incarnation != voter.incarnation else None
 
 
 def check_witness(voter: VoterState, state: StudyState, key: Key, witness: VoteWitness) -> DistrustCause | None:

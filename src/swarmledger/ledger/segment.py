@@ -29,11 +29,15 @@ class Segment(Record, frozen=True):
 
 
 class Fork(Record, frozen=True):
-    """`evidence` has two certified records with different values at `position`, whose hashes are `value_hashes`."""
+    """`evidence` has two certified records with different values at `position`, whose hashes are `value_hashes`.
+
+    `source` is the key that supplied the other branch's record, if a comparison with it found the fork.
+    """
 
     position: Position
     value_hashes: tuple[bytes, bytes]
     evidence: Segment
+    source: bytes = b""
 
     def describe(self) -> str:
         first_hash, second_hash = (value_hash[:6].hex() for value_hash in self.value_hashes)

@@ -245,12 +245,20 @@ class Driver:
             write_voter(self._disk, self._database, write.voter, values, entries)
 
     async def find_fork(self, source: Key, history: History) -> Fork | None:
-        """Compare the ledgers backwards, until a round has the same entry or two certificates of its members."""
-        for round_number in range(history.state.round + 1, max(history.first_round - 1, 0), -1):
-            reply, _ = await self._rpc.call(source, EntriesRequest(round_number), EntriesReply)
+        """Find the first round without a common entry, and return the fork if it has two certificates.
+
+        The steps backwards double until a round is common, and a bisection follows.
+        """
+        common_round, other_round = max(history.first_round - 1, 0), history.state.round + 2
+        fork, step = None, 1
+        while fork is None and other_round - common_round > 1:
+            round_number = max(other_round - step, (common_round + other_round) // 2)
+            reply, _ = await self._rpc.call(source, EntriesRequest(round_number, 1), EntriesReply)
             remote = [record for record in reply.segment.list_records() if record.value.round == round_number]
             own = await self.read_entries(round_number, min(round_number, history.state.round))
-            fork = find_fork(history, [*(own or self._replica.replication.decisions), *remote])
-            if fork is not None or (own and (not remote or own[0].value == remote[0].value)):
-                return fork
-        return None
+            if own and remote and own[0].value == remote[0].value:
+                common_round = round_number
+            else:
+                fork = find_fork(history, [*(own or self._replica.replication.decisions), *remote])
+                other_round, step = round_number, 2 * step
+        return fork

@@ -249,6 +249,8 @@ class Directive(Record, frozen=True, tag=1):
     """The list to merge until one is sealed, in merge order."""
     max_predicted_distance: float = 0.0
     """The merge of `predicted_updates` pauses at an update whose `matrix_distance` so far reaches this."""
+    is_unconstrained: bool = False
+    """Whether phase 1 has shown that no lower ballot of the instance can commit."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:
@@ -280,6 +282,12 @@ class LeaverNotice(Record, frozen=True, tag=3):
 
     committed_round: int
     replica_count: ModelCopyCount | None
+
+
+class ForkNotice(Record, frozen=True, tag=5):
+    """The proof of a fork, for a peer that is a member only on the other branch and so may request nothing."""
+
+    evidence: Segment
 
 
 class EntriesRequest(Record, frozen=True, tag=10):
@@ -401,7 +409,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
     return max(1, MAX_REQUEST_BYTES // layout.chunk_size)
 
 
-Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice
+Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice
 ProposalRequest = ProposalRecords | ProposalSyncRequest | SequenceRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest

@@ -14,11 +14,12 @@ from collections.abc import Callable
 from swarmledger import tuning
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.consensus.quorum import QuorumCounter
+from swarmledger.ledger.entry import Ballot, Position
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
+from swarmledger.protocol.messages import Directive, LatestRoundRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Call
 
@@ -48,6 +49,8 @@ class LatestRound:
         self._poll: Poll | None = None
         self._next_poll: Poll | None = None
         self._next_poll_at = 0.0
+        self._unconstrained_ballot: tuple[Position, Ballot] | None = None
+        """The latest ballot whose phase 1 has shown that no earlier vote of its instance can commit."""
 
     def get_deadline(self) -> float:
         return math.inf if self._poll is None and self._next_poll is None else -math.inf
@@ -63,7 +66,9 @@ class LatestRound:
         self._next_poll = self._next_poll or Poll()
         return self._next_poll
 
-    def advance_poll(self, state: StudyState, own_report: VoterReport, now: float) -> None:
+    def advance_poll(self, state: StudyState, own_report: VoterReport, directive: Directive | None, now: float) -> None:
+        if directive is not None and directive.is_unconstrained:
+            self._unconstrained_ballot = directive.prepare.position, directive.prepare.ballot
         if self._poll is None and self._next_poll is not None and now >= self._next_poll_at:
             self._poll, self._next_poll = self._next_poll, None
             self._poll.started_at, self._next_poll_at = now, now + self._detector.heartbeat_seconds
@@ -94,7 +99,10 @@ class LatestRound:
 
         def has_later_value(report: VoterReport) -> bool:
             """An accepted entry may have been reported already, by a peer that is now unreachable."""
-            return (report.position, report.acceptance is not None) > (state.position, False)
+            if report.position != state.position or report.acceptance is None:
+                return report.position > state.position
+            bound = self._unconstrained_ballot
+            return bound is None or bound[0] != state.position or report.acceptance.ballot >= bound[1]
 
         counter = QuorumCounter(state, {key: report for key, report in reports.items() if not has_later_value(report)})
         statuses = self._table.current.values()

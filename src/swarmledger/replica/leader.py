@@ -160,6 +160,7 @@ class Leader:
             stall=None if value else plan.stall,
             predicted_updates=() if entry else plan.predicted_updates,
             max_predicted_distance=plan.max_predicted_distance,
+            is_unconstrained=self._proposer.is_unconstrained,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:

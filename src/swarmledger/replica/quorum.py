@@ -7,6 +7,7 @@ that gets them from a majority.
 import logging
 import math
 
+from swarmledger import tuning
 from swarmledger.ledger.state import StudyState
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.status_table import StatusTable
@@ -39,7 +40,8 @@ class Quorum:
         is_steady = self.is_recovered and self._is_confirmed == self.has_quorum
         return math.inf if is_steady else -math.inf
 
-    def update_quorum(self, state: StudyState, has_tried_every_address: bool, now: float) -> None:
+    def update_quorum(self, state: StudyState, has_tried_every_address: bool, is_fetching: bool, now: float) -> None:
+        """`is_fetching` means that some key, which may be unknown, claims records that this peer lacks."""
         detector, counter, reporters = self._detector, self._table.counter, self._table.reporters
         is_confirmed = counter.has_quorum or bool(reporters)
         if is_confirmed or self._is_confirmed:
@@ -56,7 +58,12 @@ class Quorum:
             margins = [] if counter.has_quorum else [detector.online[key].progress.quorum_margin for key in reporters]
             self.margin = max([len(counter.trusted_keys) - state.members.majority, *margins])
         # Waiting for every reachable neighbor lets any of them report a vote that this disk lacks.
-        has_waited = has_tried_every_address or now - self.started_at > detector.timeout_seconds
+        waited_timeouts = (now - self.started_at) / detector.timeout_seconds
+        has_waited = has_tried_every_address or waited_timeouts > 1
+        if self.margin < 0:
+            # Only an all-member ballot is possible. The members of a later ledger redial within one failure timeout.
+            has_waited = waited_timeouts > (tuning.STALL_TIMEOUTS if is_fetching else 1)
         if not self.is_recovered and (state.is_finished or (is_confirmed and has_waited and not self.is_behind)):
-            self.is_recovered = True
+            # The campaign turns must not run out during the wait.
+            self.is_recovered, self.gained_at = True, now if self.margin < 0 else self.gained_at
             logger.info("caught up with a majority at round %d", state.round)

@@ -29,7 +29,7 @@ from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.ledger.checkpoint import VerifiedCheckpoint
 from swarmledger.ledger.entry import CommittedDecision, IncarnationClaim
 from swarmledger.ledger.history import History
-from swarmledger.ledger.segment import Committed, Fork, create_record
+from swarmledger.ledger.segment import Committed, Fork, create_record, find_fork
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.ring import RoundRing
@@ -45,6 +45,7 @@ from swarmledger.protocol.messages import (
     DataStatus,
     Directive,
     EntriesRequest,
+    ForkNotice,
     Heartbeat,
     LeaverNotice,
     Message,
@@ -134,8 +135,11 @@ class Replica:
             case ReportRequest() if self.is_participant(source):
                 self._heartbeats.request_report(source)
                 return True
-            case LeaverNotice() if self.key not in self.history.departures:
-                return self.replication.record_source(source, LedgerHead((message.committed_round + 1, 0)))
+            case LeaverNotice() if self.key not in self.history.departures or self.is_participant(self.key):
+                return self.replication.record_source(source, LedgerHead((message.committed_round + 1, 0)), now)
+            case ForkNotice() if self.is_participant(source) or source in self.history.departures:
+                self.replication.record_fork(find_fork(self.history, message.evidence.list_records()))
+                return True
             case Directive() if source == message.prepare.ballot.proposer and self.is_participant(source):
                 self.election.handle_directive(message, now)
                 return True
@@ -215,8 +219,8 @@ class Replica:
         """Each component reads only those before it, and the deadline from before this call."""
         state, election = self.history.state, self.election
         self.table.record_changes()
-        self.quorum.update_quorum(state, self.environment.has_tried_every_address(), now)
-        self.latest_round.advance_poll(state, self.voter.create_report(), now)
+        self.quorum.update_quorum(state, self.environment.has_tried_every_address(), self.replication.is_fetching, now)
+        self.latest_round.advance_poll(state, self.voter.create_report(), election.directive, now)
         self.clock.update_deadline(self.quorum, election, now)
         if state.is_finished or self.replication.fork is not None:
             election.leave_election()
@@ -323,7 +327,7 @@ class Replica:
             return self.detector.record_heartbeat(source, heartbeat, status, progress, now)
         departure = self.history.departures.get(source)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)
-        is_source = self.replication.record_source(source, head)
+        is_source = self.replication.record_source(source, head, now)
         # A former member gets nothing after its last round. Its claim of more would suspend elections here.
         if not self.is_participant(source) and (departure is None or head.position > (departure.round + 1, 0)):
             return is_source

@@ -3,6 +3,9 @@
 Records are taken from anyone, because their certificates prove them. A fetch never delays a local decision, and a
 fetch from an unknown key never delays one from a participant. A peer that lacks many entries asks for a checkpoint
 instead, and fetches one batch of entries after each failure of that.
+
+The members of another branch may be unknown keys here. So the ledger is also compared with those, with one key per
+failure timeout, and the key that revealed a fork is sent the proof.
 """
 
 import collections
@@ -10,6 +13,8 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
+
+import msgspec
 
 from swarmledger import tuning
 from swarmledger.ledger.checkpoint import MemberChain, VerifiedCheckpoint
@@ -20,14 +25,15 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.hedging import compute_hedge_time
-from swarmledger.protocol.messages import EntriesReply, EntriesRequest, get_head_prefix
-from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, ValidateRecords
+from swarmledger.protocol.messages import EntriesReply, EntriesRequest, ForkNotice, get_head_prefix
+from swarmledger.replica.actions import Action, Call, Environment, FetchCheckpoint, FindFork, Send, ValidateRecords
 from swarmledger.replica.voter import Voter
 
 logger = logging.getLogger(__name__)
 
 # A reply that is arriving gets this much more time. If this peer's link is the limit, a duplicate would halve its rate.
 _ARRIVING_REPLY_FACTOR = 3
+_FIRST_POSITION: Position = 1, 0
 
 
 class LedgerHead(NamedTuple):
@@ -79,6 +85,9 @@ class Replication:
         self._behind_since: float | None = None
         self._fetched_checkpoint: VerifiedCheckpoint | None = None
         self._min_replayed_round = 0
+        self._next_comparison_at = 0.0
+        self._comparison_candidates: dict[Key, None] = {}
+        """The keys that are no participants, and have claimed a ledger since the last comparison."""
 
     @property
     def highest_known_round(self) -> int:
@@ -86,14 +95,21 @@ class Replication:
         rounds = [head.position[0] - 1 for key, head in self._sources.items() if self._is_participant(key)]
         return max([self._history.state.round, *rounds])
 
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self._sources or self._batches or self._is_validating or self.valid_records)
+
     def get_deadline(self) -> float:
         return -math.inf if self._sources and self.fork is None else math.inf
 
-    def record_source(self, key: Key, head: LedgerHead) -> bool:
-        """Note the claim of `key`, which may be unknown, and return whether it calls for a fetch."""
+    def record_source(self, key: Key, head: LedgerHead, now: float) -> bool:
+        """Note the claim of `key`, which may be unknown, and return whether it calls for a fetch or a comparison."""
         has_capacity = len(self._sources) < tuning.MAX_PENDING_CONNECTIONS or self._is_participant(key)
         if is_source := self.fork is None and has_capacity and self._has_unknown_records(key, head):
             self._sources[key] = head
+        elif head.position > _FIRST_POSITION and not head.is_forked and not self._is_participant(key):
+            self._compare_with_non_participant(key, now)
+            return True
         return is_source
 
     def record_decided(self, record: Committed) -> None:
@@ -158,7 +174,7 @@ class Replication:
 
     def handle_comparison(self, source: Key, fork: Fork | None) -> None:
         del self._fetches[source]
-        self.record_fork(fork)
+        self.record_fork(fork and msgspec.structs.replace(fork, source=source))
 
     def record_fork(self, fork: Fork | None) -> None:
         if fork is not None and self.fork is None:
@@ -237,6 +253,25 @@ class Replication:
         self._sources.pop(source, None)
         if not self._is_participant(source):
             self._next_unknown_fetch_at = now + self._detector.heartbeat_seconds
-        elif source not in self._fetches:
+            self._compare_with_non_participant(source, now)
+        else:
+            self._start_comparison(source, now)
+
+    def _compare_with_non_participant(self, key: Key, now: float) -> None:
+        """The choice is random, so that no key can take every turn."""
+        if self.fork is not None and key != self.fork.source:
+            return
+        if len(self._comparison_candidates) < tuning.MAX_PENDING_CONNECTIONS:
+            self._comparison_candidates[key] = None
+        if now >= self._next_comparison_at:
+            keys, self._comparison_candidates = list(self._comparison_candidates), {}
+            self._next_comparison_at = now + self._detector.timeout_seconds
+            if self.fork is None:
+                self._start_comparison(self._environment.choose_random_key(keys), now)
+            else:
+                self._actions.append(Send([key], ForkNotice(self.fork.evidence)))
+
+    def _start_comparison(self, source: Key, now: float) -> None:
+        if source not in self._fetches:
             self._fetches[source] = _Fetch(self._history.state.position, now)
             self._actions.append(FindFork(source))

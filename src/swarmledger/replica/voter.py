@@ -12,6 +12,7 @@ from swarmledger.consensus.recovery import (
     check_witness,
     confirm_disk,
     is_known_lost,
+    is_unrecorded_copy,
     may_skip_certificates,
     renew_incarnation,
 )
@@ -83,6 +84,7 @@ class Voter:
             has_lost_model=entry is not None and not self._environment.has_model_file(entry.model_hash),
             confirmed_incarnation=current.confirmed_incarnation,
             unnamed_members=current.unnamed_members,
+            is_copy=is_unrecorded_copy(current, self._history.state, self._signer.key),
         )
 
     def create_claim(self, recorded_incarnation: bytes) -> IncarnationClaim | None:
@@ -140,6 +142,8 @@ class Voter:
         if self.distrust_cause is not None:
             incarnation = self._environment.create_token(INCARNATION_SIZE)
             return renew_incarnation(self.state, state, key, self.distrust_cause, incarnation)
+        # A commit may have removed this site since the request.
+        self.is_confirming = self.is_confirming and self.may_hold_votes
         if self.is_confirming:
             return self._confirm_disk()
         if directive is None:

@@ -13,7 +13,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import MAX_GENESIS_BYTES, attribute_errors, read_json, read_text, read_token, read_toml
+from swarmledger.files import (
+    MAX_GENESIS_BYTES,
+    attribute_errors,
+    read_json,
+    read_text,
+    read_token,
+    read_toml,
+    sync_files,
+)
 from swarmledger.ledger.genesis import Genesis, parse_genesis, parse_member
 from swarmledger.ledger.members import Member, normalize_name, split_address
 from swarmledger.ledger.signing import Key
@@ -28,6 +36,7 @@ READ_TOKEN_NAME = "read.token"
 GENESIS_NAME = "genesis.json"
 DATA_NAME = "data"
 _LOCK_NAME = "peer.lock"
+_FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
 
 
 class Site:
@@ -89,10 +98,14 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        names = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME, DATA_NAME
+        names = *_FILE_NAMES, DATA_NAME
         real_path = Path(os.path.realpath(path))
         if any(real_path.is_relative_to(os.path.realpath(self.path / name)) for name in (*names, _LOCK_NAME)):
             raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.path}")
+
+    def sync_files(self) -> None:
+        """Make the files outside data/ durable, which a copy of the directory has left in the page cache."""
+        sync_files([*(self.path / name for name in _FILE_NAMES), self.path, self.path / ".."])
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 from collections.abc import Callable
 
+import msgspec
+
 from swarmledger.consensus.acceptor import VoterState
 from swarmledger.consensus.recovery import DistrustCause, VoteWitness, check_marker, confirm_disk, renew_incarnation
 from swarmledger.errors import SwarmLedgerError
@@ -28,6 +30,7 @@ APPROVALS_PREFIX = "declaration/"
 EVALUATION_PREFIX = "evaluation/"
 PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
+_IDENTITY_NAME = "identity"
 
 
 @dataclasses.dataclass
@@ -47,7 +50,7 @@ class StoredState:
 def initialize_data_directory(disk: Disk, incarnation: bytes) -> None:
     """Create the data directory that a new member record names."""
     with contextlib.closing(Database(disk)) as database:
-        write_voter(disk, database, VoterState(incarnation))
+        write_voter(disk, database, VoterState(incarnation), {_IDENTITY_NAME: disk.read_identity()})
 
 
 def check_study(database: Database, genesis: Genesis) -> None:
@@ -63,6 +66,7 @@ def open_data_directory(
 ) -> StoredState:
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
     clear_scratch(disk)
+    disk.sync_stored_files()
     try:
         stored = _read_state(disk, genesis, key)
     except CorruptDatabaseError:
@@ -76,8 +80,12 @@ def open_data_directory(
         stored.voter = renew_incarnation(
             stored.voter, state, key, stored.distrust_cause, create_token(INCARNATION_SIZE)
         )
+    if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
+        # The marker must also be ahead of the same snapshot after a second rollback.
+        stored.voter = msgspec.structs.replace(stored.voter, sequence=marker.sequence)
+    values = {_OWNER_NAME: (state.study_id, key), _IDENTITY_NAME: disk.read_identity(), "opened": create_token(8)}
     # A killed process may have left a vote unsynced or its marker behind. This write completes both.
-    write_voter(disk, stored.database, stored.voter, {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)})
+    write_voter(disk, stored.database, stored.voter, values)
     stored.database.refill_reserve()
     return stored
 
@@ -108,6 +116,8 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))
+        if cause is DistrustCause.UNCONFIRMED and database.read_value(_IDENTITY_NAME, bytes) != disk.read_identity():
+            cause = DistrustCause.COPIED
         stored = StoredState(
             database=database,
             history=history,

@@ -17,9 +17,10 @@ import weakref
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
-from swarmledger.files import SECRET_MODE, sync_directory
+from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.file_systems import check_local_file_system
+from swarmledger.storage.identity import IDENTITY_NAME, compute_identity
 from swarmledger.storage.marker import VolatileMarker
 
 DATABASE_NAME = "ledger.sqlite3"
@@ -72,6 +73,12 @@ class Disk(Protocol):
         """Return the sorted base names in `directory`."""
 
     def sync_directory(self, directory: str) -> None: ...
+    def sync_stored_files(self) -> None:
+        """Make the database, models and masked sums durable, whoever wrote them. No connection may be open."""
+
+    def read_identity(self) -> bytes:
+        """Return what distinguishes the directory from its file-level copies. The database must exist."""
+
     def read_marker(self) -> bytes:
         """Return the directory's volatile marker, which no copy, snapshot or reboot preserves, or b""."""
 
@@ -163,6 +170,10 @@ class LocalDisk:
             root.mkdir(mode=0o700, exist_ok=True)
             for directory in _DIRECTORIES:
                 (root / directory).mkdir(exist_ok=True)
+            # `touch` would set the change time of an existing file.
+            with contextlib.suppress(FileExistsError):
+                (root / IDENTITY_NAME).touch(SECRET_MODE, exist_ok=False)
+                sync_files([root / IDENTITY_NAME])
             self.sync_directory(".")
             self.sync_directory("..")
             self._device_number = root.stat().st_dev
@@ -193,6 +204,15 @@ class LocalDisk:
 
     def sync_directory(self, directory: str) -> None:
         sync_directory(self._root / directory)
+
+    def sync_stored_files(self) -> None:
+        # Closing a descriptor of the database would release the POSIX locks of an open connection.
+        sync_files(self._root / name for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal", IDENTITY_NAME))
+        for directory in (self._root / "models", self._root / "masked"):
+            sync_files([*directory.iterdir(), directory])
+
+    def read_identity(self) -> bytes:
+        return compute_identity(self._root / DATABASE_NAME)
 
     def read_marker(self) -> bytes:
         return self._marker.read_content()

@@ -13,12 +13,16 @@ import os
 import weakref
 from pathlib import Path
 
+from swarmledger.storage.identity import read_birth_time
+
 logger = logging.getLogger(__name__)
 
 MARKER_DIRECTORY = Path("/dev/shm")
 _NAME_PREFIX = "swarmledger-marker-"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-_CONTENT_BYTES = 64
+_CONTENT_BYTES = 56
+_BIRTH_TIME_BYTES = 8
+_PATH_OFFSET = _CONTENT_BYTES + _BIRTH_TIME_BYTES
 
 
 def get_marker_path(data_path: Path) -> Path:
@@ -28,7 +32,10 @@ def get_marker_path(data_path: Path) -> Path:
 
 
 class VolatileMarker:
-    """The file holds the content's length, the padded content, and the directory's path for `remove_markers`.
+    """The file holds the content's length, the padded content, and the directory's birth time and path.
+
+    A new directory can get the inode of a deleted one, whose marker has another birth time. The path serves
+    `remove_markers`.
 
     A writer reads only a marker that it can also update, and keeps it open. So no outdated marker is left behind by a
     process that it made trusted.
@@ -40,11 +47,16 @@ class VolatileMarker:
             flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
             descriptor = os.open(path := get_marker_path(data_path), flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
             weakref.finalize(self, os.close, descriptor)
+            birth_time = read_birth_time(data_path).to_bytes(_BIRTH_TIME_BYTES, signed=True)
+            stored_birth_time = os.pread(descriptor, _BIRTH_TIME_BYTES, _CONTENT_BYTES)
+            is_foreign = any(birth_time) and any(stored_birth_time) and stored_birth_time != birth_time
             if not read_only:
                 if os.fstat(descriptor).st_uid != os.geteuid():
                     raise PermissionError(f"{path} belongs to another user")
-                os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _CONTENT_BYTES)
-            self._descriptor = descriptor
+                if is_foreign:
+                    os.ftruncate(descriptor, 0)
+                os.pwrite(descriptor, birth_time + os.fsencode(data_path) + b"\0", _CONTENT_BYTES)
+            self._descriptor = None if is_foreign and read_only else descriptor
         except OSError as error:
             if not read_only:
                 logger.warning("cannot keep a marker in shared memory, so each restart counts as a reboot: %s", error)
@@ -81,5 +93,5 @@ def _list_markers() -> list[tuple[Path, Path]]:
     for path in MARKER_DIRECTORY.glob(f"{_NAME_PREFIX}*"):
         with contextlib.suppress(OSError):
             if path.lstat().st_uid == os.geteuid():
-                markers.append((path, Path(os.fsdecode(path.read_bytes()[_CONTENT_BYTES:].partition(b"\0")[0]))))
+                markers.append((path, Path(os.fsdecode(path.read_bytes()[_PATH_OFFSET:].partition(b"\0")[0]))))
     return markers

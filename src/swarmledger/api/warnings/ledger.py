@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.text import format_list
 
@@ -18,16 +19,31 @@ def check_fork(view: PeerView) -> Iterator[Alert]:
 
 
 def check_unconfirmed_disks(view: PeerView) -> Iterator[Alert]:
+    """After a copy or a loss, even a ballot of all members needs voters that intersect every majority."""
+    reports = {key: observation.status.voter for key, observation in view.get_online_members().items()}
     names = [
-        view.get_name(key)
-        for key, observation in view.get_online_members().items()
-        if not view.can_vote(key) and not observation.status.voter.has_lost_state
+        view.get_name(key) for key, report in reports.items() if not view.can_vote(key) and not report.has_lost_state
     ]
-    if view.state_name == "no_quorum" and names:
+    has_lost_model = bool(find_lost_voted_models(view))
+    if names and (view.state_name == "no_quorum" or has_lost_model):
+        is_reboot = not has_lost_model and not any(report.is_replaced for report in reports.values())
         yield Alert(
             "unconfirmed_disks",
             f"rounds stall, and after a reboot or a copy nothing shows that the disks of {format_list(names)} are "
-            "current; start the absent members, or run `swarmledger confirm-disk SITE_DIR` at each of those sites "
-            "whose disk was not restored from a snapshot or backup",
+            f"current; {'start the absent members, or ' if is_reboot else ''}run `swarmledger confirm-disk SITE_DIR` "
+            "at each of those sites whose disk was not restored from a snapshot or backup, and whose other copies "
+            "never run again",
             names,
         )
+
+
+def find_lost_voted_models(view: PeerView) -> dict[Key, bytes]:
+    """Return the members that have lost the model of their vote in the open round, if no online peer holds it."""
+    statuses = {key: observation.status for key, observation in view.get_online_members().items()}
+    held_hashes = {model_hash for status in statuses.values() for model_hash in status.model_hashes}
+    return {
+        key: vote.model_hash
+        for key, status in statuses.items()
+        if status.voter.has_lost_model and status.voter.position == view.state.position
+        if (vote := status.voter.acceptance) and vote.model_hash and vote.model_hash not in held_hashes
+    }
