@@ -22,6 +22,8 @@ class Configuration:
     copies: bool = False
     restores: bool = False
     wipes: bool = False
+    backups: bool = False
+    outdated: bool = False
     clones: bool = False
     confirmations: bool = False
     skips: bool = False
@@ -61,6 +63,13 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration] = {
     "rollbacks": Configuration(3, 3, 2, rollbacks=True, skips=True, unmasking=True),
     "decisions": Configuration(3, 3, 1, round2_ballots=2, decisions=True, copies=True, restores=True, unmasking=True),
     "decisions_rollbacks": Configuration(3, 3, 1, round2_ballots=1, decisions=True, rollbacks=True),
+    "backups": Configuration(3, 3, 2, copies=True, restores=True, wipes=True, backups=True, skips=True),
+    "markers": Configuration(2, 2, 2, rollbacks=True, backups=True),
+    "grown": Configuration(3, 1, 3, next_members=3, copies=True, wipes=True, backups=True, outdated=True),
+    "removed": Configuration(4, 2, 2, next_members=3, copies=True, wipes=True, backups=True, outdated=True),
+    "grown_3": Configuration(5, 3, 2, next_members=5, wipes=True, backups=True, outdated=True),
+    "moved": Configuration(3, 1, 2, next_members=3, copies=True, clones=True, outdated=True),
+    "moved_2": Configuration(4, 2, 2, next_members=3, backups=True, clones=True, outdated=True),
     "files": StorageConfiguration(4),
     "corrupt_files": StorageConfiguration(3, corruption=True),
     "exports": StorageConfiguration(3, exports=True),
@@ -94,12 +103,14 @@ RULES = {
     "UNTRUSTED_PROPOSES_ALL_MEMBER": ("disks_5", "agreement"),
     "MINORITY_LOSES_STATE": ("disks_3", "agreement"),
     "REFUSE_MAJORITY_WIPED": ("wipes", "agreement"),
+    "COPY_IS_DETECTED": ("grown", "agreement"),
+    "REPLACED_DISK_NEEDS_TRUSTED_HALF": ("backups", "agreement"),
+    "ORIGINALS_ARE_NO_HALF": ("moved_2", "agreement"),
     "COPY_KEEPS_WIPED_FLAG": ("wipes", "agreement"),
     "NAMED_MEMBER_NEEDS_CONFIRMATION": ("clones", "agreement"),
     "CONFIRMED_DISK_HAS_NO_CLONE": ("clones_confirmed", "agreement"),
     "SKIP_LEAVES_HALF": ("disks_4", "agreement"),
     "SKIP_NEEDS_MAJORITY": ("clones_2", "agreement"),
-    "SKIP_ONLY_LOST_MODEL": ("disks_3", "agreement"),
     "LOST_MODEL_IS_LOST_STATE": ("wipes", "agreement"),
     "COMMIT_BEFORE_NEXT_ROUND": ("replace_two", "agreement"),
     "MEMBERS_FROM_PARENT": ("replace_two", "durability"),
@@ -111,6 +122,8 @@ RULES = {
     "MISSING_MARKER_DISTRUSTS": ("rollbacks", "agreement"),
     "MARKER_COVERS_PROMISE": ("rollbacks", "agreement"),
     "MARKER_COVERS_VOTE": ("rollbacks", "agreement"),
+    "MARKER_SPANS_INCARNATIONS": ("markers", "agreement"),
+    "MARKER_NEVER_DECREASES": ("markers", "agreement"),
     "CONFIRM_ONLY_CURRENT_DISK": ("rollbacks", "agreement"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
     "ONE_LIST_PER_ROUND": ("decisions", "privacy"),
@@ -128,6 +141,9 @@ RULES = {
     "CORRUPT_BASE_INVALIDATES": ("corrupt_files", "durability"),
     "READER_OPENS_DIFFERENCE_FIRST": ("exports", "export"),
 }
+
+# Further configurations that must fork without a rule: a removed site, an intact outdated member, a moved founder.
+FURTHER_COUNTEREXAMPLES = {"COPY_IS_DETECTED": ("removed", "grown_3", "moved")}
 
 # Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from cases import CONFIGURATIONS, RULES, WITNESSES
+from cases import CONFIGURATIONS, FURTHER_COUNTEREXAMPLES, RULES, WITNESSES
 
 SPEC_DIRECTORY = Path(__file__).resolve().parent
 MEMORY_LIMIT_MEGABYTES = 4096
@@ -48,7 +48,8 @@ def list_cases() -> list[Case]:
             "REMOVED_RULE": rule,
             "CHECK_DURABILITY": int(violated_property == "durability"),
         }
-        cases.append(Case(rule, configuration_name, f"{violated_property}_violated", parameters))
+        names = configuration_name, *FURTHER_COUNTEREXAMPLES.get(rule, ())
+        cases += [Case(rule, name, f"{violated_property}_violated", parameters) for name in names]
     cases += [Case(name, used, "witness_reached", {"WITNESS": name}) for name, used in WITNESSES.items()]
     return cases
 

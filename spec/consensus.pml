@@ -13,7 +13,7 @@
     this.rank == 0 && (r == 0 || KNOWN_PARENT != 0) && \
     HAS(self.listing_entries, KNOWN_VOTER_ENTRY) && \
     (new_rank > RANK(self.disk.promised[r]) || new_rank == RANK(self.disk.promised[r]) && MAY_RESUME) && \
-    (all_member -> COPIES : \
+    (all_member -> (COPIES || BACKUPS) : \
         (HAS(self.disk.recording_entries, KNOWN_VOTER_ENTRY) || !RULE(UNTRUSTED_PROPOSES_ALL_MEMBER))))
 
 /* Ballots b - 1 and b are equal only if number, proposer and incarnation are equal. */
@@ -77,13 +77,13 @@ inline start_ballot(all_member, new_rank) {
         (HAS(self.disk.naming_ballots, b) || !RULE(NAMED_INCARNATION)) : \
         (IS_TRUSTED || !RULE(TRUSTED_PROMISES_ONLY))))
 
-/*
- * The proposer skips a vote whose model it cannot obtain. In an ordinary ballot that may be any vote. In an all-member
- * ballot the voter must have lost the model, which is a loss of state that the voter knows of, like a wipe.
- */
-#define NEEDS_LOST_MODEL (this.is_all_member && RULE(SKIP_ONLY_LOST_MODEL))
+/* The proposer skips a vote whose model it cannot obtain, which may be any vote. */
 #define IS_SKIP_DISCOUNTED (this.is_all_member -> RULE(LOST_MODEL_IS_LOST_STATE) : RULE(SKIP_LEAVES_HALF))
-#define CAN_SKIP_VOTE (CAN_PROMISE && self.disk.accepted[r] != 0 && (!NEEDS_LOST_MODEL || WIPES || CAN_LOSE_STATE))
+#define CAN_SKIP_VOTE (CAN_PROMISE && self.disk.accepted[r] != 0)
+#define IS_REPLACED (self.disk.is_replaced && !IS_TRUSTED && RULE(REFUSE_MAJORITY_WIPED))
+#define IS_DISK_DISCOUNTED (this.is_all_member && (RULE(REPLACED_DISK_NEEDS_TRUSTED_HALF) -> !IS_TRUSTED : IS_REPLACED))
+/* Without these faults every all-member ballot is complete, so it need not remember its untrusted disks. */
+#define MAY_BE_INCOMPLETE (SKIPS || WIPES || BACKUPS || OUTDATED)
 
 inline send_promise(is_skipped) {
     printf("step: peer %d promises ballot %d and reports accepted ballot %d (skipped %d)\n",
@@ -91,15 +91,15 @@ inline send_promise(is_skipped) {
     store_promise();
     ADD(self.counted_ballots, b);
     if
-    :: !this.is_all_member ->
+    :: !this.is_all_member || MAY_BE_INCOMPLETE ->
         this.reported_ballots = this.reported_ballots | self.disk.all_member_ballots;
         self.confirmed_ballots = self.confirmed_ballots | ((self.disk.is_confirmed && b > 1) << b)
     :: else
     fi;
     REMOVE(self.disk.naming_ballots, b);
     self.discounted_ballots = self.discounted_ballots |
-        ((self.disk.is_wiped && RULE(REFUSE_MAJORITY_WIPED) || is_skipped && IS_SKIP_DISCOUNTED) << b);
-    self.lost_rounds = self.lost_rounds | ((is_skipped && NEEDS_LOST_MODEL && !WIPES) << r);
+        ((MAY_BE_INCOMPLETE && IS_DISK_DISCOUNTED || is_skipped && IS_SKIP_DISCOUNTED) << b);
+    this.is_incomplete = this.is_all_member && (this.is_incomplete || IS_REPLACED || is_skipped && IS_SKIP_DISCOUNTED);
     if
     :: !is_skipped && RANK(self.disk.accepted[r]) > RANK(this.highest) &&
        (RULE(REPROPOSE_HIGHEST) || this.highest == 0) ->
@@ -113,9 +113,9 @@ inline send_promise(is_skipped) {
 #define HAS_ENOUGH_PROMISES (this.is_all_member && RULE(EVERY_MEMBER_PROMISES) -> \
     (COUNT(HAS_PROMISED) == COUNT(IS_PHASE1_VOTER)) : \
     (2 * COUNT(IS_COUNTED) + !RULE(SKIP_NEEDS_MAJORITY) + 2 * !RULE(PHASE1_MAJORITY) > COUNT(IS_PHASE1_VOTER)))
-/* Half of the members, rounded up, intersect every majority. */
-#define HAS_PHASE1_QUORUM (HAS_ENOUGH_PROMISES && \
-    2 * (COUNT(IS_INTACT) + !RULE(PHASE1_MAJORITY)) >= COUNT(IS_PHASE1_VOTER))
+/* Half of the members, rounded up, intersect every majority. Disks that were only rebooted count if all others do. */
+#define HAS_PHASE1_QUORUM (HAS_ENOUGH_PROMISES && (this.is_all_member && !this.is_incomplete || \
+    2 * (COUNT(IS_INTACT) + !RULE(PHASE1_MAJORITY)) >= COUNT(IS_PHASE1_VOTER)))
 #define CAN_PROPOSE (this.in_phase1 && HAS(self.proposing_ballots, b) && HAS_PHASE1_QUORUM)
 
 /* A leader keeps its ballot from one decision of a round to the next, but not the promises. */
@@ -135,6 +135,7 @@ inline store_next_model() {
 inline end_phase1(index) {
     ballot[index].in_phase1 = false;
     ballot[index].highest = 0;
+    ballot[index].is_incomplete = false;
     ballot[index].reported_ballots = 0;
     for (i : 0 .. PEERS - 1) {
         REMOVE(peer[i].counted_ballots, index);

@@ -31,7 +31,10 @@ inline crash_peer() {
 }
 
 inline draw_incarnation() {
-    WRITE_MARKER(true);
+    WRITE_MARKER(!BACKUPS);
+#if ROLLBACKS
+    self.is_marker_renewed = BACKUPS;
+#endif
     self.disk.own_promise_rounds = 0;
     self.disk.is_confirmed = false;
     self.disk.naming_ballots = 0;
@@ -39,13 +42,14 @@ inline draw_incarnation() {
     self.disk.recording_entries = (RULE(FRESH_INCARNATION) -> 0 : self.disk.recording_entries)
 }
 
+/* This and `restore_disk` leave no trace, like a reboot and a rollback with one. A detected copy only disables steps. */
 inline copy_disk() {
     printf("step: peer %d restarts from an up-to-date copy\n", p);
     stop_proposer();
     draw_incarnation();
     self.disk.accepted[0] = (RULE(COPY_KEEPS_VOTE) -> self.disk.accepted[0] : 0);
     self.disk.promised[0] = (RULE(COPY_KEEPS_PROMISE) -> self.disk.promised[0] : self.disk.accepted[0]);
-    self.disk.is_wiped = self.disk.is_wiped && RULE(COPY_KEEPS_WIPED_FLAG)
+    self.disk.is_replaced = self.disk.is_replaced && RULE(COPY_KEEPS_WIPED_FLAG)
 }
 
 /* Repeated restores reach every combination of an earlier promise and an earlier vote, and the empty disk. */
@@ -61,17 +65,39 @@ inline restore_disk(old_promise, old_vote) {
     self.disk.promised[r] = old_promise;
     self.disk.accepted[r] = old_vote;
     self.disk.all_member_ballots = 0;
+    self.disk.is_replaced = false;
     ADD(self.lost_rounds, r)
 }
 
-/* Unlike a restore, a wipe is known to the peer and is not limited to a minority. */
+/*
+ * A peer knows of a wipe and of a file-level restore, so neither is limited to a minority. With OUTDATED they follow the
+ * change of members, and are limited as in the manual: to a minority of the current members, and any removed site.
+ */
+#define IS_CURRENT_MEMBER(q) HAS(peer[q].listing_entries, committed[0])
+#define IS_FAULTY_MEMBER(q) (IS_CURRENT_MEMBER(q) && (q == p || HAS_LOST_STATE(q)))
+#define IS_WITHIN_MANUAL (committed[0] != 0 && IS_FOUNDER(p) && 2 * COUNT(IS_FAULTY_MEMBER) < COUNT(IS_CURRENT_MEMBER))
+#define CAN_RESTORE_BACKUP (CAN_REPLACE_DISK && (!OUTDATED || IS_WITHIN_MANUAL))
+
+inline restore_backup(old_vote) {
+    printf("step: peer %d restarts from a file-level backup with vote %d\n", p, old_vote);
+    stop_proposer();
+    draw_incarnation();
+    self.disk.promised[0] = old_vote;
+    self.disk.accepted[0] = old_vote;
+    self.disk.all_member_ballots = 0;
+    self.disk.is_replaced = RULE(COPY_IS_DETECTED);
+    self.lost_rounds = self.lost_rounds | OUTDATED
+}
+
 inline wipe_disk() {
     printf("step: peer %d restarts from an empty disk\n", p);
     stop_proposer();
     draw_incarnation();
     self.disk.promised[0] = 0;
     self.disk.accepted[0] = 0;
-    self.disk.is_wiped = true
+    self.disk.all_member_ballots = 0;
+    self.disk.is_replaced = true;
+    self.lost_rounds = self.lost_rounds | OUTDATED
 }
 
 #if ROLLBACKS
@@ -80,13 +106,15 @@ inline copy_votes(target, source) {
         target.promised[i] = source.promised[i];
         target.accepted[i] = source.accepted[i]
     }
-    target.recording_entries = source.recording_entries
+    target.recording_entries = source.recording_entries;
+    target.is_replaced = source.is_replaced
 }
 
 inline take_snapshot() {
     printf("step: a snapshot of peer %d is taken\n", p);
     copy_votes(self.snapshot, self.disk);
-    self.is_marker_ahead = false
+    self.is_marker_ahead = false;
+    self.is_marker_renewed = false
 }
 
 /* Nothing on the disk shows the rollback. A reboot erases the marker. */
@@ -94,9 +122,19 @@ inline roll_back_disk(is_rebooted) {
     printf("step: peer %d restarts from its snapshot (rebooted %d)\n", p, is_rebooted);
     stop_proposer();
     copy_votes(self.disk, self.snapshot);
+#if BACKUPS
+    /* A rollback that the marker shows is known to the peer, and is not limited to a minority. */
+    self.disk.is_replaced = self.disk.is_replaced ||
+        !is_rebooted && self.is_marker_ahead && (!self.is_marker_renewed || RULE(MARKER_SPANS_INCARNATIONS));
+    self.is_marker_renewed = self.is_marker_renewed || self.is_marker_ahead;
+    self.is_marker_ahead = self.is_marker_ahead && !is_rebooted && RULE(MARKER_NEVER_DECREASES);
+    self.lost_rounds = self.lost_rounds | is_rebooted;
+#else
     self.lost_rounds = (1 << ROUNDS) - 1;
+#endif
     if
-    :: (is_rebooted -> RULE(MISSING_MARKER_DISTRUSTS) : self.is_marker_ahead && RULE(AHEAD_MARKER_DISTRUSTS)) ->
+    :: (is_rebooted -> RULE(MISSING_MARKER_DISTRUSTS) :
+            (self.is_marker_ahead || self.is_marker_renewed) && RULE(AHEAD_MARKER_DISTRUSTS)) ->
         draw_incarnation()
     :: else
     fi
@@ -110,7 +148,8 @@ inline reboot_machine() {
 #endif
 
 /* The operator states that the disk was not rolled back. It then votes as the incarnation that the genesis records. */
-#define CAN_CONFIRM (!HAS(self.disk.recording_entries, 0) && (!HAS_LOST_STATE(p) || !RULE(CONFIRM_ONLY_CURRENT_DISK)))
+#define CAN_CONFIRM (!HAS(self.disk.recording_entries, 0) && !self.disk.is_replaced && \
+    (!HAS_LOST_STATE(p) || !RULE(CONFIRM_ONLY_CURRENT_DISK)))
 
 inline confirm_disk() {
     printf("step: the operator of peer %d confirms its disk\n", p);
@@ -132,11 +171,17 @@ inline swap_disks() {
     SWAP_FIELD(recording_entries);
     SWAP_FIELD(naming_ballots);
     SWAP_FIELD(is_confirmed);
+    SWAP_FIELD(is_replaced);
     SWAP_FIELD(all_member_ballots)
 }
 
 /* Each directory misses the other's later votes, so a cloned peer counts as one that lost state. */
-#define CAN_CLONE (!self.is_cloned && CAN_LOSE_STATE && (!self.disk.is_confirmed || !RULE(CONFIRMED_DISK_HAS_NO_CLONE)))
+#define IS_CLONED(q) peer[q].is_cloned
+#define CAN_MOVE (IS_FOUNDER(p) && (2 * (COUNT(IS_CLONED) + 1) != COUNT(IS_FOUNDER) || !RULE(ORIGINALS_ARE_NO_HALF)))
+#define CAN_CLONE (!self.is_cloned && (OUTDATED -> CAN_MOVE : CAN_LOSE_STATE) && \
+    (!self.disk.is_confirmed || !RULE(CONFIRMED_DISK_HAS_NO_CLONE)))
+/* With OUTDATED, a move is no fault until the original runs again. */
+#define CAN_SWITCH (self.is_cloned && (!OUTDATED || IS_WITHIN_MANUAL))
 
 inline clone_disk() {
     printf("step: peer %d starts a copy, and the original directory survives\n", p);
@@ -145,12 +190,14 @@ inline clone_disk() {
     self.other_disk.all_member_ballots = self.disk.all_member_ballots;
     swap_disks();
     self.is_cloned = true;
-    ADD(self.lost_rounds, 0)
+    self.disk.is_replaced = self.other_disk.is_replaced || OUTDATED && RULE(COPY_IS_DETECTED);
+    self.lost_rounds = self.lost_rounds | !OUTDATED
 }
 
 /* The proposer keeps running, so frequent switches model two concurrent processes. */
 inline switch_disks() {
     printf("step: peer %d continues from its other directory\n", p);
+    ADD(self.lost_rounds, 0);
     swap_disks()
 }
 #endif

@@ -18,11 +18,13 @@ mtype = {
     INCARNATION_IN_BALLOT, OWN_PROMISE_FIRST, FRESH_INCARNATION, COPY_KEEPS_PROMISE, COPY_KEEPS_VOTE,
     TRUSTED_PROMISES_ONLY, NAMED_INCARNATION, EVERY_MEMBER_PROMISES, UNTRUSTED_EXACT_BALLOT,
     UNTRUSTED_OWN_PROMISE, UNTRUSTED_PROPOSES_ALL_MEMBER, MINORITY_LOSES_STATE, REFUSE_MAJORITY_WIPED,
+    COPY_IS_DETECTED, REPLACED_DISK_NEEDS_TRUSTED_HALF, ORIGINALS_ARE_NO_HALF,
     COPY_KEEPS_WIPED_FLAG, NAMED_MEMBER_NEEDS_CONFIRMATION, CONFIRMED_DISK_HAS_NO_CLONE,
-    SKIP_LEAVES_HALF, SKIP_NEEDS_MAJORITY, SKIP_ONLY_LOST_MODEL, LOST_MODEL_IS_LOST_STATE,
+    SKIP_LEAVES_HALF, SKIP_NEEDS_MAJORITY, LOST_MODEL_IS_LOST_STATE,
     COMMIT_BEFORE_NEXT_ROUND, MEMBERS_FROM_PARENT, MEMBERS_APPLY_NEXT_ROUND, INCARNATION_APPLIES_NEXT_ROUND,
     NEXT_MEMBERS_STORE_MODEL, PHASE1_PER_DECISION,
     AHEAD_MARKER_DISTRUSTS, MISSING_MARKER_DISTRUSTS, MARKER_COVERS_PROMISE, MARKER_COVERS_VOTE, CONFIRM_ONLY_CURRENT_DISK,
+    MARKER_SPANS_INCARNATIONS, MARKER_NEVER_DECREASES,
     RELEASE_AFTER_COMMIT, ONE_LIST_PER_ROUND, SEEDS_PER_ROUND
 }
 #define RULE(name) (REMOVED_RULE != name)
@@ -46,7 +48,7 @@ typedef Disk {
     byte recording_entries;    /* entries that record this incarnation */
     byte naming_ballots;       /* all-member ballots that name this incarnation and await its promise */
     byte started_ballots;      /* started by this incarnation; only with BALLOT_REUSE */
-    byte is_wiped;             /* only with WIPES */
+    byte is_replaced;          /* known to be empty, rolled back or a copy; only with WIPES or BACKUPS */
     byte is_confirmed;         /* only with CLONES */
     byte all_member_ballots    /* those that it promised and that first named a peer; only with CLONES */
 }
@@ -60,6 +62,7 @@ typedef Peer {
 #if ROLLBACKS
     Disk snapshot;             /* initially the disk of a founder that has not voted */
     byte is_marker_ahead;      /* volatile: the marker names a later write than the snapshot's last */
+    byte is_marker_renewed;    /* volatile: it names another incarnation; only with BACKUPS */
 #endif
 #if UNMASKING
     byte released_lists;       /* history; only without RELEASE_AFTER_COMMIT */
@@ -71,7 +74,7 @@ typedef Peer {
     byte is_next_member;       /* listed by an entry that changes the members */
     byte listing_entries;      /* entries that list this peer as a member of the following round */
     byte counted_ballots;      /* the proposer counts a promise from this peer */
-    byte discounted_ballots;   /* that promise reported a wiped disk, or its vote was skipped */
+    byte discounted_ballots;   /* that promise came from an untrusted disk, or its vote was skipped */
     byte promised_ballots;     /* history: promises stored; only without PRUNE */
     byte vote_ballots;         /* history: accept responses sent */
     byte stored_entries;       /* history: models stored durably */
@@ -84,6 +87,7 @@ typedef Ballot {
     byte parent;               /* the entry of the previous round */
     byte is_all_member;
     byte in_phase1;
+    byte is_incomplete;        /* a promise of an all-member ballot came from a replaced disk, or was skipped */
     byte reported_ballots;     /* all-member ballots in the counted promises; only with CLONES */
     byte highest;              /* highest accepted ballot in the counted promises */
     byte entry                 /* 0 until the accept request is sent */
@@ -179,7 +183,7 @@ end:
 #if DECISIONS
     :: STEP(CAN_SKIP_PHASE1, propose_entry(false))
 #endif
-#if ROUND2_BALLOTS && !DECISIONS
+#if NEXT_MEMBERS
     :: STEP(CAN_STORE_NEXT_MODEL, store_next_model())
     :: STEP(CAN_PROPOSE_CHANGE, propose_entry(true))
 #endif
@@ -199,11 +203,15 @@ end:
             restore_disk(b, self.disk.accepted[r]))
 #endif
 #if WIPES
-    :: STEP(b == 1 && CAN_REPLACE_DISK, wipe_disk())
+    :: STEP(b == 1 && CAN_RESTORE_BACKUP, wipe_disk())
+#endif
+#if BACKUPS && !ROLLBACKS
+    :: STEP(b == 1 && CAN_RESTORE_BACKUP, restore_backup(0))
+    :: STEP(HAS(self.vote_ballots, b) && CAN_RESTORE_BACKUP, restore_backup(b))
 #endif
 #if ROLLBACKS
     :: STEP(b == 1, take_snapshot())
-    :: STEP(b == 1 && CAN_REPLACE_DISK && CAN_LOSE_STATE, roll_back_disk(false))
+    :: STEP(b == 1 && CAN_REPLACE_DISK && (BACKUPS || CAN_LOSE_STATE), roll_back_disk(false))
     :: STEP(b == 1 && CAN_REPLACE_DISK && CAN_LOSE_STATE, roll_back_disk(true))
     :: STEP(b == 1 && CAN_REPLACE_DISK, reboot_machine())
 #endif
@@ -212,7 +220,7 @@ end:
 #endif
 #if CLONES
     :: STEP(b == 1 && CAN_CLONE, clone_disk())
-    :: STEP(b == 1 && self.is_cloned, switch_disks())
+    :: STEP(b == 1 && CAN_SWITCH, switch_disks())
 #endif
     od
 }

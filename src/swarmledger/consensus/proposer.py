@@ -6,7 +6,7 @@ The caller stores its own promise before it sends the prepare, so that no ballot
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from swarmledger.consensus.acceptor import Prepare, is_trusted_voter, is_voter
+from swarmledger.consensus.acceptor import Prepare, is_voter
 from swarmledger.ledger.encoding import Record, hash_value
 from swarmledger.ledger.entry import Ballot, Certificate, Decision, Entry, Position, verify_vote
 from swarmledger.ledger.signing import Key
@@ -58,7 +58,7 @@ def intersects_majorities(state: StudyState, member_count: int) -> bool:
 
 
 def select_ordinary_voters(state: StudyState, reports: Mapping[Key, VoterReport]) -> list[VoterReport]:
-    """Return those of the trusted voters' `reports` that count in an ordinary ballot.
+    """Return those of the members' `reports` that count in an ordinary ballot.
 
     A copy may have voted in an all-member ballot that named it. If its original runs again, that one is trusted and
     knows nothing of those votes. So a named member counts only with a disk that its operator has confirmed.
@@ -72,7 +72,8 @@ def select_ordinary_voters(state: StudyState, reports: Mapping[Key, VoterReport]
     return [
         report
         for key, report in reports.items()
-        if state.members.indices[key] in unnamed or state.is_trusted(key, report.confirmed_incarnation)
+        if state.is_trusted(key, report.confirmed_incarnation)
+        or (state.members.indices[key] in unnamed and state.is_trusted(key, report.incarnation))
     ]
 
 
@@ -101,9 +102,8 @@ class Proposer:
         """Return the result of phase 1, or None while it lacks a quorum. The first result is final.
 
         The promises of ordinary voters must intersect every majority. Voters that accepted an unobtainable model are
-        left out of them; in an all-member ballot, only those that have lost the model. That ballot also relies on
-        untrusted disks if all of them were only rebooted, and no vote is left out. Nothing else limits how many members
-        of a ledger have lost state, because the ledger may be outdated.
+        left out of them. An all-member ballot also relies on untrusted disks if all of them were only rebooted, and no
+        vote is left out. Nothing else limits how many members have lost state, because the ledger may be outdated.
         """
         members = self._state.members
         if self._result is None and len(reports) >= members.majority:
@@ -113,8 +113,7 @@ class Proposer:
                 if (report.position, report.promised) == (self.prepare.position, self.prepare.ballot)
                 and is_voter(self._state, self.prepare, key, report)
             }
-            trusted = {key: report for key, report in promised.items() if is_trusted_voter(self._state, key, report)}
-            voters = select_ordinary_voters(self._state, trusted)
+            voters = select_ordinary_voters(self._state, promised)
             if not self.prepare.named_incarnations and len(voters) >= members.majority:
                 self._result = self._select_constraint(voters, voters, is_model_available)
             elif self.prepare.named_incarnations and len(promised) == len(members):
@@ -132,8 +131,6 @@ class Proposer:
             if acceptance.model_hash is None or is_model_available(acceptance.model_hash):
                 constraint = acceptance
                 break
-            if self.prepare.named_incarnations and not report.has_lost_model:
-                return None
             intact_count, is_complete = intact_count - (report in voters), False
         return PhaseOneResult(constraint) if is_complete or intersects_majorities(self._state, intact_count) else None
 

@@ -23,22 +23,21 @@ class QuorumCounter:
 
     @property
     def has_quorum(self) -> bool:
-        return self._has_all_member_quorum or self._has_ordinary_quorum
-
-    @property
-    def _ordinary_voter_count(self) -> int:
-        return len(self._list_ordinary_voters() if self._all_member_keys else self.trusted_keys)
+        return self._has_ordinary_quorum or self._has_all_member_quorum
 
     @property
     def _has_ordinary_quorum(self) -> bool:
-        return self._ordinary_voter_count >= self._state.members.majority
+        voters = self._list_ordinary_voters() if self._all_member_keys else self.trusted_keys
+        return len(voters) >= self._state.members.majority
 
     @property
     def _has_all_member_quorum(self) -> bool:
         """Each earlier majority must have a member with its vote; see `Proposer.evaluate_promises`."""
         if len(self._reports) < len(self._state.members):
             return False
-        return not self._replaced_keys or intersects_majorities(self._state, self._ordinary_voter_count)
+        if not self._replaced_keys:
+            return True
+        return intersects_majorities(self._state, len(select_ordinary_voters(self._state, self._reports)))
 
     def set_report(self, key: Key, report: VoterReport | None) -> None:
         for keys in (self.trusted_keys, self._all_member_keys, self._replaced_keys):
