@@ -46,6 +46,7 @@ def mount_small_disk():
             pytest.skip("needs mkfs.ext4")
         mounts.enter_context(mount_privately(peer.data_path, *options))
         shutil.copytree(original_path, peer.data_path, dirs_exist_ok=True)
+        run_command("confirm-disk", peer.path)
 
     with contextlib.ExitStack() as mounts:
         yield mount

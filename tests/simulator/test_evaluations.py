@@ -8,6 +8,7 @@ import pytest
 from simulator.operators import apply_change
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import RemoveMember
+from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol import proposals
@@ -109,6 +110,8 @@ def test_restored_site_with_an_earlier_clock_replaces_a_score_that_only_one_memb
         is_healed = True
         if fault == "offline":
             study.start_site(holder)
+            await wait_until(study, lambda: holder.peer, "the start")
+            await study.loop.start_task(holder.process, confirm_disk(holder.peer))
         await correction
         entry_builder.MAX_ENTRY_EVALUATION_COUNT = proposals.MAX_ENTRY_EVALUATION_COUNT = entry_limit
         await wait_for_more_rounds(study, 6)

@@ -13,6 +13,7 @@ from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.governance import RemoveMember
+from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol.messages import RoundReportRequest
 from swarmledger.storage.models import CorruptModelError, get_model_name
@@ -125,7 +126,10 @@ def test_round_commits_when_an_original_directory_returns_after_an_all_member_pr
         original_disk = returning.disk
         assert study.record_copy()
         for site in (returning, copied):
-            restart_site(study, site, site.disk.copy_files())
+            # Only a block-level copy takes part in this ballot.
+            disk = site.disk.create_snapshot()
+            disk.lose_power()
+            restart_site(study, site, disk)
         while not trusted.peer.replica.voter.create_report().has_promised_all_member_ballot:
             await wait_for_phase(study, "promised")
         assert study.record_damage(returning)
@@ -148,7 +152,7 @@ def test_round_is_merged_again_after_the_only_accepted_model_is_destroyed(member
         )
         assert not any(site.peer.replica.voter.create_report().acceptance for site in others)
         # With four members, the three promises are one more than intersects every majority.
-        running_sites = [leader, *others[:2]]
+        running_sites, acceptance_round = [leader, *others[:2]], study.checker.state.round + 1
         assert study.record_damage(leader)
         for site in study.sites:
             site.stop_process(loses_power=False)
@@ -160,6 +164,10 @@ def test_round_is_merged_again_after_the_only_accepted_model_is_destroyed(member
         study.fabric.unblock_paths(paths)
         for site in running_sites:
             study.start_site(site)
+        for site in others[:copy_count]:
+            await asyncio.sleep(30)
+            assert study.checker.state.round == acceptance_round - 1
+            await study.loop.start_task(site.process, confirm_disk(site.peer))
         await wait_for_more_rounds(study, 2)
         assert acceptance.model_hash not in {entry.model_hash for entry in study.checker.entries.values()}
 
