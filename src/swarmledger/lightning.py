@@ -6,16 +6,21 @@ describes the weights that are saved with it. After `fit`, the Trainer has the s
 
 import importlib
 import importlib.util
+import math
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, Unpack
 
+import torch
+
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.continuity import sample_parameters, select_sampled_parameters
-from swarmledger.torch.frameworks import NOMINAL_STEP_COUNT, FrameworkAdapter, is_metric_scheduler
-from swarmledger.torch.overrides import override_members, wrap_method
+from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
+from swarmledger.torch.optimization import flatten_optimizers
+from swarmledger.torch.overrides import call_early, override_members, wrap_method
+from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
 
 __all__ = ["SwarmCallback"]
@@ -68,10 +73,23 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         self._is_in_fit = False
         self._last_global_step = 0
         self._resumed_position = (0, 0)
+        self._has_stepped = False
+        self._has_stepped_in_epoch = False
+        self._resumed_round: int | None = None
+        self._checkpoint_rounds: dict[str, int] = {}
 
     def __getstate__(self) -> dict[str, Any]:
         """Lightning pickles its callbacks for other processes, which cannot share the connection to the peer."""
         return vars(self) | {"swarm": None, "_limits": None}
+
+    def state_dict(self) -> dict[str, Any]:
+        """A resumed Trainer must know which of its checkpoints a revert has undone."""
+        if self.swarm is None:
+            return {}
+        return {"round": self.swarm.model_round, "checkpoint_rounds": dict(self._checkpoint_rounds)}
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        self._resumed_round, self._checkpoint_rounds = state_dict["round"], dict(state_dict["checkpoint_rounds"])
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
         if stage != "fit":
@@ -114,11 +132,14 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
                 adapter.attach_scheduler(swarm, config.scheduler, self._limits.infer_schedule_length(config))
         for callback in trainer.early_stopping_callbacks:
             adapter.call_once_per_model(swarm, callback, "_run_early_stopping_check")
+        swarm.framework.resumed_round, self._resumed_round = self._resumed_round, None
+        swarm.framework.handle_revert = lambda reverted_ranges: self._discard_best_scores(trainer, reverted_ranges)
+        # `on_merged_model` may save a checkpoint during `on_train_begin`.
+        self._override_checkpoints(trainer, swarm)
+        if not pl_module.automatic_optimization:
+            self._watch_optimizer_steps(trainer.optimizers)
         self._is_in_fit = True
         swarm.on_train_begin()
-        # `on_save_checkpoint` is not called for a checkpoint with `weights_only`.
-        get_state_dict = staticmethod(swarm.get_committed_state_dict)
-        adapter.add_override(override_members(trainer.strategy, lightning_module_state_dict=get_state_dict))
         # The scope encloses the validation hooks of all callbacks, in any order.
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
         adapter.add_override(wrap_method(validation_loop, "run", lambda: _validate_committed_model(swarm, pl_module)))
@@ -128,13 +149,23 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def on_train_batch_end(self, trainer: Any, pl_module: Any, outputs: Any, batch: Any, batch_idx: int) -> None:
         assert self.swarm is not None
         # During gradient accumulation, the gradients belong to the current weights.
-        if trainer.global_step != self._last_global_step:
-            self._last_global_step = trainer.global_step
+        if trainer.global_step != self._last_global_step or self._has_stepped:
+            self._last_global_step, self._has_stepped, self._has_stepped_in_epoch = trainer.global_step, False, True
             _exit_if_terminated(trainer, self.swarm)
-            self.swarm.on_batch_end()
+            self.swarm.framework.finish_step = lambda: self._run_later_hooks(trainer, outputs, batch, batch_idx)
+            try:
+                self.swarm.on_batch_end()
+            finally:
+                self.swarm.framework.finish_step = lambda: None
         self._update_stop_conditions(trainer, self.swarm)
 
     def on_train_epoch_end(self, trainer: Any, pl_module: Any) -> None:
+        assert self.swarm is not None
+        # A module may update its weights without an optimizer. Its epoch then counts as one step.
+        if not self._has_stepped_in_epoch and not pl_module.automatic_optimization:
+            self.swarm.on_batch_end()
+            self._update_stop_conditions(trainer, self.swarm)
+        self._has_stepped_in_epoch = False
         if self._limits is not None and not trainer.should_stop:
             self._limits.allow_next_epoch(trainer.current_epoch)
 
@@ -150,6 +181,53 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def teardown(self, trainer: Any, pl_module: Any, stage: str) -> None:
         """Lightning's `Tuner` ends its `fit` without another hook."""
         self._release_trainer()
+
+    def _override_checkpoints(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
+        """`on_save_checkpoint` may read the module itself. A background writer needs tensors that do not change."""
+        save_checkpoint = type(trainer).save_checkpoint
+
+        def save_committed_model(trainer: Any, filepath: Any, *arguments: Any, **options: Any) -> None:
+            self._checkpoint_rounds[str(filepath)] = swarm.model_round
+            with swarm.use_committed_model():
+                save_checkpoint(trainer, filepath, *arguments, **options)
+
+        get_state_dict = staticmethod(swarm.get_committed_state_dict)
+        self._adapter.add_override(override_members(trainer.strategy, lightning_module_state_dict=get_state_dict))
+        self._adapter.add_override(override_members(trainer, save_checkpoint=save_committed_model))
+        self._adapter.share_method(swarm, trainer, "save_checkpoint")
+
+    def _watch_optimizer_steps(self, optimizers: list[Any]) -> None:
+        """`global_step` counts only the steps that pass through Lightning's wrapper of an optimizer."""
+
+        def record_step(*arguments: object) -> None:
+            self._has_stepped = True
+
+        for optimizer in flatten_optimizers(optimizers):
+            if hasattr(optimizer, "_optimizer_step_post_hooks"):
+                self._adapter.overrides.callback(optimizer.register_step_post_hook(record_step).remove)
+
+    def _run_later_hooks(self, trainer: Any, *arguments: Any) -> None:
+        """They may change the weights, as a clipping does. Checkpoint callbacks go on to save the merged model."""
+        module = trainer.lightning_module
+        for callback in trainer.callbacks[trainer.callbacks.index(self) + 1 :]:
+            if callback not in trainer.checkpoint_callbacks:
+                call_early(callback, "on_train_batch_end", trainer, module, *arguments)
+        call_early(module, "on_train_batch_end", *arguments)
+
+    def _discard_best_scores(self, trainer: Any, reverted_ranges: list[range]) -> None:
+        """The files of undone rounds stay on the disk, but no longer count as the best."""
+        for saver in [item for item in trainer.checkpoint_callbacks if getattr(item, "monitor", None)]:
+            scores = saver.best_k_models = {
+                path: score
+                for path, score in saver.best_k_models.items()
+                if not is_reverted(self._checkpoint_rounds.get(path), reverted_ranges)
+            }
+            saver.best_model_path = select_best_key(scores, saver.mode == "max") or ""
+            saver.kth_best_model_path = select_best_key(scores, saver.mode != "max") or ""
+            saver.best_model_score = scores.get(saver.best_model_path)
+            saver.kth_value = scores.get(saver.kth_best_model_path, _create_worst_score(saver.mode))
+        for stopper in trainer.early_stopping_callbacks:
+            stopper.best_score, stopper.wait_count = _create_worst_score(stopper.mode), 0
 
     def _override_sigterm_handler(self, connector: Any) -> None:
         """Lightning's handler informs the other ranks with a broadcast, which blocks once all of them are exiting."""
@@ -185,10 +263,10 @@ class _TrainerLimits:
     They are raised only once the training reaches them. Modules divide by them, so they are not set to -1.
     """
 
-    def __init__(self, trainer: Any, study_step_count: int | None) -> None:
+    def __init__(self, trainer: Any, study_step_count: int) -> None:
         self._trainer = trainer
         self._script_limits = (trainer.max_epochs, trainer.max_steps)
-        self._study_step_count = study_step_count
+        self._step_count: int = study_step_count if trainer.max_steps == -1 else trainer.max_steps
         self._get_trainer_estimate = type(trainer).estimated_stepping_batches.fget
         self._script_step_count: float | None = None
         self._has_script_read_estimate = False
@@ -198,24 +276,24 @@ class _TrainerLimits:
 
         def get_estimate(trainer: Any) -> float:
             self._has_script_read_estimate = True
-            return self._get_step_count()
+            # Lightning's own estimate sets up the data loader, which draws from the random state.
+            self._count_script_steps()
+            return self._step_count
 
         return override_members(self._trainer, estimated_stepping_batches=property(get_estimate))
 
     def infer_schedule_length(self, config: Any) -> float | None:
         """Return the number of `step()` calls of a scheduler, or None if that depends on the site's size."""
         frequency: int = config.frequency
+        max_epochs, max_steps = self._script_limits
         has_limits = self._script_limits not in _ABSENT_LIMITS
-        if self._study_step_count is None:
-            return NOMINAL_STEP_COUNT  # Only the warm-up is used.
         if not self._trainer.lightning_module.automatic_optimization:
-            return self._get_step_count() if self._has_script_read_estimate else None
+            return self._step_count if self._has_script_read_estimate else None
         if config.interval == "epoch":
-            return self._script_limits[0] / frequency if has_limits and not self._is_limited_by_steps() else None
+            return max_epochs / frequency if has_limits and max_epochs not in (None, -1) else None
         # Otherwise, the script may have computed a length from the size of its data set.
-        if self._has_script_read_estimate or not has_limits or self._get_step_count() == self._count_script_steps():
-            return self._get_step_count() / frequency
-        return None
+        is_shared = self._has_script_read_estimate or not has_limits or max_steps != -1
+        return self._step_count / frequency if is_shared or self._step_count == self._count_script_steps() else None
 
     def allow_next_epoch(self, epoch_index: int) -> None:
         if self._trainer.max_epochs not in (None, -1):
@@ -224,14 +302,6 @@ class _TrainerLimits:
     def allow_next_step(self, global_step: int) -> None:
         if self._trainer.max_steps != -1:
             self._trainer.fit_loop.epoch_loop.max_steps = max(self._trainer.max_steps, global_step + 1)
-
-    def _get_step_count(self) -> float:
-        if self._study_step_count is None or self._is_limited_by_steps():
-            return self._count_script_steps()
-        return self._study_step_count
-
-    def _is_limited_by_steps(self) -> bool:
-        return bool(self._count_script_steps() == self._script_limits[1] != -1)
 
     def _count_script_steps(self) -> float:
         if self._script_step_count is None:
@@ -270,6 +340,10 @@ def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) 
                 "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
                 "the committed model, so restore them in on_validation_end, or change them in a training hook"
             )
+
+
+def _create_worst_score(mode: str) -> torch.Tensor:
+    return torch.tensor(-math.inf if mode == "max" else math.inf)
 
 
 def _exit_if_terminated(trainer: Any, swarm: torch_callback.SwarmCallback) -> None:

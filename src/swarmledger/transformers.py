@@ -21,7 +21,8 @@ except ModuleNotFoundError as error:
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
-from swarmledger.torch.overrides import replace_class, wrap_method
+from swarmledger.torch.overrides import override_members, replace_class, wrap_method
+from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.state import SHARDING_REMEDY
 
 __all__ = ["SwarmCallback"]
@@ -30,6 +31,9 @@ _UNLIMITED_STEP_COUNT = 10**9
 # Indexes into the result of `Trainer.set_initial_training_values`.
 _SAMPLE_COUNT_INDEX = 3
 _MAX_STEPS_INDEX = -1
+# The key in `TrainerState.stateful_callbacks`, which is part of every checkpoint.
+_STATE_KEY = "swarmledger"
+_PENDING_ACTIONS = ("should_log", "should_evaluate", "should_save")
 
 
 class SwarmCallback(TrainerCallback):  # type: ignore[misc]
@@ -95,7 +99,9 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         try:
             self.swarm = adapter.create_callback(context["model"], context["optimizer"])
             self._attach_scheduler(getattr(context["lr_scheduler"], "scheduler", context["lr_scheduler"]))
+            self._connect_trainer(trainer)
             self.swarm.on_train_begin()
+            self._record_round(state)
         except BaseException:
             adapter.overrides.close()
             raise
@@ -105,10 +111,6 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         for callback in trainer.callback_handler.callbacks:
             if isinstance(callback, EarlyStoppingCallback):
                 adapter.call_once_per_model(self.swarm, callback, "on_evaluate")
-        # No hook of another callback runs inside these methods' scopes, except `on_prediction_step`.
-        adapter.add_override(wrap_method(trainer, "evaluation_loop", self.swarm.use_committed_model))
-        adapter.add_override(wrap_method(trainer, "save_model", self.swarm.use_committed_model))
-        adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
 
     def on_step_begin(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         if self._adapter.train_until_finished:
@@ -116,16 +118,50 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             state.max_steps = max(state.max_steps, state.global_step + 2)
 
     def on_step_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
+        pending_actions = [name for name in _PENDING_ACTIONS if getattr(control, name)]
         self.swarm.on_batch_end()
+        # A hook that calls `evaluate`, `log` or `save_model` has cleared the flag of the Trainer's own action.
+        for name in pending_actions:
+            setattr(control, name, True)
+        self._record_round(state)
         if self.swarm.should_stop:
             state.max_steps = state.global_step
             control.should_training_stop = True
             control.should_evaluate |= args.eval_strategy == "steps"
             control.should_save |= args.save_strategy == "steps"
 
+    def on_evaluate(self, args: Any, state: Any, control: Any, **context: Any) -> None:
+        if _STATE_KEY in state.stateful_callbacks and hasattr(self, "swarm"):
+            state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"][str(state.global_step)] = self.swarm.model_round
+
     def on_train_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         self.swarm.on_train_end()
         self._adapter.overrides.close()
+
+    def _connect_trainer(self, trainer: Any) -> None:
+        adapter, swarm = self._adapter, self.swarm
+        record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
+        swarm.framework.resumed_round = record["round"]
+        swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
+        swarm.framework.create_evaluation_scope = lambda: _hide_evaluation(trainer)
+        # No hook of another callback runs inside these methods' scopes, except `on_prediction_step`.
+        adapter.add_override(wrap_method(trainer, "evaluation_loop", swarm.use_committed_model))
+        adapter.add_override(wrap_method(trainer, "save_model", swarm.use_committed_model))
+        adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
+        for name in ("evaluate", "predict", "save_model"):
+            adapter.share_method(swarm, trainer, name)
+        get_batch_samples = type(trainer).get_batch_samples
+
+        def end_epoch_with_stream(trainer: Any, *arguments: Any, **options: Any) -> Any:
+            """An epoch of a data set without a length has as many steps as the training, which has no limit."""
+            batches, item_count = get_batch_samples(trainer, *arguments, **options)
+            trainer.control.should_epoch_stop |= not batches
+            return batches, item_count
+
+        adapter.add_override(override_members(trainer, get_batch_samples=end_epoch_with_stream))
+
+    def _record_round(self, state: Any) -> None:
+        state.stateful_callbacks[_STATE_KEY]["round"] = self.swarm.model_round
 
     @contextmanager
     def _end_training_first(self) -> Iterator[None]:
@@ -136,8 +172,8 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
 
     def _select_step_count(self, trainer: Any, script_step_count: int) -> int:
         """Return the length for which the Trainer builds its scheduler. Epochs would give each site another one."""
-        study_step_count = None if trainer.args.max_steps > 0 else self._adapter.fetch_study_step_count()
-        step_count = self._adapter.schedule_length or study_step_count or script_step_count
+        step_limit = script_step_count if trainer.args.max_steps > 0 else None
+        step_count = self._adapter.schedule_length or step_limit or self._adapter.fetch_study_step_count()
         has_script_scheduler = trainer.lr_scheduler is not None and not trainer._created_lr_scheduler
         is_site_specific = has_script_scheduler and step_count != script_step_count
         self._script_step_count = script_step_count
@@ -149,6 +185,43 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             self._adapter.follow_metric_scheduler(self.swarm, scheduler)
         elif self._adapter.train_until_finished:
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
+
+
+@contextmanager
+def _hide_evaluation(trainer: Any) -> Iterator[None]:
+    """`evaluate_model` may call `trainer.evaluate()` on the local weights, which no log or callback must count."""
+    handler = trainer.callback_handler
+    callbacks, handler.callbacks = handler.callbacks, []
+    try:
+        with override_members(trainer, log=lambda *arguments, **options: None):
+            yield
+    finally:
+        handler.callbacks = callbacks
+
+
+def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
+    """If the best model is undone, select the best of the other checkpoints that `save_total_limit` has left."""
+    state, metric_name = trainer.state, trainer.args.metric_for_best_model
+    for callback in trainer.callback_handler.callbacks:
+        if isinstance(callback, EarlyStoppingCallback):
+            callback.early_stopping_patience_counter = 0
+    rounds = state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"]
+    if metric_name is None or not is_reverted(rounds.get(str(state.best_global_step)), reverted_ranges):
+        return
+    metric_name = "eval_" + metric_name.removeprefix("eval_")
+    prefix = os.path.join(trainer.args.output_dir, "checkpoint-")
+    scores = {
+        step: record[metric_name]
+        for record in state.log_history
+        if metric_name in record
+        and not is_reverted(rounds.get(step := str(record["step"])), reverted_ranges)
+        and os.path.isdir(prefix + step)
+    }
+    best_step = select_best_key(scores, trainer.args.greater_is_better)
+    state.best_metric = state.best_global_step = state.best_model_checkpoint = None
+    if best_step is not None:
+        state.best_metric, state.best_global_step = scores[best_step], int(best_step)
+        state.best_model_checkpoint = prefix + best_step
 
 
 def _find_trainer() -> Any:

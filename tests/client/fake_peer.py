@@ -35,7 +35,7 @@ class FakePeer:
         self.models = [remove_metadata(initial_model, header)]
         self.format_version = 3
         self.auto_commit = auto_commit
-        self.max_rounds = max_rounds
+        self.max_rounds = self.initial_max_rounds = max_rounds
         self.state = "ready"
         self.seconds_left = 60.0
         self.training = {"learning_rate": 0.5}
@@ -82,6 +82,8 @@ class FakePeer:
             "training": self.training,
             "max_rounds": self.max_rounds,
             "max_steps_per_round": self.max_steps,
+            "initial_max_rounds": self.initial_max_rounds,
+            "initial_max_steps_per_round": self.max_steps,
         }
 
 
@@ -114,6 +116,13 @@ class _Handler(BaseHTTPRequestHandler):
                 identity = {"study_id": hash_bytes(peer.models[0]), "member_key": peer.site_directory.name}
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
+                history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
+                history["reverted_ranges"] = [
+                    [change.get("round", 0) + 1, number]
+                    for number, changes in peer.changes.items()
+                    for change in changes
+                    if change["type"] == "revert" and number < len(peer.models)
+                ]
                 self.send_json(identity | history | {"tensor_catalog": msgspec.to_builtins(peer.catalog)})
             case ["rounds", "latest"]:
                 self.send_json({"round": len(peer.models) - 1})
@@ -140,7 +149,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_body(200, body, {"X-Model-Hash": hash_bytes(model)}, -3 if fault == "truncate" else None)
 
     def do_POST(self):
-        if self.path == "/v1/trainer/channels":
+        if self.path.startswith("/v1/trainer/channels"):
             self.send_refusal(503, "no_channel")
             return
         self.server.peer.trainer_requests.append(self.path.rpartition("/")[2])

@@ -271,3 +271,120 @@ def test_second_fit_continues_an_extended_study(peer, create_trainer):
     trainer.should_stop = False
     trainer.fit(module, LOADER)
     assert list_committed_weights(peer)[4:] == [16, 20, 24]
+
+
+@pytest.mark.parametrize(
+    ("interval", "limits", "length"), [("epoch", {"max_epochs": 8}, 8), ("step", {"max_steps": 48}, 48)]
+)
+def test_max_rounds_that_is_set_later_spreads_the_same_schedule(peer, create_trainer, interval, limits, length):
+    def set_max_rounds(module, round_number):
+        peer.max_rounds = 4
+
+    peer.max_rounds = peer.initial_max_rounds = None
+    model = CounterModule(interval)
+    create_trainer(options={"on_merged_model": set_max_rounds}, **limits).fit(model, LOADER)
+    assert model.rates == [100] * 8 + [100 - length * step // 16 for step in range(8, 16)]
+
+
+@pytest.mark.parametrize("sample_count", [2, 60])
+def test_max_steps_is_the_length_also_if_the_epochs_end_first(create_trainer, sample_count):
+    model, trainer = CounterModule("step"), create_trainer(max_epochs=2, max_steps=48)
+    model.on_train_start = lambda: model.rates.append(trainer.estimated_stepping_batches)
+    trainer.fit(model, torch.utils.data.DataLoader(torch.zeros(sample_count, 1)))
+    assert model.rates == [48, *range(100, 52, -3)]
+
+
+def test_checkpoint_hook_reads_the_committed_model(create_trainer, tmp_path):
+    class Module(CounterModule):
+        def on_save_checkpoint(self, checkpoint):
+            checkpoint["state_dict"] = self.state_dict()
+
+    checkpoint = ModelCheckpoint(tmp_path / "saved", monitor="score", save_top_k=-1)
+    create_trainer([checkpoint], max_epochs=1).fit(Module(), LOADER, LOADER)
+    assert [torch.load(path)["state_dict"]["weight"].item() for path in checkpoint.best_k_models] == [4, 12, 16]
+
+
+def test_validation_hook_sets_a_local_buffer(create_trainer):
+    module = CounterModule()
+    module.register_buffer("threshold", torch.zeros(()))
+    set_threshold = LambdaCallback(
+        on_validation_epoch_end=lambda trainer, module: module.threshold.copy_(module.weight)
+    )
+    trainer = create_trainer([set_threshold], {"local_tensors": "threshold"}, max_epochs=1)
+    trainer.fit(module, LOADER, LOADER)
+    assert torch.load(trainer.checkpoint_callback.best_model_path)["state_dict"]["threshold"] == module.threshold == 16
+
+
+@pytest.mark.parametrize(("uses_optimizer", "expected_step"), [(True, 4), (False, 24)])
+def test_steps_that_lightning_does_not_count_are_submitted(peer, create_trainer, uses_optimizer, expected_step):
+    class Module(CounterModule):
+        def training_step(self, batch, batch_index):
+            assert self.current_epoch < 20
+            self.weight.grad = -torch.ones(())
+            self.optimizers(use_pl_optimizer=False).step() if uses_optimizer else self.weight.data.add_(1)
+
+    module = Module()
+    module.automatic_optimization = False
+    create_trainer(max_epochs=1).fit(module, LOADER)
+    assert list_committed_weights(peer) == [expected_step * index for index in range(5)]
+
+
+def test_hooks_after_the_callback_are_part_of_the_update(peer, create_trainer):
+    class Module(CounterModule):
+        def on_train_batch_end(self, *arguments):
+            self.weight.data += 10
+
+    later_callback = LambdaCallback(on_train_batch_end=lambda trainer, module, *_: module.weight.data.add_(100))
+    create_trainer([later_callback], max_epochs=1).fit(Module(), LOADER)
+    assert list_committed_weights(peer) == [0, 444, 888, 1332, 1776]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_best_checkpoint_is_not_of_a_reverted_round(peer, create_trainer, tmp_path, is_restarted):
+    def revert_to_round_one():
+        peer.changes, peer.state, peer.max_rounds = {4: [{"type": "revert", "round": 1}]}, "ready", 5
+        peer.models.append(peer.models[1])
+
+    def fit_model(checkpoint_path=None):
+        checkpoint = ModelCheckpoint(tmp_path, monitor="score", mode="max", save_last=True)
+        options = {"on_merged_model": lambda module, number: number == 3 and not is_restarted and revert_to_round_one()}
+        trainer = create_trainer([checkpoint], options, max_epochs=1, limit_train_batches=4)
+        trainer.fit(CounterModule(), LOADER, LOADER, ckpt_path=checkpoint_path)
+        return checkpoint
+
+    peer.max_rounds = 3 if is_restarted else 5
+    checkpoint = fit_model()
+    if is_restarted:
+        revert_to_round_one()
+        checkpoint = fit_model(checkpoint.last_model_path)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 4, 8]
+    assert torch.load(checkpoint.best_model_path)["state_dict"]["weight"] == checkpoint.best_model_score == 8
+
+
+class CheckpointingModule(CounterModule):
+    def save_round(self, round_number):
+        self.trainer.save_checkpoint(os.path.join(self.trainer.default_root_dir, f"round-{round_number}.ckpt"))
+
+
+def test_merged_model_hook_saves_a_checkpoint_with_two_ranks(create_trainer, tmp_path):
+    options = {"on_merged_model": CheckpointingModule.save_round}
+    create_trainer(options=options, max_epochs=1, devices=2, strategy="ddp_spawn").fit(CheckpointingModule(), LOADER)
+    weights = [torch.load(tmp_path / f"round-{number}.ckpt")["state_dict"]["weight"] for number in range(1, 5)]
+    assert weights == [4, 8, 12, 16]
+
+
+@pytest.mark.xfail(strict=True, reason="a plateau scheduler follows the site's own validation")
+def test_plateau_scheduler_gives_all_sites_the_same_rate(start_fake_peer, serialize_model, tmp_path):
+    class SiteModule(PlateauModule):
+        def validation_step(self, batch, batch_index):
+            self.log("score", self.sign * self.weight.item())
+
+    rates = []
+    for sign in (1, -1):
+        peer = start_fake_peer(serialize_model(CounterModule()), f"site{sign}", auto_commit=True, max_rounds=4)
+        peer.max_steps, peer.seconds_left, module = 6, 10**6, SiteModule()
+        module.sign, callback = sign, SwarmCallback(peer.site_directory, sample_count=6)
+        settings = {"accelerator": "cpu", "logger": False, "max_epochs": 1, "default_root_dir": tmp_path}
+        lightning.Trainer(callbacks=[callback], **settings).fit(module, LOADER, LOADER)
+        rates.append(module.rates)
+    assert rates[0] == rates[1]

@@ -16,7 +16,7 @@ def fetch_step_count(site_directory, **options):
 
 @pytest.mark.parametrize(
     ("max_rounds", "max_steps", "sync_frequency", "expected_count"),
-    [(10, 20, None, 200), (10, 20, 5, 200), (10, None, 5, 50), (10, None, None, 10_000), (None, 20, 5, None)],
+    [(10, 20, None, 200), (10, 20, 5, 200), (10, None, 5, 50), (10, None, None, 10_000), (None, 20, 5, 10_000)],
 )
 def test_step_count_follows_the_settings(
     start_fake_peer, serialize_model, max_rounds, max_steps, sync_frequency, expected_count

@@ -35,12 +35,12 @@ def list_reference_rates(name):
     return rates
 
 
-def list_study_rates(name, peer, step_count):
+def list_study_rates(name, peer, step_count, total_steps=None):
     model, rates = create_model(), []
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
     scheduler = SCHEDULERS[name](optimizer)
     callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=step_count)
-    callback.attach_scheduler(scheduler)
+    callback.attach_scheduler(scheduler, total_steps)
     callback.on_train_begin()
     while not callback.should_stop and len(rates) < 64:
         rates.append(optimizer.param_groups[0]["lr"])
@@ -73,7 +73,7 @@ def test_schedule_spans_the_study_at_any_pace(peer, name, step_count, first_roun
 
 def test_study_without_an_end_holds_the_rate_after_the_warm_up(peer, caplog):
     peer.max_rounds = None
-    rates = list_study_rates("one_cycle", peer, step_count=10)
+    rates = list_study_rates("one_cycle", peer, step_count=10, total_steps=20)
     assert rates[0] < 0.2 and rates == sorted(rates) and rates[6:] == [1.0] * 58
     assert caplog.text.count("the learning rate stays at 1") == 1
 
@@ -87,8 +87,8 @@ def test_rate_depends_only_on_the_current_progress(name, earlier_progress):
         optimizer = workload.create_optimizer("SGD", create_model())
         schedule = StudySchedule(workload.create_scheduler(name, optimizer, 20), 20)
         rates = []
-        for progress in progress_values:
-            schedule.advance(progress)
+        for step_count, progress in enumerate(progress_values):
+            schedule.advance(progress, step_count)
             rates.append((optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]))
         return rates[-20:]
 

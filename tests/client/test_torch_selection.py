@@ -94,7 +94,9 @@ def test_local_tensors_train_at_the_site(train_two_rounds, serialize_model, tmp_
     other_model = NetworkWithLoss()
     with pytest.raises(SwarmLedgerError, match=r"'head.bias' of the module is missing.*local_tensors"):
         load_model(other_model, tmp_path / "model.safetensors")
-    load_model(other_model, tmp_path / "model.safetensors", patterns)
+    with pytest.raises(SwarmLedgerError, match=r"lacks the trained local tensors head\.bias.*genesis_path"):
+        load_model(other_model, tmp_path / "model.safetensors", patterns)
+    load_model(other_model, tmp_path / "model.safetensors", patterns, keep_local_tensors=True)
     assert torch.equal(other_model.backbone.weight, model.backbone.weight)
 
 

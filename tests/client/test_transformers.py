@@ -8,7 +8,7 @@ pytest.importorskip("transformers")
 
 import safetensors.torch
 import torch
-from transformers import EarlyStoppingCallback
+from transformers import EarlyStoppingCallback, TrainerCallback
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.transformers import SwarmCallback
@@ -141,3 +141,70 @@ def test_evaluate_model_may_call_the_trainer(peer, tmp_path):
     trainer = create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6, **options)])
     trainer.train()
     assert [json.loads(peer.queries[1][name]) for name in ("base_model_metrics", "metrics")] == [{"w": 4}, {"w": 8}]
+
+
+@pytest.mark.parametrize("epoch_count", [1, 50])
+def test_warm_up_without_max_rounds_does_not_depend_on_the_length_of_the_script(peer, run_trainer, epoch_count):
+    def finish_study(module, round_number):
+        peer.state = "finished" if round_number == 3 else "ready"
+
+    peer.max_rounds = peer.initial_max_rounds = None
+    settings = {"lr_scheduler_type": "linear", "warmup_steps": 8, "num_train_epochs": epoch_count}
+    run_trainer({"on_merged_model": finish_study}, **settings)
+    assert list_committed_weights(peer)[:4] == [0, 0.75, 3.5, 7.5]
+
+
+BEST_MODEL = {"eval_strategy": "steps", "eval_steps": 4, "save_steps": 4, "load_best_model_at_end": True}
+
+
+def test_evaluate_model_does_not_replace_the_evaluations_of_the_trainer(peer, tmp_path):
+    options = {"evaluate_model": lambda module: {"loss": trainer.evaluate()["eval_loss"]}}
+    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
+    trainer = create_trainer(tmp_path, [callback], greater_is_better=True, **BEST_MODEL)
+    trainer.train()
+    assert [record["eval_loss"] for record in trainer.state.log_history if "eval_loss" in record] == [-4, -8, -12, -16]
+    assert trainer.model.weight == 4
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_best_model_is_not_of_a_reverted_round(peer, run_trainer, is_restarted):
+    def revert_to_round_one():
+        peer.changes, peer.state, peer.max_rounds = {4: [{"type": "revert", "round": 1}]}, "ready", 5
+        peer.models.append(peer.models[1])
+
+    peer.max_rounds = 3 if is_restarted else 5
+    options = {"on_merged_model": lambda module, number: number == 3 and not is_restarted and revert_to_round_one()}
+    trainer = run_trainer(options, **BEST_MODEL)
+    if is_restarted:
+        revert_to_round_one()
+        trainer = run_trainer(resume=True, **BEST_MODEL)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 4, 8]
+    assert (trainer.model.weight.item(), trainer.state.best_metric) == (8, -8)
+
+
+def test_finite_stream_is_repeated(peer, tmp_path):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(transformers_trainer.DATASET)
+
+    trainer = create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6)], max_steps=16)
+    trainer.train_dataset, calls, count_items = Stream(), [], trainer._get_num_items_in_batch
+
+    def limit_fetches(*arguments):
+        calls.append(None)
+        assert len(calls) < 100
+        return count_items(*arguments)
+
+    trainer._get_num_items_in_batch = limit_fetches
+    trainer.train()
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+@pytest.mark.xfail(strict=True, reason="a later callback's change may be a temporary swap of the weights")
+def test_hook_after_the_callback_is_part_of_the_update(peer, run_trainer):
+    class LaterCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10
+
+    run_trainer(callbacks=[LaterCallback()])
+    assert list_committed_weights(peer)[1] == 44

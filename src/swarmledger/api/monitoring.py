@@ -8,7 +8,9 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
+from swarmledger.errors import RequestError
 from swarmledger.ledger.history import History
+from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.peer.view import PeerView, create_view
 from swarmledger.storage.compression_advice import describe_advice
@@ -101,7 +103,12 @@ async def get_diagnostics(request: web.Request) -> web.Response:
 
 
 async def get_tensor_catalog(request: web.Request) -> web.Response:
+    """What a trainer must know about the site's past. A history that starts at a checkpoint does not have it."""
     history, key = request.app[PEER].history, get_view(request).key
+    if not history.is_complete:
+        raise RequestError("catching_up", f"this peer is fetching the entries before round {history.first_round}")
+    retained_hashes = {model_hash.hex() for model_hash in history.retained.model_hashes.values()}
+    keeps_everything = history.state.settings.retention.keeps_everything
     return create_json_response(
         {
             "study_id": history.state.study_id.hex(),
@@ -110,14 +117,19 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "has_contributed": _has_contributed(history, key),
             "last_merged_round": _find_last_merged_round(history, key),
             "tensor_catalog": history.genesis.tensor_catalog,
+            "committed_round": history.state.round,
+            "retained_models": None if keeps_everything else sorted(retained_hashes),
+            "reverted_ranges": [
+                (rounds.start, rounds.stop) for rounds in list_reverted_ranges(history.scoreboard.index.reverts)
+            ],
         }
     )
 
 
 def _has_contributed(history: History, key: Key) -> bool:
-    """A founder also counts if its earlier rounds are not in `history`."""
+    """A founder of a successor counts, because its earlier rounds are not in `history`."""
     is_founder = any(founder.key == key for founder in history.genesis.founders)
-    if is_founder and (history.genesis.predecessor is not None or not history.is_complete):
+    if is_founder and history.genesis.predecessor is not None:
         return True
     return _find_last_merged_round(history, key) > 0
 

@@ -9,9 +9,10 @@ import math
 import os
 import signal
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypedDict
 
 import torch
@@ -21,7 +22,7 @@ from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
-from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode
+from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode, use_mode
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.optimization import ProximalTerm, reset_averaged_models, reset_optimizer_state, unwrap_optimizers
 from swarmledger.torch.pacing import GapPredictor
@@ -30,14 +31,35 @@ from swarmledger.torch.replica import Replica
 from swarmledger.torch.schedule import StudySchedule
 from swarmledger.torch.selection import Patterns
 from swarmledger.torch.session import RoundPlan, StudySession
-from swarmledger.torch.state import unwrap_model
+from swarmledger.torch.state import Tensors, load_tensors, unwrap_model
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 
 logger = logging.getLogger("swarmledger.torch")
 
 MAX_NON_FINITE_UPDATE_COUNT = 3
+# The steps of a warm-up that a round counts for, in a study without `max_rounds` and without a limit of steps.
+_NOMINAL_STEPS_PER_ROUND = 100
+# The time to evaluate and store the local weights varies, so the longest of the last rounds is reserved, with a margin.
+_PREPARATION_HISTORY_LENGTH = 8
+_PREPARATION_MARGIN = 1.5
+# After SIGTERM, an unavailable peer may delay the last update by this long.
+_TERMINATION_SUBMIT_SECONDS = 5.0
 
 ModelHook = Callable[[Any, int], object]
+
+
+@dataclass
+class FrameworkHooks:
+    """How a framework's callback takes part in the synchronization. Each function runs on every rank."""
+
+    resumed_round: int | None = None
+    """The round of the checkpoint from which the Trainer has resumed."""
+    handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
+    finish_step: Callable[[], None] = lambda: None
+    """Runs before an update is taken from the module."""
+    create_evaluation_scope: Callable[[], AbstractContextManager[None]] = nullcontext
+    collective_functions: dict[str, Callable[..., Any]] = field(default_factory=dict)
+    """The Trainer's methods that all ranks must call, for `call_on_all_ranks`."""
 
 
 class CallbackOptions(TypedDict, total=False):
@@ -102,12 +124,14 @@ class SwarmCallback:
         self.should_stop = False
         self.is_terminated = False
         self.round: int | None = None
+        self.model_round = 0
         self.model_hash: str | None = None
         self.max_rounds: int | None = None
         self.progress: float | None = None
         self.config: dict[str, Any] = {}
         self.base_model_metrics: dict[str, float] = {}
         self.last_outcome: Outcome | None = None
+        self.framework = FrameworkHooks()
         self._model = unwrap_model(model)
         self._site_directory = site_directory
         self._sample_count = convert_sample_count("sample_count", sample_count)
@@ -125,20 +149,28 @@ class SwarmCallback:
         self._schedules: list[StudySchedule] = []
         self._training: _Training | None = None
         self._step_limit: int | None = None
+        self._steps_per_round = _NOMINAL_STEPS_PER_ROUND
+        self._round_fraction = 0.0
         self._gaps = GapPredictor()
-        self._preparation_seconds = 0.0
+        self._load_seconds = 0.0
+        self._preparation_seconds = deque([0.0], maxlen=_PREPARATION_HISTORY_LENGTH)
         self._uses_batch_hook = False
         self._non_finite_count = 0
         self._is_evaluating = False
         self._is_closed = False
+        self._reported_metrics: dict[str, float] = {}
         self._termination = TerminationGuard()
         self._session: StudySession | None = None  # Only rank 0 has one.
 
     def attach_scheduler(self, scheduler: LRScheduler, total_steps: float | None = None) -> None:
         """Spread the `total_steps` of `scheduler` over the study. The script's `scheduler.step()` then does nothing."""
-        self._schedules.append(StudySchedule(scheduler, total_steps))
-        if self.progress is not None:
-            self._schedules[-1].advance(self.progress)
+        optimizer = getattr(scheduler, "optimizer", None)
+        if schedule := next((item for item in self._schedules if item.optimizer is optimizer), None):
+            schedule.add_scheduler(scheduler, total_steps)
+        else:
+            self._schedules.append(StudySchedule(scheduler, total_steps))
+        if self.round is not None:
+            self._set_progress(self._round_fraction)
 
     def on_train_begin(self) -> None:
         """Check the model and its optimizers, wait for an open round, and load the committed model."""
@@ -146,15 +178,17 @@ class SwarmCallback:
             return
         # Frameworks create the process group after the script has constructed its callbacks.
         self._ranks = RankGroup()
+        self._ranks.collective_functions = self.framework.collective_functions
         self._replica = Replica(self._model, self._local_tensors)
         self._continuity = ContinuityCheck(self._model, self._optimizers)
-        self._keeper = LocalTensorKeeper(self._model, self._replica.selection, self._site_directory, self._dry_run)
         self._ranks.run_on_rank_zero(self._create_session)
         with self._stop_on_termination():
             self._begin_round()
         if self._training is None:
             # The module holds no committed model that the script could save.
             raise SystemExit(128 + signal.SIGTERM)
+        if not self._is_closed:
+            self._termination.watch_signal()
 
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
@@ -178,6 +212,7 @@ class SwarmCallback:
             if not self.should_stop:
                 self._stop_training()
         if not self._is_closed:
+            self._keep_final_local_changes()
             self._run_session(StudySession.end_training)
         self.close()
 
@@ -186,6 +221,7 @@ class SwarmCallback:
         if self._is_closed:
             return
         self._is_closed = self.should_stop = True
+        self._termination.release()
         if self._session is not None:
             self._session.close()
         for schedule in reversed(self._schedules):
@@ -194,22 +230,31 @@ class SwarmCallback:
             self._proximal_term.release()
         if self._training is not None:
             self._continuity.release()
+            self._keeper.release()
             self._replica.release_layers()
             # The loop may have trained on until the end of its epoch after the study finished.
             self._replica.restore_committed_state()
 
-    def use_committed_model(self) -> AbstractContextManager[None]:
+    @contextmanager
+    def use_committed_model(self) -> Iterator[None]:
         """Hold the last committed model in the module for a `with` block, and then restore the local training.
 
-        Inside `evaluate_model`, the module keeps the weights that are to be scored.
+        What the block writes to local tensors is kept. Inside `evaluate_model`, the module keeps the weights that are
+        to be scored.
         """
         self._get_training()
-        return nullcontext() if self._is_evaluating else self._replica.use_committed_state()
+        with nullcontext() if self._is_evaluating else self._replica.use_committed_state():
+            yield
+        self._store_local_changes()
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """Return the module's `state_dict` with the last committed model, for a checkpoint. Do not modify it."""
         self._get_training()
         return self._replica.get_committed_state_dict()
+
+    def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
+        """Call one of `framework.collective_functions`, also from a hook that runs on rank 0 alone."""
+        return self._ranks.call_on_all_ranks(name, *arguments, **options)
 
     def _create_session(self) -> None:
         self._session = StudySession(self._site_directory, self._dry_run)
@@ -244,6 +289,7 @@ class SwarmCallback:
         training, now = self._get_training(), time.monotonic()
         if self.should_stop:
             return
+        self._termination.watch_signal()
         self._gaps.record_gap(now - training.last_hook_time)
         training.last_hook_time = now
         # An epoch hook that directly follows a synchronization has no training to submit.
@@ -263,72 +309,159 @@ class SwarmCallback:
     def _compute_round_fraction(self, training: _Training) -> float:
         """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
         seconds_left = self._get_seconds_left()
-        if seconds_left <= self._gaps.predict_next_gap() + self._preparation_seconds:
+        reserved_seconds = max(self._load_seconds, _PREPARATION_MARGIN * max(self._preparation_seconds))
+        if seconds_left <= self._gaps.predict_next_gap() + reserved_seconds:
             return 1.0
         step_fraction = 0.0 if self._step_limit is None else training.step_count / self._step_limit
         return max(step_fraction, 1 - seconds_left / training.available_seconds)
 
     def _set_progress(self, round_fraction: float) -> None:
         assert self.round is not None
-        self.progress = self.max_rounds and min(1.0, (self.round - 1 + round_fraction) / self.max_rounds)
+        self._round_fraction, round_count = round_fraction, self.round - 1 + round_fraction
+        self.progress = self.max_rounds and min(1.0, round_count / self.max_rounds)
         for schedule in self._schedules:
-            schedule.advance(self.progress)
+            schedule.advance(self.progress, round_count * self._steps_per_round)
 
     def _synchronize_model(self) -> None:
-        tensor_name = self._ranks.run_on_rank_zero(self._replica.find_non_finite_tensor)
-        if tensor_name is not None:
-            self._recover_from_non_finite_update(tensor_name)
-            return
-        self._non_finite_count = 0
-        metrics = self._compute_metrics()
-        self._run_session(lambda session: self._keeper.save(session.model_round + 1))
-        self.last_outcome = self._wait_for_peer(lambda session: self._submit_update(session, metrics))
+        local_state, start_time = self._replica.local_state, time.monotonic()
+        self.framework.finish_step()
+        with use_mode(self._model, is_training=True):
+            tensor_name = self._ranks.run_on_rank_zero(self._replica.find_non_finite_tensor)
+            if tensor_name is not None:
+                self._recover_from_non_finite_update(tensor_name)
+                return
+            self._non_finite_count = 0
+            metrics = self._compute_metrics()
+            local_state.compare_hashes()
+            local_state.record_changes()
+            tensors = local_state.get_current_tensors()
+            self._run_session(lambda session: self._store_update_tensors(tensors, session.model_round + 1))
+            self._preparation_seconds.append(time.monotonic() - start_time)
+            self.last_outcome = self._run_session(lambda session: self._submit_unless_terminated(session, metrics))
         if self._dry_run:
             self.should_stop = True
         else:
             self._begin_round()
 
-    def _submit_update(self, session: StudySession, metrics: Metrics) -> Outcome:
+    def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
+        if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
+            self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.optimizers)
+        self._keeper.save(self._replica.local_state, tensors, round_number)
+
+    def _submit_unless_terminated(self, session: StudySession, metrics: Metrics) -> Outcome:
+        if not self._termination.is_terminating:
+            return self._termination.run_wait(lambda: self._submit_update(session, metrics, None))
+        try:
+            return self._submit_update(session, metrics, _TERMINATION_SUBMIT_SECONDS)
+        except SwarmLedgerError as error:
+            logger.warning("the update for round %s was not submitted: %s", self.round, error)
+            raise WaitInterrupted from error
+
+    def _submit_update(self, session: StudySession, metrics: Metrics, timeout_seconds: float | None) -> Outcome:
         assert session.task is not None
         return session.task.submit(
             self._replica.export_update(),
             self._sample_count,
             step_count=self._get_training().step_count or None,
             metrics=metrics,
-            base_model_metrics=self.base_model_metrics,
+            base_model_metrics=self._reported_metrics,
             evaluation_sample_count=self._evaluation_sample_count,
+            timeout_seconds=timeout_seconds,
         )
 
     def _begin_round(self) -> None:
         plan: RoundPlan = self._wait_for_peer(StudySession.wait_for_round)
         tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
-        with self._continuity.watch_load():
-            self._keeper.start(self._ranks, tensors)
+        is_first = self._training is None
+        study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
+        with use_mode(self._model, is_training=True), self._continuity.watch_load():
+            restored_names = self._restore_local_tensors(study, tensors) if study and is_first else set()
             start_time = time.monotonic()
-            self._replica.load_committed_model(tensors)
-        self.round, self.model_hash = plan.round, plan.model_hash
+            self._replica.load_committed_model(tensors, restored_names)
+        self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
         self._start_training()
-        self.base_model_metrics = self._compute_metrics()
-        # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
-        self._preparation_seconds = time.monotonic() - start_time
-        if plan.follows_revert:
-            self._handle_revert(plan.model_round)
+        if study and (plan.follows_revert or self._has_missed_revert(study)):
+            with self._replica.hold_committed_state():
+                self._handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
+            self._adopt_local_changes()
+        with self._replica.hold_committed_state():
+            self.base_model_metrics = self._compute_metrics()
+            # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
+            self._load_seconds = time.monotonic() - start_time
+            self._reported_metrics = self._run_session(lambda session: self._record_score(plan))
+            self._announce_model(plan)
+        self._adopt_local_changes()
+        if plan.round is None:
+            self._stop_training()
+        else:
+            self._wait_for_peer(self._prune_local_history)
+        self._start_training()
+
+    def _has_missed_revert(self, study: dict[str, Any]) -> bool:
+        """A restarted script has the state of its checkpoint, which is known to follow a revert only from an update."""
+        known_round = study["last_merged_round"]
+        if self.framework.resumed_round is not None:
+            known_round = min(known_round, self.framework.resumed_round)
+        return any(known_round < revert_round <= self.model_round for _, revert_round in study["reverted_ranges"])
+
+    def _restore_local_tensors(self, study: dict[str, Any], committed_tensors: Tensors) -> set[str]:
+        selection = self._replica.selection
+        self._keeper = LocalTensorKeeper(self._model, selection, study, self._site_directory, self._dry_run)
+        return self._keeper.start(self._ranks, committed_tensors)
+
+    def _record_score(self, plan: RoundPlan) -> dict[str, float]:
+        local_state = self._replica.local_state
+        return self._keeper.record_score(local_state, plan.model_hash, plan.model_round, self.base_model_metrics)
+
+    def _prune_local_history(self, session: StudySession) -> None:
+        if self._keeper.has_history:
+            self._keeper.prune_history(session.fetch_site_history())
+
+    def _adopt_local_changes(self) -> None:
+        """Make what rank 0's hooks have written to local tensors part of the committed state, on every rank."""
+        local_state = self._replica.local_state
+        with use_mode(self._model, is_training=True):
+            changes: Tensors = {}
+            self._run_session(lambda session: changes.update(local_state.adopt_changes()))
+            changes = self._ranks.broadcast_tensors({name: value.contiguous() for name, value in changes.items()})
+            if self._session is None:
+                load_tensors(self._model, changes, allow_resize=True)
+                local_state.adopt_changes()
+        self._store_local_changes()
+
+    def _store_local_changes(self) -> None:
+        """After `close`, the file may hold the later tensors of a submitted update."""
+        local_state = self._replica.local_state
+        if local_state.is_modified and self._session is not None and not self._is_closed:
+            self._keeper.save(local_state, local_state.get_current_tensors() | local_state.snapshot, 0)
+        local_state.is_modified = False
+
+    def _keep_final_local_changes(self) -> None:
+        """Without any training since the last model, a change is the script's own, such as a calibration."""
+        with use_mode(self._model, is_training=True):
+            is_untrained = self._get_training().step_count == 0 and self._replica.has_committed_model()
+            if self._ranks.run_on_rank_zero(lambda: is_untrained):
+                self._replica.local_state.compare_hashes()
+                self._adopt_local_changes()
+
+    def _announce_model(self, plan: RoundPlan) -> None:
+        """Update the round's attributes, and run `on_merged_model`."""
         if plan.round is None:
             self.should_stop = True
         else:
             self.config, self.max_rounds = plan.config, plan.max_rounds
             self._step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
+            self._steps_per_round = plan.max_steps or self._sync_frequency or _NOMINAL_STEPS_PER_ROUND
             self._gaps.begin_round(self._get_seconds_left())
             self._set_progress(0.0)
             if self._proximal_term is not None:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
         if plan.model_round > 0:
             self._run_script_hook(self._on_merged_model, plan.model_round)
-        if plan.round is None:
-            self._stop_training()
-        self._start_training()
 
-    def _handle_revert(self, round_number: int) -> None:
+    def _handle_revert(self, reverted_ranges: list[range]) -> None:
+        round_number, self._keeper.reverted_model_hash = self.model_round, self.model_hash
+        self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.optimizers)
         self._run_script_hook(self._on_revert, round_number)
         if self._on_revert is None and not reset_averaged_models(self._model):
@@ -351,7 +484,7 @@ class SwarmCallback:
 
     def _stop_training(self) -> None:
         self.should_stop = True
-        metrics, sample_count = self.base_model_metrics, self._evaluation_sample_count
+        metrics, sample_count = self._reported_metrics, self._evaluation_sample_count
         self._wait_for_peer(lambda session: session.report_evaluation(metrics, sample_count))
 
     def _recover_from_non_finite_update(self, tensor_name: str) -> None:
@@ -370,7 +503,7 @@ class SwarmCallback:
             return {}
         self._is_evaluating = True
         try:
-            with use_evaluation_mode(self._model):
+            with self.framework.create_evaluation_scope(), use_evaluation_mode(self._model):
                 metrics = self._evaluate_model(self._model)
         finally:
             self._is_evaluating = False

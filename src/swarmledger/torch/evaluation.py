@@ -2,9 +2,11 @@
 
 import logging
 import math
+import random
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
 
+import numpy as np
 import torch
 
 from swarmledger.client.update import Metrics, convert_metrics, create_evaluation
@@ -12,23 +14,46 @@ from swarmledger.client.update import Metrics, convert_metrics, create_evaluatio
 logger = logging.getLogger("swarmledger.torch")
 
 
-def preserve_random_state(module: torch.nn.Module) -> AbstractContextManager[None]:
+@contextmanager
+def preserve_random_state(module: torch.nn.Module) -> Iterator[None]:
     """Even a `DataLoader` that does not shuffle draws a seed, which would change the training's batches and dropout."""
     devices = {parameter.device for parameter in module.parameters() if parameter.is_cuda}
-    scope: AbstractContextManager[None] = torch.random.fork_rng(list(devices), device_type="cuda")
-    return scope
+    python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
+    try:
+        with torch.random.fork_rng(list(devices), device_type="cuda"):
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)
+
+
+@contextmanager
+def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
+    """Switch the modes only through `train()`, in which a layer may fold an adapter into its weight or clear a cache.
+
+    Weights are read and written in training mode, where no layer holds values that it has derived from them.
+    """
+    training_modes = {submodule: submodule.training for submodule in module.modules()}
+    module.train(is_training)
+    try:
+        yield
+    finally:
+        # A parent precedes its children, and sets their modes too.
+        for submodule, was_training in training_modes.items():
+            if submodule.training != was_training:
+                submodule.train(was_training)
+                submodule.training = was_training
 
 
 @contextmanager
 def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
-    training_modes = {submodule: submodule.training for submodule in module.modules()}
-    module.eval()
+    """Inside the script's `autocast` block, a cached copy of a weight would be outdated, or lack its gradient."""
+    torch.clear_autocast_cache()
     try:
-        with torch.no_grad(), preserve_random_state(module):
+        with use_mode(module, is_training=False), torch.no_grad(), preserve_random_state(module):
             yield
     finally:
-        for submodule, is_training in training_modes.items():
-            submodule.training = is_training
+        torch.clear_autocast_cache()
 
 
 def select_finite_metrics(metrics: Metrics) -> dict[str, float]:

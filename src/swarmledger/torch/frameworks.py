@@ -8,7 +8,7 @@ from typing import Any
 from swarmledger.client.update import convert_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.callback import CallbackOptions, SwarmCallback
-from swarmledger.torch.overrides import skip_repeated_calls
+from swarmledger.torch.overrides import override_members, skip_repeated_calls
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.schedule import get_schedule_length, is_step_scheduler
 from swarmledger.torch.session import fetch_study_limits
@@ -42,13 +42,11 @@ class FrameworkAdapter:
         self._site_directory = site_directory
         self._sample_count = sample_count
 
-    def fetch_study_step_count(self) -> int | None:
-        """Return a length for step schedules that does not depend on the site's size, or None without `max_rounds`."""
+    def fetch_study_step_count(self) -> int:
+        """Return a length for step schedules that depends neither on the site's size nor on the time of the call."""
         max_rounds, max_steps = RankGroup().run_on_rank_zero(lambda: fetch_study_limits(self._site_directory))
         steps_per_round = max_steps or self.options.get("sync_frequency")
-        if max_rounds is None:
-            return None
-        return NOMINAL_STEP_COUNT if steps_per_round is None else max_rounds * steps_per_round
+        return max_rounds * steps_per_round if max_rounds and steps_per_round else NOMINAL_STEP_COUNT
 
     def create_callback(self, model: Any, optimizer: Any, is_dry_run: bool = False) -> SwarmCallback:
         options: CallbackOptions = self.options | {"dry_run": True} if is_dry_run else self.options
@@ -60,6 +58,15 @@ class FrameworkAdapter:
 
     def add_override(self, override: AbstractContextManager[None]) -> None:
         self.overrides.enter_context(override)
+
+    def share_method(self, swarm: SwarmCallback, trainer: object, name: str) -> None:
+        """Let `on_merged_model`, which runs on rank 0, call a method of the Trainer that waits for all ranks."""
+        swarm.framework.collective_functions[name] = getattr(trainer, name)
+
+        def call_on_all_ranks(trainer: object, *arguments: object, **options: object) -> object:
+            return swarm.call_on_all_ranks(name, *arguments, **options)
+
+        self.add_override(override_members(trainer, **{name: call_on_all_ranks}))
 
     def call_once_per_model(self, swarm: SwarmCallback, target: object, method_name: str) -> None:
         """Validation scores the committed model. A repeated score must not count as one without improvement."""
@@ -80,8 +87,9 @@ class FrameworkAdapter:
                 f"{name} is no torch.optim.lr_scheduler.LRScheduler, so it cannot follow the study's progress, and "
                 "sites of different size would use different learning rates; express the schedule as a LambdaLR"
             )
-        length = self.schedule_length or get_schedule_length(scheduler) or inferred_length
-        if length is None:
+        has_own_length = get_schedule_length(scheduler) is not None
+        length = self.schedule_length or (None if has_own_length else inferred_length)
+        if length is None and not has_own_length:
             raise SwarmLedgerError(
                 f"the Trainer's settings give {name} no length that is the same at every site, so sites of different "
                 "size would use different learning rates; pass SwarmCallback(schedule_length=N), the number of "

@@ -4,24 +4,21 @@ The shared tensors are trained to fit the frozen ones, so they are worthless wit
 """
 
 from collections.abc import Collection
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import torch
 
-from swarmledger.ledger.tensor_catalog import LocalTensor, TensorCatalog, hash_tensor_bytes
+from swarmledger.ledger.tensor_catalog import LocalTensor, TensorCatalog
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import get_state, is_dense_tensor
+from swarmledger.torch.state import get_state, hash_tensors, is_dense_tensor
 
-_HASH_THREAD_COUNT = 4
 _OPT_OUT_ADVICE = "if each site is meant to have its own values, append '~{name}' to local_tensors"
 
 
 def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_names: Collection[str]) -> TensorCatalog:
     """Describe what a model file with `file_names` omits.
 
-    Trainable parameters get a hash too, because a training script may freeze what the founder's script did not.
+    Trainable parameters and buffers get a hash too, because only the training shows which of them stay unchanged.
     """
     state, frozen_names = get_state(module), list_frozen_names(selection)
     study_names = {name: file_name for file_name, name in selection.resolve_names(file_names).items()}
@@ -32,13 +29,29 @@ def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_nam
         study_name = next((study_names[name] for name in aliases if name in study_names), aliases[0])
         study_names = {name: study_name for name in aliases if name not in study_names} | study_names
     hashed_names = frozen_names | (selection.matched_names & selection.parameter_names) - selection.site_specific_names
-    digests = _hash_tensors(state, hashed_names.intersection(local_names))
+    hashed_names |= _list_constant_buffers(selection)
+    digests = hash_tensors(state, hashed_names.intersection(local_names))
     local_tensors = [
         LocalTensor(name, *_get_type(state[name]), digests.get(name), name in frozen_names) for name in local_names
     ]
     study_names |= {saved_name: study_names[name] for saved_name, name in selection.saved_names.items()}
     aliases_by_name = {alias: name for alias, name in study_names.items() if alias != name and alias not in file_names}
     return TensorCatalog(tuple(local_tensors), tuple(sorted(aliases_by_name.items())))
+
+
+def _list_constant_buffers(selection: TensorSelection) -> set[str]:
+    """Return the local buffers that may be weights of a backbone, such as those of a quantized layer.
+
+    One that a pattern names in full, or that belongs to a trainable layer, may describe the site's data.
+    """
+    trainable_paths = {name.rpartition(".")[0] for name in selection.trainable_names}
+    names = list_comparable_names(selection) - selection.parameter_names - list_trainable_names(selection)
+    return {name for name in names if name.rpartition(".")[0] not in trainable_paths}
+
+
+def list_comparable_names(selection: TensorSelection) -> set[str]:
+    """Return the local tensors that must have the founder's values unless the training changes them."""
+    return selection.matched_names - selection.site_specific_names - selection.literal_names
 
 
 def list_frozen_names(selection: TensorSelection) -> set[str]:
@@ -55,21 +68,38 @@ def list_frozen_names(selection: TensorSelection) -> set[str]:
     return names
 
 
+def list_trainable_names(selection: TensorSelection) -> set[str]:
+    """Return the local parameters that require gradients, and the running statistics of layers that are not frozen.
+
+    These are expected to change. Only their values show which tensors do.
+    """
+    names = set(selection.trainable_names)
+    for name in selection.matched_names - list_frozen_names(selection):
+        if name.endswith(".running_mean"):
+            prefix = name.removesuffix("running_mean")
+            names |= {name, f"{prefix}running_var", f"{prefix}num_batches_tracked"}
+    return names & selection.matched_names
+
+
+def compare_with_catalog(
+    module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, names: Collection[str]
+) -> dict[str, bool]:
+    """Return whether each of `names` that has a hash in `catalog` has the recorded values."""
+    state, records = get_state(module), _index_records(module, selection, catalog)
+    digests = hash_tensors(state, records.keys() & set(names))
+    return {
+        name: (*_get_type(state[name]), digest) == (records[name].dtype, records[name].shape, records[name].sha256)
+        for name, digest in digests.items()
+    }
+
+
 def check_frozen_tensors(
-    module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, trained_names: Collection[str] = ()
+    module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, frozen_names: Collection[str]
 ) -> None:
-    """Raise SchemaError unless the module's frozen local tensors have the values that `catalog` records."""
-    state, frozen_names = get_state(module), list_frozen_names(selection)
-    present_names = {tensor.name for tensor in catalog.local_tensors} & state.keys()
-    required_names = {tensor.name for tensor in catalog.list_frozen_tensors()}
-    names = selection.resolve_names(present_names | required_names, "the study's frozen backbone")
-    records = {names[tensor.name]: tensor for tensor in catalog.local_tensors if tensor.name in names and tensor.sha256}
-    digests = _hash_tensors(state, frozen_names.intersection(records).difference(trained_names))
-    differing_names = [
-        name
-        for name, digest in sorted(digests.items())
-        if (*_get_type(state[name]), digest) != (records[name].dtype, records[name].shape, records[name].sha256)
-    ]
+    """Raise SchemaError unless the tensors `frozen_names` have the values that `catalog` records."""
+    state, records = get_state(module), _index_records(module, selection, catalog)
+    results = compare_with_catalog(module, selection, catalog, frozen_names)
+    differing_names = sorted(name for name, is_equal in results.items() if not is_equal)
     if differing_names:
         name = differing_names[0]
         (dtype, shape), record = _get_type(state[name]), records[name]
@@ -78,7 +108,7 @@ def check_frozen_tensors(
             difference = f"is {dtype} {list(shape)}, but {record.dtype} {list(record.shape)}"
         raise SchemaError(
             f"frozen local {describe_tensor(name)} {difference} in the study ({len(differing_names)} of "
-            f"{len(digests)} frozen tensors differ), so the shared tensors do not fit this module. Load the same "
+            f"{len(results)} frozen tensors differ), so the shared tensors do not fit this module. Load the same "
             "checkpoint, revision and dtype as the founder. If the tensor is initialized at random, load the "
             f"founder's state_dict, or found the study with '!{name}' appended to local_tensors; "
             + _OPT_OUT_ADVICE.format(name=name)
@@ -101,15 +131,15 @@ def describe_unrecorded_tensors(
     )
 
 
+def _index_records(
+    module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog
+) -> dict[str, LocalTensor]:
+    """Return the records that have a hash, under the module's names."""
+    present_names = {tensor.name for tensor in catalog.local_tensors} & get_state(module).keys()
+    required_names = {tensor.name for tensor in catalog.list_frozen_tensors()}
+    names = selection.resolve_names(present_names | required_names, "the study's frozen backbone")
+    return {names[tensor.name]: tensor for tensor in catalog.local_tensors if tensor.name in names and tensor.sha256}
+
+
 def _get_type(tensor: torch.Tensor) -> tuple[str, tuple[int, ...]]:
     return str(tensor.dtype).removeprefix("torch."), tuple(tensor.shape)
-
-
-def _hash_tensors(state: dict[str, Any], names: Collection[str]) -> dict[str, str]:
-    def hash_tensor(name: str) -> str:
-        content = state[name].detach().cpu().contiguous().reshape(-1).view(torch.uint8)
-        return hash_tensor_bytes([content.numpy().data])
-
-    dense_names = [name for name in names if is_dense_tensor(state[name])]
-    with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
-        return dict(zip(dense_names, executor.map(hash_tensor, dense_names), strict=True))

@@ -6,151 +6,252 @@ update. Its script's own checkpoint may be older, and cannot be told from a new 
 
 import logging
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import msgspec
-import safetensors.torch
 import torch
 
-from swarmledger.client.client import Client
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import SECRET_MODE, write_file
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
-from swarmledger.merge.schema import SchemaError, describe_tensor
-from swarmledger.torch.frozen_tensors import check_frozen_tensors, describe_unrecorded_tensors, list_frozen_names
+from swarmledger.merge.schema import SchemaError
+from swarmledger.torch.frozen_tensors import (
+    check_frozen_tensors,
+    compare_with_catalog,
+    describe_unrecorded_tensors,
+    list_comparable_names,
+    list_frozen_names,
+    list_trainable_names,
+)
+from swarmledger.torch.local_files import (
+    STATE_DIRECTORY_VARIABLE,
+    LocalFiles,
+    find_state_directory,
+    read_tensor_file,
+    write_tensor_file,
+)
+from swarmledger.torch.local_state import LocalState
+from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, load_tensors, normalize_name
+from swarmledger.torch.state import Tensors, load_tensors, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
 
-STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
 # An operator's file with this suffix makes the trainer ignore the stored tensors, until it has stored new ones.
 _RESET_SUFFIX = ".reset"
 # One with this suffix makes it accept stored tensors that are older than the site's last merged update.
 _ACCEPT_SUFFIX = ".accept"
+_CLASSIFIED_KEY = "is_classified"
 
 
 class LocalTensorKeeper:
-    """`start` is collective. Only rank 0 has the file, and calls `save`."""
+    """`start` is collective. Only rank 0 has the files, and calls the other methods.
+
+    `study` is the peer's answer to `GET /v1/tensor-catalog`.
+    """
 
     def __init__(
         self,
         module: torch.nn.Module,
         selection: TensorSelection,
+        study: dict[str, Any],
         site_directory: str | os.PathLike[str] | None,
         dry_run: bool,
     ) -> None:
         self._module = module
         self._selection = selection
-        self._site_directory = site_directory
+        self._study = study
+        self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
+        directory = find_state_directory(site_directory)
+        self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
         self._dry_run = dry_run
-        self._is_started = False
-        self._study: dict[str, Any] = {}
         self._stored_names: set[str] = set()
+        self._stored_round = 0
+        self.reverted_model_hash: str | None = None
+        """The model after the last revert. The local tensors stem from the undone rounds, and must not score it."""
+        self._is_classified = False
+        """Whether a round of training has shown that each tensor is either stored or has the founder's values."""
+        self._differing_names: set[str] = set()
+        """The tensors that lack the founder's values, and so must turn out to be trained."""
+        self._parameters_with_gradient: set[torch.Tensor] = set()
+        self._gradient_hooks = ExitStack()
+        self._may_have_lost_tensors = False
+        """The site has contributed, and no file says whether its training changed any local tensor."""
 
-    def start(self, ranks: RankGroup, committed_tensors: Tensors) -> None:
-        """Check the frozen tensors and restore the trained ones, before the first model is loaded."""
-        if self._is_started or not self._selection.matched_names:
-            return
-        self._selection.match_file(committed_tensors, allow_cast=False)
-        self._study = ranks.run_on_rank_zero(lambda: Client(self._site_directory).get_tensor_catalog())
-        catalog = msgspec.convert(self._study["tensor_catalog"], TensorCatalog)
-        self._check_random_tensors(catalog, committed_tensors)
+    def start(self, ranks: RankGroup, committed_tensors: Tensors) -> set[str]:
+        """Check the frozen tensors and restore the trained ones, before the first model is loaded. Return those."""
+        match = self._selection.match_file(committed_tensors, allow_cast=False)
+        self._check_random_tensors(committed_tensors)
         stored_tensors: Tensors = {}
-        ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors()))
-        load_tensors(self._module, ranks.broadcast_tensors(stored_tensors))
-        self._stored_names = ranks.run_on_rank_zero(lambda: set(stored_tensors))
-        # A layer that the site has trained may be frozen again in a restarted script.
-        ranks.run_on_rank_zero(lambda: check_frozen_tensors(self._module, self._selection, catalog, self._stored_names))
-        self._is_started = True
+        ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
+        tensors = ranks.broadcast_tensors(stored_tensors)
+        load_tensors(self._module, tensors, allow_resize=True)
+        ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
+        return set(tensors)
 
-    def save(self, round_number: int) -> None:
-        """Store the trained local tensors that belong to the update that is about to be submitted."""
-        self._stored_names |= self._list_trained_names()
-        if self._stored_names and not self._dry_run:
-            state = get_state(self._module)
-            tensors = {name: state[name].to("cpu", copy=True).contiguous() for name in self._stored_names}
-            path = self._get_writable_path()
-            metadata = {"study_id": self._study["study_id"], "round": str(round_number)}
-            write_file(path, safetensors.torch.save(tensors, metadata), SECRET_MODE, overwrite=True)
-            for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
-                path.with_suffix(suffix).unlink(missing_ok=True)
+    def check_unchanged_tensors(self, local_state: LocalState, optimizers: Sequence[torch.optim.Optimizer]) -> None:
+        """Compare the tensors that the first training has left unchanged with the genesis, whatever their flags.
 
-    def _check_random_tensors(self, catalog: TensorCatalog, file_names: Collection[str]) -> None:
+        A parameter that an optimizer holds and that got a gradient is trained, even if its first steps were zero.
+        """
+        parameters = self._parameters_with_gradient
+        if optimizers:
+            parameters &= {value for optimizer in optimizers for value in list_optimized_parameters(optimizer)}
+        state_names = map_parameters_to_state_names(self._module)
+        names = {name for parameter, name in state_names.items() if parameter in parameters}
+        trained_names = {name for aliases in self._selection.groups if names.intersection(aliases) for name in aliases}
+        unchanged_names = self._differing_names - trained_names - local_state.trained_names
+        check_frozen_tensors(self._module, self._selection, self._catalog, unchanged_names)
+        self._stored_names |= trained_names
+        self._differing_names, self._is_classified = set(), True
+        self.release()
+
+    @property
+    def has_unchecked_tensors(self) -> bool:
+        return bool(self._selection.matched_names) and not self._is_classified
+
+    def release(self) -> None:
+        self._gradient_hooks.close()
+
+    def save(self, local_state: LocalState, tensors: Tensors, round_number: int) -> None:
+        """Store the trained ones of `tensors`, from which a restart continues once `round_number` is merged."""
+        if self._dry_run:
+            return
+        self._stored_names |= local_state.trained_names
+        if self._stored_names and self._may_have_lost_tensors:
+            raise _create_missing_file_error(self._get_writable_path())
+        self._may_have_lost_tensors = False
+        # An empty file records that nothing is trained, for a later restart in which something is.
+        if not self._stored_names and not (self._selection.matched_names and self._is_writable()):
+            return
+        path = self._get_writable_path()
+        self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
+        metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
+        metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
+        write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
+        for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
+            path.with_suffix(suffix).unlink(missing_ok=True)
+
+    def record_score(
+        self, local_state: LocalState, model_hash: str, round_number: int, metrics: dict[str, float]
+    ) -> dict[str, float]:
+        """Keep the local tensors that were scored with a committed model. Return the metrics for the ledger."""
+        buffer_names = self._selection.matched_names - self._selection.parameter_names
+        if self._may_have_lost_tensors and metrics and buffer_names - list_frozen_names(self._selection):
+            logger.warning(
+                "the score of round %d is not reported: this site has contributed before, but has no current "
+                "local-tensors-*.safetensors, so its local buffers may have lost their training",
+                round_number,
+            )
+            return {}
+        names = self._stored_names & local_state.snapshot.keys()
+        if self._files is None or self._dry_run or not names:
+            return metrics
+        if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
+            return {}
+        tensors = {name: local_state.snapshot[name] for name in names}
+        return self._files.record_score(model_hash, round_number, tensors, metrics)
+
+    @property
+    def has_history(self) -> bool:
+        return bool(self._stored_names) and not self._dry_run
+
+    def prune_history(self, study: dict[str, Any]) -> None:
+        if self._files is not None and study["retained_models"] is not None:
+            self._files.prune_history(set(study["retained_models"]), study["committed_round"])
+
+    def _compare_with_genesis(self, restored_names: set[str]) -> None:
+        """A layer that the site has trained may be frozen again in a restarted script."""
+        module, selection = self._module, self._selection
+        if not selection.matched_names:
+            self._stored_names = restored_names
+            return
+        frozen_names, comparable_names = list_frozen_names(selection), list_comparable_names(selection)
+        frozen_names |= comparable_names if self._is_classified else set()
+        check_frozen_tensors(module, selection, self._catalog, frozen_names - restored_names)
+        other_names = selection.matched_names - frozen_names - restored_names
+        results = compare_with_catalog(module, selection, self._catalog, other_names)
+        self._differing_names = {name for name in comparable_names if results.get(name) is False}
+        # Until it changes, a trainable tensor needs no copy if it has the founder's values.
+        own_names = {name for name in other_names & selection.trainable_names if not results.get(name)}
+        self._stored_names = restored_names | (own_names - self._differing_names)
+        for parameter, name in map_parameters_to_state_names(module).items():
+            if name in other_names and parameter.requires_grad:
+                hook = parameter.register_post_accumulate_grad_hook(self._parameters_with_gradient.add)
+                self._gradient_hooks.callback(hook.remove)
+
+    def _check_random_tensors(self, file_names: Collection[str]) -> None:
         """An earlier release's study may run correctly on equal seeds, which its sites cannot verify."""
-        if (problem := describe_unrecorded_tensors(self._selection, catalog, file_names)) is None:
+        if (problem := describe_unrecorded_tensors(self._selection, self._catalog, file_names)) is None:
             return
         if self._study["format_version"] >= FIRST_CATALOG_FORMAT_VERSION:
             raise SchemaError(problem)
         logger.warning("%s", problem)
 
-    def _list_trained_names(self) -> set[str]:
-        """Return the local parameters that require gradients now, and the running statistics of local layers."""
-        selection, state = self._selection, get_state(self._module)
-        parameters = self._module.named_parameters(remove_duplicate=False)
-        names = {normalize_name(name) for name, parameter in parameters if parameter.requires_grad}
-        for name in selection.matched_names - list_frozen_names(selection):
-            if name.endswith(".running_mean"):
-                prefix = name.removesuffix("running_mean")
-                names |= {name, f"{prefix}running_var", f"{prefix}num_batches_tracked"}
-        return {name for name in names & selection.matched_names if is_dense_tensor(state.get(name))}
-
-    def _find_path(self) -> Path | None:
-        directory = os.environ.get(STATE_DIRECTORY_VARIABLE) or self._site_directory
-        name = f"local-tensors-{self._study['study_id'][:16]}-{self._study['member_key'][:16]}.safetensors"
-        return None if directory is None else Path(directory).expanduser() / name
+    def _is_writable(self) -> bool:
+        return self._files is not None and os.access(self._files.path.parent, os.W_OK)
 
     def _get_writable_path(self) -> Path:
-        path = self._find_path()
-        if path is None or not os.access(path.parent, os.W_OK):
-            problem = "has no site directory" if path is None else f"cannot write to {path.parent}"
+        if self._files is None or not self._is_writable():
+            problem = "has no site directory" if self._files is None else f"cannot write to {self._files.path.parent}"
             raise SwarmLedgerError(
                 f"the trained local tensors must survive a restart, but this trainer {problem}; "
                 f"set {STATE_DIRECTORY_VARIABLE} to a persistent, writable directory"
             )
-        return path
+        return self._files.path
 
-    def _read_stored_tensors(self) -> Tensors:
-        path, state = self._find_path(), get_state(self._module)
-        if self._list_trained_names():
+    def _read_stored_tensors(self, shared_names: Collection[str]) -> Tensors:
+        """A missing file raises now if the module shows trainable local tensors, and else once a tensor changes."""
+        has_trainable_tensors = bool(list_trainable_names(self._selection))
+        path = None if self._files is None else self._files.path
+        if has_trainable_tensors:
             path = self._get_writable_path()
-        elif path is None or not path.exists():
+        if path is not None and path.with_suffix(_RESET_SUFFIX).exists():
             return {}
-        reset_path = path.with_suffix(_RESET_SUFFIX)
-        advice = f"create the empty file {reset_path} to start from the script's values instead"
-        if reset_path.exists():
+        if path is None or not path.exists():
+            self._may_have_lost_tensors = self._study["has_contributed"] and not self._dry_run
+            if path is not None and self._may_have_lost_tensors and has_trainable_tensors:
+                raise _create_missing_file_error(path)
             return {}
-        if not path.exists():
-            if self._study["has_contributed"] and not self._dry_run:
-                raise SwarmLedgerError(
-                    f"this site has contributed before, but {path} does not exist; copy the site's last "
-                    f"local-tensors-*.safetensors there, from a backup or its former directory, or {advice}"
-                )
-            return {}
-        try:
-            tensors = safetensors.torch.load(path.read_bytes())
-            with safetensors.safe_open(path, "pt") as file:
-                metadata = file.metadata() or {}
-        except (OSError, safetensors.SafetensorError) as error:
-            raise SwarmLedgerError(f"cannot read {path}: {error}; restore it from a backup, or {advice}") from error
-        self._check_age(path, metadata)
-        for name, value in tensors.items():
-            if name not in self._selection.matched_names or state[name].shape != value.shape:
-                raise SchemaError(f"{describe_tensor(name)} of {path} is no local tensor of this shape; {advice}")
-        logger.warning("restored %d local tensors of this site's last update from %s; %s", len(tensors), path, advice)
+        advice = _describe_reset(path)
+        tensors, metadata = read_tensor_file(path, advice)
+        # The file is written before each submission. One of a predecessor study precedes every round of this study.
+        self._stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
+        if self._is_outdated(path):
+            if tensors or has_trainable_tensors:
+                raise self._create_outdated_file_error(path)
+            self._may_have_lost_tensors = True
+        self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
+        self._selection.check_local_tensors(tensors, shared_names, path, advice)
+        if tensors:
+            logger.warning(
+                "restored %d local tensors of this site's last update from %s; %s", len(tensors), path, advice
+            )
         return tensors
 
-    def _check_age(self, path: Path, metadata: dict[str, str]) -> None:
-        """The file is written before each submission. One of a predecessor study precedes every round of this study."""
-        stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
-        merged_round, accept_path = self._study["last_merged_round"], path.with_suffix(_ACCEPT_SUFFIX)
-        if stored_round < merged_round and not (self._dry_run or accept_path.exists()):
-            origin = f"round {stored_round}" if stored_round else "no round of this study"
-            raise SwarmLedgerError(
-                f"{path} is outdated: it is from {origin}, but round {merged_round} has merged an update of this "
-                f"site; copy the site's last file there, or create the empty file {accept_path} to continue from this "
-                "one and lose the later local training"
-            )
+    def _is_outdated(self, path: Path) -> bool:
+        is_accepted = self._dry_run or path.with_suffix(_ACCEPT_SUFFIX).exists()
+        return self._stored_round < self._study["last_merged_round"] and not is_accepted
+
+    def _create_outdated_file_error(self, path: Path) -> SwarmLedgerError:
+        origin = f"round {self._stored_round}" if self._stored_round else "no round of this study"
+        return SwarmLedgerError(
+            f"{path} is outdated: it is from {origin}, but round {self._study['last_merged_round']} has merged an "
+            f"update of this site; copy the site's last file there, or create the empty file "
+            f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
+        )
+
+
+def _describe_reset(path: Path) -> str:
+    return f"create the empty file {path.with_suffix(_RESET_SUFFIX)} to start from the script's values instead"
+
+
+def _create_missing_file_error(path: Path) -> SwarmLedgerError:
+    return SwarmLedgerError(
+        f"this site has contributed before, but {path} {'is outdated' if path.exists() else 'does not exist'}; copy "
+        f"the site's last local-tensors-*.safetensors there, from a backup or its former directory, or "
+        + _describe_reset(path)
+    )

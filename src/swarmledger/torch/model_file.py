@@ -13,20 +13,35 @@ import torch
 from safetensors.torch import load_file
 
 from swarmledger.client.update import encode_weights
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors, open_atomically
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.tensor_catalog import encode_catalog
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, check_header_length
 from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files, read_catalog
-from swarmledger.site.directory import read_genesis
-from swarmledger.torch.frozen_tensors import check_frozen_tensors, create_catalog, describe_unrecorded_tensors
+from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
+from swarmledger.site.model_file import ModelFile
+from swarmledger.text import format_list
+from swarmledger.torch.evaluation import use_mode
+from swarmledger.torch.frozen_tensors import (
+    check_frozen_tensors,
+    create_catalog,
+    describe_unrecorded_tensors,
+    list_comparable_names,
+    list_frozen_names,
+    list_trainable_names,
+)
+from swarmledger.torch.local_files import LocalFiles, find_state_directory, list_member_keys, read_tensor_file
 from swarmledger.torch.saved_names import has_pretrained_model
 from swarmledger.torch.selection import Patterns, TensorSelection
-from swarmledger.torch.state import convert_to_array, unwrap_model
+from swarmledger.torch.state import Tensors, are_identical, convert_to_array, get_state, load_tensors, unwrap_model
 
 logger = logging.getLogger("swarmledger.torch")
 
 # Transformers 4 refuses a file that has metadata without this key.
 _FORMAT_METADATA = {"format": "pt"}
+_KEEP_ADVICE = "pass keep_local_tensors=True to leave the module's own values in them"
 
 
 def save_model(model: torch.nn.Module, path: str | os.PathLike[str], local_tensors: Patterns = ()) -> None:
@@ -62,23 +77,99 @@ def load_model(
     local_tensors: Patterns = (),
     *,
     genesis_path: str | os.PathLike[str] | None = None,
+    keep_local_tensors: bool = False,
 ) -> None:
     """Load a checkpoint into `model` in place, casting to its dtypes. A mismatch raises and changes nothing.
 
     The frozen local tensors must be those of `genesis_path`, or else those that `save_model` recorded in the file.
+    The trained ones come from the checkpoint, or else are those with which the site scored that model, from the
+    directory of `genesis_path` or SWARMLEDGER_STATE_DIRECTORY. `keep_local_tensors` leaves them unchanged instead.
     """
     checkpoint_path, module = find_checkpoint(Path(path)), unwrap_model(model)
     sources = {
         name: value for file in list_checkpoint_files(checkpoint_path) for name, value in load_file(file).items()
     }
-    selection = TensorSelection(module, local_tensors)
-    match = selection.match_file(sources, allow_cast=True)
-    catalog = read_genesis(Path(genesis_path)).tensor_catalog if genesis_path else read_catalog(checkpoint_path)
-    with attribute_errors(checkpoint_path):
-        check_frozen_tensors(module, selection, catalog)
-    if problem := describe_unrecorded_tensors(selection, catalog, sources):
-        logger.warning("%s", problem)
-    selection.load_file(match)
+    genesis = read_genesis(Path(genesis_path)) if genesis_path else None
+    catalog = read_catalog(checkpoint_path) if genesis is None else genesis.tensor_catalog
+    with use_mode(module, is_training=True):
+        selection = TensorSelection(module, local_tensors)
+        trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
+        match = selection.match_file(sources, allow_cast=True)
+        selection.check_local_tensors(trained_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
+        missing_names = list_trainable_names(selection)
+        advice = "pass genesis_path=SITE_DIR/genesis.json of the site that trained them"
+        files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
+        if files is not None:
+            missing_names = set(read_tensor_file(files.path, "delete it")[0])
+            advice = f"{files.history_directory} has no file for this model"
+        if files and genesis and not keep_local_tensors and not missing_names <= trained_tensors.keys():
+            record = files.read_history(ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex())
+            if record is not None:
+                selection.check_local_tensors(record[0], match.values, files.history_directory, _KEEP_ADVICE)
+                trained_tensors, missing_names = record[0] | trained_tensors, set()
+        missing_names -= trained_tensors.keys()
+        with attribute_errors(checkpoint_path):
+            frozen_names = list_frozen_names(selection) | (
+                set() if keep_local_tensors else list_comparable_names(selection)
+            )
+            check_frozen_tensors(module, selection, catalog, frozen_names - missing_names - trained_tensors.keys())
+            if missing_names and not keep_local_tensors:
+                raise SwarmLedgerError(
+                    f"the file lacks the trained local tensors {format_list(sorted(missing_names))}, and {advice}; "
+                    f"or {_KEEP_ADVICE}"
+                )
+        if problem := describe_unrecorded_tensors(selection, catalog, sources):
+            logger.warning("%s", problem)
+        verified_names = list_frozen_names(selection) if catalog.list_frozen_tensors() else set()
+        unknown_names = selection.matched_names - verified_names - trained_tensors.keys() - match.backbone_values.keys()
+        if unknown_names and files is None and not keep_local_tensors:
+            logger.warning(
+                "%s lacks the local tensors %s, so they keep the module's values; to load those that a site has "
+                "trained and compare the others with the study's, pass genesis_path=SITE_DIR/genesis.json",
+                checkpoint_path,
+                format_list(sorted(unknown_names)),
+            )
+        selection.load_file(match, trained_tensors)
+        load_tensors(module, trained_tensors, allow_resize=True)
+
+
+def _extract_site_tensors(
+    module: torch.nn.Module, selection: TensorSelection, sources: Tensors, genesis: Genesis | None, is_kept: bool
+) -> Tensors:
+    """Remove from `sources` the local tensors that a site has saved, and return those to load, by the module's names.
+
+    A study's model may contain local buffers too, but has the founder's values in them.
+    """
+    names = selection.resolve_names(sources)
+    site_names = selection.matched_names - selection.backbone_names - selection.loss_buffer_names
+    if genesis is not None:
+        site_names -= set(selection.resolve_names([name for name, _, _ in genesis.tensors], "the study").values())
+    tensors = {name: sources[file_name] for file_name, name in names.items() if name in site_names}
+    if genesis is None and selection.trainable_names.isdisjoint(tensors):
+        state = get_state(module)
+        differing_names = [name for name, value in tensors.items() if not are_identical(value, state[name])]
+        if differing_names and not is_kept:
+            raise SwarmLedgerError(
+                f"the file has other values in the local tensors {format_list(sorted(differing_names))}, which may be "
+                f"the site's or the founder's; pass genesis_path=SITE_DIR/genesis.json, or {_KEEP_ADVICE}"
+            )
+        return {} if is_kept else tensors
+    for file_name in [file_name for file_name, name in names.items() if name in site_names]:
+        del sources[file_name]
+    aliases = {name: group for group in selection.groups for name in group}
+    return {} if is_kept else {alias: value for name, value in tensors.items() for alias in aliases[name]}
+
+
+def _find_local_files(site_directory: Path, genesis: Genesis) -> LocalFiles | None:
+    """Several sites may share a state directory, and a trainer's container has no member.json."""
+    directory, study_id = find_state_directory(site_directory), hash_value(genesis).hex()
+    assert directory is not None
+    if (site_directory / MEMBER_NAME).exists():
+        keys = [read_member(site_directory / MEMBER_NAME).key.hex()]
+    else:
+        keys = list_member_keys(directory, study_id)
+    files = LocalFiles(directory, study_id, keys[0]) if len(keys) == 1 else None
+    return files if files is not None and files.path.exists() else None
 
 
 def _add_metadata(header: bytes, metadata: dict[str, str]) -> bytes:

@@ -64,5 +64,18 @@ def skip_repeated_calls(target: object, name: str, get_key: Callable[[], object]
     return override_members(target, **{name: call_if_key_changed})
 
 
+def call_early(target: object, name: str, *arguments: object, **options: object) -> None:
+    """Call the method `name` of `target` now, and make the framework's next call of it do nothing."""
+    getattr(target, name)(*arguments, **options)
+    attributes = vars(target)
+    own_method = attributes.get(name)
+
+    def skip_call(*arguments: object, **options: object) -> None:
+        del attributes[name]
+        attributes.update({} if own_method is None else {name: own_method})
+
+    attributes[name] = skip_call
+
+
 def _create_instance(base_class: type[object]) -> object:
     return base_class.__new__(base_class)

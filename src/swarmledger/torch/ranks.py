@@ -6,7 +6,7 @@ own, because waiting for a round or through an outage takes longer than the time
 
 from collections.abc import Callable
 from datetime import timedelta
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import torch
 import torch.distributed as distributed
@@ -20,6 +20,14 @@ _GROUP_TIMEOUT = timedelta(days=20)
 Result = TypeVar("Result")
 
 
+class _Call(NamedTuple):
+    """Rank 0's request that the other ranks run one of the collective functions."""
+
+    name: str
+    arguments: tuple[Any, ...]
+    options: dict[str, Any]
+
+
 class RankGroup:
     """The ranks of the default process group at construction, or this process alone."""
 
@@ -27,25 +35,42 @@ class RankGroup:
         is_distributed = _is_distributed()
         self._rank = distributed.get_rank() if is_distributed else 0
         self._group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT) if is_distributed else None
+        self.collective_functions: dict[str, Callable[..., Any]] = {}
+        self._is_alone = False
 
     def run_on_rank_zero(self, function: Callable[[], Result]) -> Result:
         """Return the result of `function` on every rank, or raise on every rank."""
         if self._group is None:
             return function()
-        message: list[Any] = [None, None]
+        message: Any = [None, None]
         try:
             if self._rank == 0:
+                self._is_alone = True
                 message[0] = function()
         except BaseException as error:
             is_interrupted = isinstance(error, WaitInterrupted)
             message[1] = WaitInterrupted() if is_interrupted else SwarmLedgerError(f"rank 0 failed: {error}")
             raise
         finally:
-            distributed.broadcast_object_list(message, src=0, group=self._group, device=torch.device("cpu"))
+            self._is_alone = False
+            message = self._broadcast_object(message)
+        while isinstance(message, _Call):
+            self.collective_functions[message.name](*message.arguments, **message.options)
+            message = self._broadcast_object(None)
         if message[1] is not None:
             raise message[1]
         result: Result = message[0]
         return result
+
+    def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
+        """Call one of `collective_functions`. Inside `run_on_rank_zero`, the waiting ranks join the call."""
+        was_alone, self._is_alone = self._is_alone, False
+        try:
+            if was_alone:
+                self._broadcast_object(_Call(name, arguments, options))
+            return self.collective_functions[name](*arguments, **options)
+        finally:
+            self._is_alone = was_alone
 
     def broadcast_number(self, value: float) -> float:
         if self._group is None:
@@ -67,6 +92,11 @@ class RankGroup:
             if tensor.numel() > 0:
                 distributed.broadcast(tensor.reshape(-1).view(torch.uint8), src=0, group=self._group)
         return tensors
+
+    def _broadcast_object(self, value: object) -> Any:
+        values = [value]
+        distributed.broadcast_object_list(values, src=0, group=self._group, device=torch.device("cpu"))
+        return values[0]
 
 
 def _is_distributed() -> bool:

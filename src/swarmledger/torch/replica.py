@@ -1,23 +1,24 @@
 """The site's copy of the study's model: the module that trains, and the committed state that it started from."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from typing import Any
 
 import torch
-from torch.utils.hooks import RemovableHandle
 
 from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
+from swarmledger.torch.evaluation import use_mode
+from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
+    are_identical,
     convert_to_array,
     copy_to_cpu,
     get_state,
-    is_dense_tensor,
     is_finite,
     load_tensors,
     map_parameters_to_state_names,
@@ -31,7 +32,12 @@ _RUNNING_STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 
 
 class Replica:
-    """The committed state is the committed model, plus the values that the local tensors had when it was loaded."""
+    """The committed state is the committed model, plus the values that the local tensors had when it was loaded.
+
+    A change of a local tensor while the module holds the committed model, as by a hook, becomes part of that state.
+    """
+
+    local_state: LocalState
 
     def __init__(self, module: torch.nn.Module, local_tensors: Patterns) -> None:
         self._module = module
@@ -40,43 +46,74 @@ class Replica:
         self.selection.select_file_tensors()
         self._check_local_parameter_names()
         self._match = FileMatch({}, {}, {})
-        self._local_snapshot: Tensors = {}
-        self._frozen_layers: dict[torch.nn.Module, RemovableHandle] = {}
+        self._frozen_layers: dict[torch.nn.Module, _FrozenLayer] = {}
+        self._is_holding = False
 
-    def load_committed_model(self, tensors: Tensors) -> None:
+    def load_committed_model(self, tensors: Tensors, restored_names: Collection[str]) -> None:
+        """`restored_names` are the local tensors that an earlier process has trained."""
         match = self.selection.match_file(tensors, allow_cast=False)
-        if not self._match.values:
+        if self._match.values:
+            self.selection.load_file(match, match.backbone_values)
+            self.local_state.take_snapshot()
+        else:
             self._warn_about_overwritten_buffers(match)
-        self.selection.load_file(match)
+            self.selection.load_file(match, restored_names)
+            self.local_state = LocalState(self._module, match.values, restored_names)
         self._match = match
-        # A parameter that is frozen now cannot change, and may be a backbone of many gigabytes.
-        frozen_names = self.selection.parameter_names - self._get_trainable_parameters().keys()
-        skipped_names = match.values.keys() | frozen_names | self.selection.loss_buffer_names
-        state = get_state(self._module)
-        self._freeze_normalization_layers(frozen_names)
-        self._local_snapshot = copy_to_cpu(
-            {name: state[name] for name in state.keys() - skipped_names if is_dense_tensor(state[name])}
-        )
+        unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
+        self._freeze_normalization_layers(self.selection.parameter_names - unfrozen_names)
 
     def release_layers(self) -> None:
         """Let the script's `train()` control the frozen normalization layers again."""
         self._set_frozen_layers(set())
 
     def restore_committed_state(self) -> None:
-        load_tensors(self._module, self._get_committed_state())
+        with use_mode(self._module, is_training=True):
+            snapshot, tensors = self.local_state.snapshot, self._get_committed_state()
+            tensors |= {name: snapshot[name] for name in self.local_state.list_non_finite_names()}
+            load_tensors(self._module, tensors, allow_resize=True)
+
+    def has_committed_model(self) -> bool:
+        state = self._get_current_state()
+        return all(are_identical(state[name], value) for name, value in self._match.values.items())
 
     @contextmanager
-    def use_committed_state(self) -> Iterator[None]:
-        state = self._get_current_state()
-        trained_state = copy_to_cpu({name: state[name] for name in self._get_committed_state()})
-        self.restore_committed_state()
+    def hold_committed_state(self) -> Iterator[None]:
+        """For a block in which the module's local tensors are the committed ones, whatever the block writes to them."""
+        was_holding, self._is_holding = self._is_holding, True
         try:
             yield
         finally:
-            load_tensors(self._module, trained_state)
+            self._is_holding = was_holding
+
+    @contextmanager
+    def use_committed_state(self) -> Iterator[None]:
+        with use_mode(self._module, is_training=True):
+            state, committed_state = self._get_current_state(), self._get_committed_state()
+            trained_state = copy_to_cpu({name: state[name] for name in committed_state})
+            changed_names = set() if self._is_holding else self.local_state.list_changed_names()
+            load_tensors(self._module, committed_state)
+        try:
+            with self.hold_committed_state():
+                yield
+        finally:
+            with use_mode(self._module, is_training=True):
+                if not self._is_holding:
+                    # The block's values stay, except in a parameter that this round's training has changed too.
+                    kept_names = self.local_state.adopt_changes(changed_names - committed_state.keys()).keys()
+                    for name in kept_names - (changed_names & self.selection.parameter_names):
+                        trained_state.pop(name, None)
+                load_tensors(self._module, trained_state)
 
     def get_committed_state_dict(self) -> dict[str, Any]:
-        return replace_values(self._module.state_dict(), self._get_committed_state())
+        """The result shares no memory with the local tensors that the training changes."""
+        with use_mode(self._module, is_training=True):
+            tensors = self._get_committed_state()
+            if self._is_holding:
+                current_tensors = self.local_state.get_current_tensors()
+                names = self.local_state.snapshot.keys() & current_tensors.keys()
+                tensors |= copy_to_cpu({name: current_tensors[name] for name in names})
+            return replace_values(self._module.state_dict(), tensors)
 
     def check_tensor_names(self) -> None:
         """Raise now, and not after a round of training, if the module has lost a tensor of the study."""
@@ -90,9 +127,8 @@ class Replica:
 
     def find_non_finite_tensor(self) -> str | None:
         state = self._get_current_state()
-        local_names = self._local_snapshot.keys() & self.selection.trainable_names & state.keys()
-        names = [*self._match.shared_names.values(), *local_names]
-        return next((name for name in names if not is_finite(state[name])), None)
+        names = [name for name in self._match.shared_names.values() if not is_finite(state[name])]
+        return next(iter(names or self.local_state.list_non_finite_names()), None)
 
     def get_proximal_anchors(self) -> dict[torch.Tensor, torch.Tensor]:
         """Return the committed value of each shared parameter, on the parameter's device."""
@@ -121,16 +157,13 @@ class Replica:
         return state
 
     def _get_committed_state(self) -> Tensors:
-        """A local cache that was resized or removed since the snapshot keeps its current state."""
+        """A loss's constants, and a local cache that was resized or removed since the snapshot, keep their state."""
         state = get_state(self._module)
-        snapshot = self._local_snapshot.items()
+        snapshot = {} if self._is_holding else self.local_state.snapshot
+        names = (snapshot.keys() & state.keys()) - self.selection.loss_buffer_names
         return self._match.values | {
-            name: value for name, value in snapshot if name in state and state[name].shape == value.shape
+            name: snapshot[name] for name in names if state[name].shape == snapshot[name].shape
         }
-
-    def _get_trainable_parameters(self) -> dict[str, torch.nn.Parameter]:
-        parameters = self._module.named_parameters(remove_duplicate=False)
-        return {normalize_name(name): parameter for name, parameter in parameters if parameter.requires_grad}
 
     def _freeze_normalization_layers(self, frozen_names: set[str]) -> None:
         """Hold the normalization layers of a frozen, local backbone in evaluation mode.
@@ -150,9 +183,9 @@ class Replica:
 
     def _set_frozen_layers(self, layers: set[torch.nn.Module]) -> None:
         for layer in self._frozen_layers.keys() - layers:
-            self._frozen_layers.pop(layer).remove()
+            self._frozen_layers.pop(layer).release()
         for layer in layers - self._frozen_layers.keys():
-            self._frozen_layers[layer] = layer.register_forward_pre_hook(_enter_evaluation_mode)
+            self._frozen_layers[layer] = _FrozenLayer(layer)
 
     def _warn_about_overwritten_buffers(self, match: FileMatch) -> None:
         """Such a constant may hold site-specific values, such as class weights outside a loss module."""
@@ -173,5 +206,23 @@ class Replica:
             )
 
 
-def _enter_evaluation_mode(layer: torch.nn.Module, inputs: object) -> None:
-    layer.training = False
+class _FrozenLayer:
+    """Runs a layer in evaluation mode until the script unfreezes it, which may happen within a round."""
+
+    def __init__(self, layer: torch.nn.Module) -> None:
+        self._was_training = layer.training
+        self._hooks = [
+            layer.register_forward_pre_hook(self._enter_evaluation_mode),
+            layer.register_forward_hook(self._restore_mode, always_call=True),
+        ]
+
+    def release(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
+
+    def _enter_evaluation_mode(self, layer: torch.nn.Module, inputs: object) -> None:
+        self._was_training = layer.training
+        layer.training = layer.training and any(value.requires_grad for value in layer.parameters(recurse=False))
+
+    def _restore_mode(self, layer: torch.nn.Module, inputs: object, output: object) -> None:
+        layer.training = self._was_training

@@ -1,8 +1,11 @@
 """Learning-rate schedules that follow the study's progress, so that all sites use the same rate at the same time."""
 
+import heapq
+import itertools
 import logging
 import math
 import warnings
+from collections.abc import Iterator
 from contextlib import ExitStack
 from typing import Any
 
@@ -17,6 +20,8 @@ logger = logging.getLogger("swarmledger.torch")
 _POSITION_TOLERANCE = 1e-6
 # Each position costs one `step()` call of 10 to 30 microseconds.
 _MAX_SCHEDULE_LENGTH = 10**7
+# Without `max_rounds`, a scheduler's own length spans this many steps, since it may follow from the site's size.
+_OWN_LENGTH_STEP_COUNT = 1000
 
 
 def is_step_scheduler(scheduler: object) -> bool:
@@ -33,12 +38,89 @@ def get_schedule_length(scheduler: LRScheduler) -> int | None:
 
 
 class StudySchedule:
-    """Spreads the `total_steps` of a scheduler over the study. Until `release`, the script's `step()` does nothing."""
+    """Spreads the schedulers of one optimizer over the study. Until `release`, the script's `step()` does nothing.
+
+    The rates depend only on the arguments of the last `advance`, and not on earlier calls or on loaded checkpoints.
+    """
+
+    def __init__(self, scheduler: LRScheduler, total_steps: float | None) -> None:
+        self.optimizer = getattr(scheduler, "optimizer", None)
+        self._tracks: list[_Track] = []
+        self._has_end: bool | None = None
+        """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
+        self._is_holding = False
+        self._overrides = ExitStack()
+        self.add_scheduler(scheduler, total_steps)
+
+    def add_scheduler(self, scheduler: LRScheduler, total_steps: float | None) -> None:
+        self._tracks.append(_Track(scheduler, total_steps))
+        self._overrides.enter_context(override_members(scheduler, step=lambda *arguments, **options: None))
+        self._has_end = None
+
+    def release(self) -> None:
+        self._overrides.close()
+
+    def advance(self, progress: float | None, step_count: float = 0) -> None:
+        """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
+        has_end = progress is not None
+        targets = [
+            track.compute_position(step_count if progress is None else progress, has_end) for track in self._tracks
+        ]
+        with warnings.catch_warnings():
+            # A site that joins late catches up before its first optimizer step.
+            warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
+            is_ahead = any(target < track.position for track, target in zip(self._tracks, targets, strict=True))
+            if is_ahead or has_end != self._has_end:
+                self._restart_schedulers()
+                self._has_end = has_end
+            # The order matters if one scheduler sets the rate and another multiplies it.
+            steps = heapq.merge(*(self._list_steps(index, target, has_end) for index, target in enumerate(targets)))
+            for _, simultaneous_steps in itertools.groupby(steps, key=lambda step: step[0]):
+                if self._is_holding:
+                    break
+                rates = self._get_rates()
+                for _, index in simultaneous_steps:
+                    self._tracks[index].step_scheduler()
+                if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
+                    self._hold_rates(rates)
+
+    def _list_steps(self, index: int, target: int, has_end: bool) -> Iterator[tuple[float, int]]:
+        """Return the time in the study of each step that a track lacks, with `index`."""
+        track = self._tracks[index]
+        scale = track.get_scale(has_end)
+        return ((position / scale, index) for position in range(track.position + 1, target + 1))
+
+    def _get_groups(self) -> list[dict[str, Any]]:
+        return self._tracks[0].scheduler.optimizer.param_groups
+
+    def _get_rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self._get_groups()]
+
+    def _restart_schedulers(self) -> None:
+        """Most schedulers compute a rate from the previous one, which a loaded optimizer state has already decayed."""
+        for group in self._get_groups():
+            _set_rate(group, group.get("initial_lr", group["lr"]))
+        for track in self._tracks:
+            track.restart_scheduler()
+        self._is_holding = False
+
+    def _hold_rates(self, rates: list[float]) -> None:
+        self._is_holding = True
+        for group, rate in zip(self._get_groups(), rates, strict=True):
+            _set_rate(group, rate)
+        for track in self._tracks:
+            track.scheduler._last_lr = list(rates)
+        logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
+
+
+class _Track:
+    """One scheduler, and the number of steps that it has made."""
 
     def __init__(self, scheduler: LRScheduler, total_steps: float | None) -> None:
         name = type(scheduler).__name__
         if not is_step_scheduler(scheduler):
             raise SwarmLedgerError(f"{name} does not follow a step count; step it yourself instead of attaching it")
+        self._has_own_length = total_steps is None
         total_steps = get_schedule_length(scheduler) if total_steps is None else total_steps
         if total_steps is None or not 0 < total_steps < math.inf:
             raise SwarmLedgerError(f"pass total_steps, the number of step() calls in the whole schedule of {name}")
@@ -47,65 +129,33 @@ class StudySchedule:
                 f"the schedule of {name} has {total_steps:,.0f} steps, and the limit is {_MAX_SCHEDULE_LENGTH:,}; "
                 "the study ends the training, so the script's limit only needs to give the schedule's length"
             )
-        self._scheduler = scheduler
+        self.scheduler = scheduler
+        self.position = 0
         self._scheduler_class = type(scheduler)
         self._total_steps = total_steps
-        self._last_position = math.ceil(total_steps) - 1
-        self._position: int | None = None
-        self._is_holding = False
-        self._override = ExitStack()
-        self._override.enter_context(override_members(scheduler, step=lambda *arguments, **options: None))
+        # A subclass may count steps or cycles in attributes of its own.
+        attributes = vars(scheduler) if _get_position(scheduler) == 0 else {}
+        self._initial_numbers = {name: value for name, value in attributes.items() if isinstance(value, int | float)}
 
-    def release(self) -> None:
-        self._override.close()
+    def get_scale(self, has_end: bool) -> float:
+        """Return the scheduler's steps in the whole study, or without an end, in one step of the study."""
+        if has_end:
+            return self._total_steps
+        return self._total_steps / _OWN_LENGTH_STEP_COUNT if self._has_own_length else 1.0
 
-    def advance(self, progress: float | None) -> None:
-        """Move to `progress`, from 0 to 1. In a study without an end, make one step of the warm-up."""
-        with warnings.catch_warnings():
-            # A site that joins late catches up before its first optimizer step.
-            warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
-            if self._position is None:
-                # The script may have loaded a checkpoint with a held rate, so a used schedule starts again.
-                self._position = _get_position(self._scheduler)
-                self._is_holding = progress is not None and self._position > 0
-                if progress is None:
-                    return
-            if progress is None:
-                self._step_warm_up(self._position)
-            else:
-                target = min(int(progress * self._total_steps + _POSITION_TOLERANCE), self._last_position)
-                self._move_to_position(self._position, target)
+    def compute_position(self, study_time: float, has_end: bool) -> int:
+        return min(int(study_time * self.get_scale(has_end) + _POSITION_TOLERANCE), math.ceil(self._total_steps) - 1)
 
-    def _move_to_position(self, position: int, target: int) -> None:
-        """The target is behind the position after `max_rounds` was raised. A held rate is not the schedule's."""
-        if target < position or self._is_holding:
-            self._restart_scheduler()
-            position = 0
-            self._is_holding = False
-        for _ in range(position, target):
-            self._scheduler_class.step(self._scheduler)
-        self._position = target
+    def step_scheduler(self) -> None:
+        self._scheduler_class.step(self.scheduler)
+        self.position += 1
 
-    def _restart_scheduler(self) -> None:
-        """Most schedulers compute a rate from the previous one, so they cannot step backward."""
-        for group in self._scheduler.optimizer.param_groups:
-            _set_rate(group, group.get("initial_lr", group["lr"]))
-        with override_members(self._scheduler, step=self._scheduler_class.step):
-            _reset_position(self._scheduler, sets_rate=True)
-
-    def _step_warm_up(self, position: int) -> None:
-        if self._is_holding or position >= self._last_position:
-            return
-        groups = self._scheduler.optimizer.param_groups
-        rates = [float(group["lr"]) for group in groups]
-        self._scheduler_class.step(self._scheduler)
-        self._position = position + 1
-        if any(group["lr"] < rate for group, rate in zip(groups, rates, strict=True)):
-            self._is_holding = True
-            for group, rate in zip(groups, rates, strict=True):
-                _set_rate(group, rate)
-            self._scheduler._last_lr = list(rates)
-            logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
+    def restart_scheduler(self) -> None:
+        vars(self.scheduler).update(self._initial_numbers)
+        with override_members(self.scheduler, step=self._scheduler_class.step):
+            _reset_position(self.scheduler, sets_rate=True)
+        vars(self.scheduler).update(self._initial_numbers)
+        self.position = 0
 
 
 def _get_position(scheduler: Any) -> int:

@@ -12,7 +12,8 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
@@ -27,6 +28,7 @@ from swarmledger.torch.state import (
     group_aliases,
     is_dense_tensor,
     load_tensors,
+    map_modules_by_prefix,
     normalize_name,
     remove_wrapper_components,
 )
@@ -64,6 +66,7 @@ class TensorSelection:
         self.trainable_names = {name for name in self.parameter_names if parameters[name].requires_grad}
         pattern_match = match_patterns(self.groups, local_tensors)
         self.matched_names = pattern_match.local_names
+        self.literal_names = pattern_match.literal_names
         self.constant_parameter_names = (list_bare_parameters(module) & self.parameter_names) - self.trainable_names
         """The frozen parameters outside any layer, which serve as buffers."""
         self.loss_buffer_names: set[str] = set()
@@ -100,9 +103,9 @@ class TensorSelection:
             # PEFT keeps the original of each of its `modules_to_save`, and does not use it.
             if all("original_module" in name.split(".") for name in aliases):
                 self.site_specific_names.update(self.matched_names.intersection(aliases))
-        self._backbone_names = (self.matched_names & self.parameter_names) - self.trainable_names
-        self._backbone_names -= self.site_specific_names
-        self.random_backbone_names = self._backbone_names & find_random_parameter_names(module)
+        self.backbone_names = (self.matched_names & self.parameter_names) - self.trainable_names
+        self.backbone_names -= self.site_specific_names
+        self.random_backbone_names = self.backbone_names & find_random_parameter_names(module)
         """The frozen local parameters that no other process can reproduce."""
 
     @functools.cached_property
@@ -133,7 +136,7 @@ class TensorSelection:
         """Pair the tensors of a model file with the module's, or raise SchemaError for a mismatch."""
         match = FileMatch({}, {}, {}, {})
         for file_name, name in self.resolve_names(sources).items():
-            if name in self._backbone_names:
+            if name in self.backbone_names:
                 _check_source(file_name, sources[file_name], self._get_dense_tensor(name), allow_cast=True)
                 match.constants[file_name] = match.backbone_values[name] = sources[file_name].clone()
                 continue
@@ -164,12 +167,20 @@ class TensorSelection:
                 )
         return match
 
-    def load_file(self, match: FileMatch) -> None:
+    def check_local_tensors(self, tensors: Tensors, shared_names: Collection[str], path: Path, advice: str) -> None:
+        """Raise SchemaError unless the stored `tensors` fit the module. The training may create and resize buffers."""
+        owners = map_modules_by_prefix(self._module)
+        for name, value in tensors.items():
+            prefix, _, attribute = name.rpartition(".")
+            has_same_shape = is_dense_tensor(self._state.get(name)) and self._state[name].shape == value.shape
+            owner = owners.get(prefix)
+            can_be_buffer = owner is not None and (attribute in owner._buffers or not hasattr(owner, attribute))
+            if name in shared_names or not (has_same_shape or can_be_buffer):
+                raise SchemaError(f"{describe_tensor(name)} of {path} is no local tensor of this shape; {advice}")
+
+    def load_file(self, match: FileMatch, trained_names: Collection[str]) -> None:
         """Load the shared tensors, and record the file's names, so that `save_model` reproduces its hash."""
-        parameters = self._module.named_parameters(remove_duplicate=False)
-        # A parameter that the script has unfrozen since is trained at the site.
-        frozen_names = {normalize_name(name) for name, value in parameters if not value.requires_grad}
-        backbone_values = {name: value for name, value in match.backbone_values.items() if name in frozen_names}
+        backbone_values = {name: value for name, value in match.backbone_values.items() if name not in trained_names}
         load_tensors(self._module, match.values | backbone_values)
         vars(self._module)[_FILE_RECORD_ATTRIBUTE] = (match.shared_names, match.constants, self._omitted_names)
 

@@ -24,6 +24,7 @@ class RoundPlan:
     model_round: int
     model_hash: str
     follows_revert: bool
+    """Whether a round since the previous plan of this process is a revert."""
     round: int | None = None
     config: dict[str, Any] = field(default_factory=dict)
     max_rounds: int | None = None
@@ -31,9 +32,9 @@ class RoundPlan:
 
 
 def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[int | None, int | None]:
-    """Return `max_rounds` and `max_steps_per_round`. Waits through outages.
+    """Return the `max_rounds` and `max_steps_per_round` with which the study was founded. Waits through outages.
 
-    The values with which the study was founded take precedence: a restarted trainer must get those of a running one.
+    Later values do not count, because a restarted trainer must build the schedule of a running one.
     """
     client = Client(site_directory)
     backoff = Backoff()
@@ -43,8 +44,7 @@ def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[i
         except SwarmLedgerError as error:
             backoff.handle_error(error)
         else:
-            max_rounds = status["max_rounds"] and (status.get("initial_max_rounds") or status["max_rounds"])
-            return max_rounds, status.get("initial_max_steps_per_round") or status["max_steps_per_round"]
+            return status["initial_max_rounds"], status["initial_max_steps_per_round"]
 
 
 class StudySession:
@@ -71,6 +71,13 @@ class StudySession:
         if task is None:
             return plan
         return replace(plan, round=task.round, config=task.config, max_rounds=task.max_rounds, max_steps=task.max_steps)
+
+    def fetch_site_history(self) -> dict[str, Any]:
+        """Return `GET /v1/tensor-catalog`, once the peer knows all rounds up to the model that it has served."""
+        backoff = Backoff()
+        while (study := self._client.get_tensor_catalog())["committed_round"] < self.model_round:
+            backoff.sleep(f"the peer has not caught up with round {self.model_round}")
+        return study
 
     def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""

@@ -2,7 +2,8 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import ml_dtypes
@@ -11,11 +12,13 @@ import torch
 from numpy.typing import NDArray
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.tensor_catalog import hash_tensor_bytes
 from swarmledger.merge.schema import SchemaError, describe_tensor
 
 Tensors = dict[str, torch.Tensor]
 
 _SAMPLE_LENGTH = 64
+_HASH_THREAD_COUNT = 4
 _COMPILE_ATTRIBUTE = "_orig_mod"
 _IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, "_checkpoint_wrapped_module")
 # Classes are matched by name, so that their packages need not be installed.
@@ -69,10 +72,32 @@ def is_dense_tensor(value: object) -> bool:
     return isinstance(value, torch.Tensor) and value.layout == torch.strided and not (value.is_meta or value.is_nested)
 
 
+def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
+    """Compare the bytes, so that a NaN equals itself."""
+    return (first.dtype, first.shape) == (second.dtype, second.shape) and _get_bytes(first).equal(_get_bytes(second))
+
+
+def hash_tensors(state: Mapping[str, Any], names: Collection[str]) -> dict[str, str]:
+    def hash_tensor(name: str) -> str:
+        return hash_tensor_bytes([_get_bytes(state[name]).numpy().data])
+
+    dense_names = [name for name in names if is_dense_tensor(state[name])]
+    with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
+        return dict(zip(dense_names, executor.map(hash_tensor, dense_names), strict=True))
+
+
+def _get_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    values = (tensor.int_repr() if tensor.is_quantized else tensor.detach()).cpu().contiguous()
+    # A contiguous tensor with one element or none may have any stride, which `view` refuses.
+    return values.as_strided((values.numel(),), (1,)).view(torch.uint8)
+
+
 def is_finite(tensor: torch.Tensor) -> bool:
     """A finite sum proves it in one pass. `isfinite` allocates several temporaries of the tensor's size."""
     if not (tensor.is_floating_point() or tensor.is_complex()):
         return True
+    # The 8-bit floating-point types have no sum.
+    tensor = tensor.float() if tensor.itemsize == 1 else tensor
     return bool(tensor.sum().isfinite() or tensor.isfinite().all())
 
 
@@ -123,9 +148,16 @@ def replace_values(state_dict: dict[str, Any], tensors: Mapping[str, torch.Tenso
     return replaced
 
 
-def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
-    """Copy `tensors` into an unwrapped module in place, and leave its other state unchanged."""
+def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *, allow_resize: bool = False) -> None:
+    """Copy `tensors` into an unwrapped module in place, and leave its other state unchanged.
+
+    With `allow_resize`, a buffer that has another shape or does not exist yet is replaced, such as a memory bank.
+    """
+    # Autocast would go on using its copies of the replaced weights until the script's `autocast` block ends.
+    torch.clear_autocast_cache()
     with torch.inference_mode(False):
+        if allow_resize:
+            _resize_buffers(module, tensors)
         _make_buffers_writable(module)
         state_dict = replace_values(module.state_dict(), tensors)
         for key in [key for key in state_dict if normalize_name(key) not in tensors]:
@@ -152,6 +184,21 @@ def convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
     if array.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(array)
+
+
+def map_modules_by_prefix(module: torch.nn.Module) -> dict[str, torch.nn.Module]:
+    """Return the module that owns the tensors with each path in `get_state`. A wrapper precedes what it wraps."""
+    return {normalize_name(path): owner for path, owner in module.named_modules(remove_duplicate=False)}
+
+
+def _resize_buffers(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
+    state, owners = get_state(module), map_modules_by_prefix(module)
+    default_device = next((value.device for value in state.values() if is_dense_tensor(value)), None)
+    for name, value in tensors.items():
+        if name not in state or state[name].shape != value.shape:
+            path, _, attribute = name.rpartition(".")
+            device = state[name].device if name in state else default_device
+            owners[path].register_buffer(attribute, value.to(device, copy=True))
 
 
 def _make_buffers_writable(module: torch.nn.Module) -> None:

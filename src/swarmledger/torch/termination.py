@@ -8,7 +8,8 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import TypeVar
+from types import FrameType
+from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 
@@ -21,28 +22,55 @@ class TerminationGuard:
     def __init__(self) -> None:
         self._has_received_signal = False
         self._is_waiting = False
+        self._has_forwarded_signal = False
+        self._recorder: Any = None
+        self._script_handler: Any = None
+
+    @property
+    def is_terminating(self) -> bool:
+        return self._has_received_signal or self._has_forwarded_signal
+
+    def watch_signal(self) -> None:
+        """Record a SIGTERM between two waits, and pass it on to the handler that the script has now."""
+        handler = signal.getsignal(signal.SIGTERM)
+        if handler is self._recorder or not callable(handler) or not _is_main_thread():
+            return
+
+        def record_signal(signal_number: int, frame: FrameType | None) -> None:
+            self._has_forwarded_signal = True
+            handler(signal_number, frame)
+
+        self._recorder, self._script_handler = record_signal, handler
+        signal.signal(signal.SIGTERM, record_signal)
+
+    def release(self) -> None:
+        if signal.getsignal(signal.SIGTERM) is self._recorder and self._recorder and _is_main_thread():
+            signal.signal(signal.SIGTERM, self._script_handler)
+        self._recorder = None
 
     @contextmanager
     def defer_handler(self) -> Iterator[None]:
         """Run the script's SIGTERM handler after the block. Lightning's is a collective operation of all ranks."""
         handler = signal.getsignal(signal.SIGTERM)
-        if not callable(handler) or threading.current_thread() is not threading.main_thread():
+        if not callable(handler) or not _is_main_thread():
             yield
             return
+        is_watching = handler is self._recorder
         signal.signal(signal.SIGTERM, self._handle_signal)
         try:
             yield
         finally:
-            signal.signal(signal.SIGTERM, handler)
+            is_released = is_watching and self._recorder is None
+            signal.signal(signal.SIGTERM, self._script_handler if is_released else handler)
             if self._has_received_signal:
                 self._has_received_signal = False
                 signal.raise_signal(signal.SIGTERM)
 
     def run_wait(self, function: Callable[[], Result]) -> Result:
-        """Return the result of `function`, or raise WaitInterrupted once `defer_handler` has deferred a signal."""
+        """Return the result of `function`, or raise WaitInterrupted once the process has received a signal."""
         try:
             self._is_waiting = True
-            if self._has_received_signal:
+            if self.is_terminating:
                 raise WaitInterrupted
             return function()
         finally:
@@ -53,3 +81,7 @@ class TerminationGuard:
         if self._is_waiting:
             self._is_waiting = False
             raise WaitInterrupted
+
+
+def _is_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

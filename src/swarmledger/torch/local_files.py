@@ -1,0 +1,96 @@
+"""The files of a site's trained local tensors: those of its last update, and those with which it scored each model."""
+
+import json
+import logging
+import os
+import shutil
+from collections.abc import Collection
+from pathlib import Path
+
+import safetensors.torch
+
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import SECRET_MODE, write_file
+from swarmledger.torch.state import Tensors, are_identical
+
+logger = logging.getLogger("swarmledger.torch")
+
+STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
+_HISTORY_DIRECTORY_NAME = "local-tensor-history"
+_IDENTIFIER_LENGTH = 16
+# The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.
+_RESERVED_FILE_COUNT = 10
+_RESERVED_BYTES = 1024**3
+
+
+def find_state_directory(site_directory: str | os.PathLike[str] | None) -> Path | None:
+    directory = os.environ.get(STATE_DIRECTORY_VARIABLE) or site_directory
+    return None if directory is None else Path(directory).expanduser()
+
+
+def list_member_keys(directory: Path, study_id: str) -> list[str]:
+    """Return the key prefixes of the sites that have stored local tensors of a study in `directory`."""
+    paths = directory.glob(f"local-tensors-{study_id[:_IDENTIFIER_LENGTH]}-*.safetensors")
+    return sorted(path.stem.split("-", 3)[3] for path in paths)
+
+
+def read_tensor_file(path: Path, advice: str) -> tuple[Tensors, dict[str, str]]:
+    """Return the tensors and the metadata."""
+    try:
+        tensors = safetensors.torch.load(path.read_bytes())
+        with safetensors.safe_open(path, "pt") as file:
+            return tensors, file.metadata() or {}
+    except (OSError, safetensors.SafetensorError) as error:
+        raise SwarmLedgerError(f"cannot read {path}: {error}; restore it from a backup, or {advice}") from error
+
+
+def write_tensor_file(path: Path, tensors: Tensors, metadata: dict[str, str]) -> None:
+    copies = {name: value.to("cpu", copy=True).contiguous() for name, value in tensors.items()}
+    write_file(path, safetensors.torch.save(copies, metadata), SECRET_MODE, overwrite=True)
+
+
+class LocalFiles:
+    """`path` has the tensors of the last update. The history has one file per model, named `HASH-ROUND`."""
+
+    def __init__(self, directory: Path, study_id: str, member_key: str) -> None:
+        identifier = f"{study_id[:_IDENTIFIER_LENGTH]}-{member_key[:_IDENTIFIER_LENGTH]}"
+        self.path = directory / f"local-tensors-{identifier}.safetensors"
+        self.history_directory = directory / _HISTORY_DIRECTORY_NAME / identifier
+
+    def read_history(self, model_hash: str) -> tuple[Tensors, dict[str, str]] | None:
+        path = next(self.history_directory.glob(f"{model_hash}-*.safetensors"), None)
+        return None if path is None else read_tensor_file(path, "delete it")
+
+    def record_score(
+        self, model_hash: str, round_number: int, tensors: Tensors, metrics: dict[str, float]
+    ) -> dict[str, float]:
+        """Add `tensors` to the history, and return the metrics of the tensors that it then has for that model.
+
+        The first ones stay. After a restart, a revert or a round without a merge, a model meets later local tensors.
+        """
+        if (record := self.read_history(model_hash)) is not None:
+            recorded_tensors, metadata = record
+            is_same = tensors.keys() == recorded_tensors.keys() and all(
+                are_identical(value, recorded_tensors[name]) for name, value in tensors.items()
+            )
+            return metrics if is_same else dict(json.loads(metadata["metrics"]))
+        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * sum(value.nbytes for value in tensors.values())
+        if shutil.disk_usage(self.path.parent).free < required_bytes:
+            logger.warning(
+                "%s has less than %d free bytes, so the local tensors of round %d are not kept for load_model",
+                self.path.parent,
+                required_bytes,
+                round_number,
+            )
+            return metrics
+        self.history_directory.mkdir(parents=True, exist_ok=True)
+        path = self.history_directory / f"{model_hash}-{round_number}.safetensors"
+        write_tensor_file(path, tensors, {"metrics": json.dumps(metrics)})
+        return metrics
+
+    def prune_history(self, retained_hashes: Collection[str], committed_round: int) -> None:
+        """Delete the files of the models that the study had dropped by `committed_round`."""
+        for path in self.history_directory.glob("*-*.safetensors"):
+            model_hash, _, round_text = path.stem.partition("-")
+            if round_text.isdecimal() and int(round_text) <= committed_round and model_hash not in retained_hashes:
+                path.unlink(missing_ok=True)

@@ -1,0 +1,120 @@
+"""The values of a module's local tensors that belong to the committed model, and which of them have changed.
+
+A tensor counts as trained once its bytes change. Neither `requires_grad` nor `_version` tells that: scripts switch the
+flag within a round, and buffers and writes to `.data` have neither. See journal/bug-trained-local-tensors-are-lost.md.
+"""
+
+import logging
+from collections.abc import Collection
+
+import torch
+
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.merge.schema import describe_tensor
+from swarmledger.torch.state import (
+    Tensors,
+    are_identical,
+    copy_to_cpu,
+    get_state,
+    hash_tensors,
+    is_dense_tensor,
+    is_finite,
+    load_tensors,
+    normalize_name,
+)
+
+logger = logging.getLogger("swarmledger.torch")
+
+# Frozen parameters beyond this total size, such as a large backbone, are tracked by their hashes until they change.
+_MAX_FROZEN_COPY_BYTES = 256 * 1024**2
+
+
+class LocalState:
+    """Construct it once the module holds the first committed model."""
+
+    def __init__(self, module: torch.nn.Module, shared_names: Collection[str], trained_names: Collection[str]) -> None:
+        self._module = module
+        self._shared_names = set(shared_names)
+        self.snapshot: Tensors = {}
+        self.trained_names = set(trained_names)
+        """The tensors that have changed, in this process or an earlier one."""
+        self.trainable_names: set[str] = set()
+        """The parameters that required gradients at any snapshot."""
+        self.is_modified = False
+        """Whether a hook has changed the snapshot since the caller reset this flag."""
+        tensors = self.get_current_tensors()
+        parameter_names = self._record_trainable_parameters() & tensors.keys()
+        frozen_names = parameter_names - self.trainable_names - self.trained_names
+        byte_count, large_names = 0, []
+        for name in sorted(frozen_names, key=lambda name: (tensors[name].nbytes, name)):
+            byte_count += tensors[name].nbytes
+            if byte_count > _MAX_FROZEN_COPY_BYTES:
+                large_names.append(name)
+        self._digests = hash_tensors(tensors, large_names)
+        self.take_snapshot()
+
+    def get_current_tensors(self) -> Tensors:
+        state = get_state(self._module)
+        return {name: state[name] for name in state.keys() - self._shared_names if is_dense_tensor(state[name])}
+
+    def take_snapshot(self) -> None:
+        self._record_trainable_parameters()
+        skipped_names = self._digests.keys() - self.trainable_names
+        tensors = self.get_current_tensors()
+        self.snapshot = copy_to_cpu({name: tensors[name] for name in tensors.keys() - skipped_names})
+
+    def list_changed_names(self) -> set[str]:
+        """Return the tensors that differ from the snapshot or are new. Those with only a hash are not compared."""
+        return {
+            name
+            for name, value in self.get_current_tensors().items()
+            if (not are_identical(value, self.snapshot[name]) if name in self.snapshot else name not in self._digests)
+        }
+
+    def compare_hashes(self) -> None:
+        """Mark the large frozen parameters that have changed as trained. The next snapshot copies them."""
+        tensors = self.get_current_tensors()
+        for name, digest in hash_tensors(tensors, self._digests.keys() & tensors.keys()).items():
+            if digest != self._digests[name]:
+                if name not in self.snapshot and not is_finite(tensors[name]):
+                    raise SwarmLedgerError(
+                        f"the local {describe_tensor(name)} was frozen at the start of this round, and now has a "
+                        "non-finite value; restart the trainer, which continues from the stored local tensors"
+                    )
+                del self._digests[name]
+                self.trained_names.add(name)
+
+    def list_non_finite_names(self) -> list[str]:
+        """A mask or an unused observer is infinite from the start, so only a new NaN counts there."""
+        tensors = self.get_current_tensors()
+        return sorted(
+            name
+            for name, previous in self.snapshot.items()
+            if name in tensors
+            and not is_finite(tensors[name])
+            and (is_finite(previous) or (tensors[name].isnan().any() and not previous.isnan().any()))
+        )
+
+    def record_changes(self) -> set[str]:
+        """Mark the tensors that differ from the snapshot as trained, and return them. Undo non-finite changes."""
+        if names := self.list_non_finite_names():
+            logger.warning("an evaluation or a hook made local tensors non-finite; restored %s", ", ".join(names[:10]))
+            load_tensors(self._module, {name: self.snapshot[name] for name in names}, allow_resize=True)
+        changed_names = self.list_changed_names()
+        self.trained_names |= changed_names
+        return changed_names
+
+    def adopt_changes(self, excluded_names: Collection[str] = ()) -> Tensors:
+        """Put what a hook has changed into the snapshot, and return those values."""
+        tensors = self.get_current_tensors()
+        changes = copy_to_cpu({name: tensors[name] for name in self.record_changes().difference(excluded_names)})
+        self.snapshot |= changes
+        self.is_modified |= bool(changes)
+        return changes
+
+    def _record_trainable_parameters(self) -> set[str]:
+        """Return the names of all parameters."""
+        parameters = self._module.named_parameters(remove_duplicate=False)
+        flags = {normalize_name(name): parameter.requires_grad for name, parameter in parameters}
+        self.trainable_names |= {name for name, flag in flags.items() if flag} - self._shared_names
+        return set(flags)

@@ -1,0 +1,32 @@
+"""A trainer learns about its site's past only from a peer that has every entry."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from harness.ledgers import write_ledger
+from swarmledger.client.http import HttpStatusError
+from swarmledger.storage.database import Database
+from swarmledger.storage.disk import LocalDisk
+from tests.support.cluster import wait_until
+
+
+def test_last_merged_round_is_withheld_until_the_entries_before_a_checkpoint_arrive(create_cluster):
+    """The other peers serve an invalid entry 250, so the wiped one stays at its checkpoint."""
+    cluster = create_cluster(3, start=False, retention={"keep_last": 1}, min_updates=1)
+    write_ledger([peer.path for peer in cluster], 20, 300)
+    for source in cluster[1:]:
+        with contextlib.closing(Database(LocalDisk(source.data_path))) as database:
+            previous, valid = database.read_entries(249, 250)
+            database.write({}, [replace(valid, certificate=previous.certificate)])
+    (peer := cluster[0]).wipe()
+    cluster.start()
+    wait_until(lambda: peer.get_status()["first_round"] > 0, "the checkpoint")
+    with pytest.raises(HttpStatusError, match="fetching the entries before") as refusal:
+        peer.request("GET", "/v1/tensor-catalog")
+    assert refusal.value.status_code == 503
+    with contextlib.closing(Database(LocalDisk(cluster[1].data_path))) as database:
+        database.write({}, [valid])
+    wait_until(lambda: peer.get_status()["first_round"] == 0, "all entries")
+    assert peer.request("GET", "/v1/tensor-catalog")["last_merged_round"] > 0

@@ -1,0 +1,77 @@
+"""A learning rate depends on the ledger alone: not on a site's size, its restarts or its checkpoints."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from torch.optim import lr_scheduler  # noqa: E402
+
+from swarmledger.torch import SwarmCallback  # noqa: E402
+from swarmledger.torch.schedule import StudySchedule  # noqa: E402
+from tests.differential import workload  # noqa: E402
+
+SCHEDULER_NAMES = sorted(set(workload.SCHEDULER_NAMES) - {"ReduceLROnPlateau"})
+
+
+def create_optimizer():
+    return workload.create_optimizer("SGD", torch.nn.Linear(1, 1))
+
+
+@pytest.mark.parametrize("name", SCHEDULER_NAMES)
+@pytest.mark.parametrize("progress", [0.7, None])
+@pytest.mark.parametrize("restored_part", ["nothing", "optimizer", "optimizer_first", "both"])
+def test_restarted_schedule_has_the_rate_of_a_running_one(name, progress, restored_part):
+    """With None, `max_rounds` was removed after the checkpoint."""
+    optimizer, new_optimizer = create_optimizer(), create_optimizer()
+    scheduler = workload.create_scheduler(name, optimizer, 20)
+    schedule = StudySchedule(scheduler, 20)
+    schedule.advance(0.6)
+    if restored_part == "optimizer_first":
+        new_optimizer.load_state_dict(optimizer.state_dict())
+    new_scheduler = workload.create_scheduler(name, new_optimizer, 20)
+    if restored_part in ("optimizer", "both"):
+        new_optimizer.load_state_dict(optimizer.state_dict())
+    if restored_part == "both":
+        new_scheduler.load_state_dict(scheduler.state_dict())
+    for item in (schedule, StudySchedule(new_scheduler, 20)):
+        item.advance(progress, 14)
+    assert new_optimizer.param_groups[0]["lr"] == optimizer.param_groups[0]["lr"]
+
+
+def test_two_schedulers_of_one_optimizer_give_the_rates_of_the_script():
+    def create_schedulers(optimizer):
+        return [workload.create_scheduler(name, optimizer, 20) for name in ("LinearLR", "CosineAnnealingLR")]
+
+    expected_optimizer, optimizer = create_optimizer(), create_optimizer()
+    script_schedulers, (first, second) = create_schedulers(expected_optimizer), create_schedulers(optimizer)
+    schedule = StudySchedule(first, 20)
+    schedule.add_scheduler(second, 20)
+    for step in range(20):
+        schedule.advance(0.9)
+        schedule.advance(step / 20)
+        assert optimizer.param_groups[0]["lr"] == expected_optimizer.param_groups[0]["lr"]
+        expected_optimizer.step()
+        for scheduler in script_schedulers:
+            scheduler.step()
+
+
+@pytest.mark.parametrize("has_own_length", [False, True])
+def test_warm_up_without_max_rounds_follows_the_round(start_fake_peer, serialize_model, has_own_length):
+    """The first site trains from round 1. The second is larger, and starts in round 3."""
+    peer = start_fake_peer(serialize_model(torch.nn.Linear(1, 1)), auto_commit=True)
+    peer.max_steps, peer.seconds_left, rates = 5, 10**6, []
+    for site_length, step_count in ((100, 10), (700, 0)):
+        model = torch.nn.Linear(1, 1)
+        optimizer = workload.create_optimizer("SGD", model)
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+        if has_own_length:
+            callback.attach_scheduler(lr_scheduler.OneCycleLR(optimizer, 1.0, site_length * 10, div_factor=2))
+        else:
+            callback.attach_scheduler(lr_scheduler.LambdaLR(optimizer, lambda step: step / 50), 100)
+        callback.on_train_begin()
+        initial_rate = optimizer.param_groups[0]["lr"]
+        for _ in range(step_count):
+            callback.on_batch_end()
+        rates.append(optimizer.param_groups[0]["lr"])
+        assert (rates[-1] > initial_rate) == (step_count > 0)
+    assert rates[0] == pytest.approx(rates[1], rel=1e-4)

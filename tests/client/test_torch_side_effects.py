@@ -1,0 +1,224 @@
+"""An evaluation leaves the training as it was, and a restart or a signal changes nothing else."""
+
+import itertools
+import json
+import random
+import signal
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import safetensors.torch  # noqa: E402
+from torch import nn  # noqa: E402
+
+from swarmledger.errors import SwarmLedgerError  # noqa: E402
+from swarmledger.torch import SwarmCallback, load_model, local_tensors, save_model  # noqa: E402
+from swarmledger.torch import callback as callback_module  # noqa: E402
+from tests.client.model_studies import train_model  # noqa: E402
+
+
+@pytest.fixture
+def start_study(start_fake_peer, serialize_model):
+    def start(model, patterns=(), max_rounds=3):
+        peer = start_fake_peer(serialize_model(model, patterns), auto_commit=True, max_rounds=max_rounds)
+        peer.max_steps, peer.seconds_left = 2, 10**6
+        return peer
+
+    return start
+
+
+class FoldingLayer(nn.Module):
+    """Holds the sum of its two tensors in `base` while it is in evaluation mode. Each step adds 1 to `adapter`."""
+
+    def __init__(self):
+        super().__init__()
+        self.base = nn.Parameter(torch.tensor(100.0), requires_grad=False)
+        self.adapter = nn.Parameter(torch.zeros(()))
+        self.is_folded = False
+
+    def train(self, mode=True):
+        if self.is_folded == mode:
+            self.base.data += -self.adapter.data if mode else self.adapter.data
+            self.is_folded = not mode
+        return super().train(mode)
+
+    def forward(self):
+        return self.base if self.is_folded else self.base + self.adapter
+
+
+def test_modes_are_switched_through_the_train_method(start_study):
+    model = FoldingLayer()
+    peer, optimizer = start_study(model, "base"), torch.optim.SGD([model.adapter], lr=1.0)
+    options = {"local_tensors": "base", "evaluate_model": lambda module: {"sum": module().item()}}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    callback.on_train_begin()
+    while not callback.should_stop:
+        optimizer.zero_grad()
+        (-model()).backward()
+        optimizer.step()
+        with callback.use_committed_model():
+            assert model.eval()() == 98 + 2 * callback.round
+        model.train()
+        callback.on_batch_end()
+    assert [json.loads(query["base_model_metrics"])["sum"] for query in peer.queries] == [100, 102, 104]
+    assert (model.base, model.adapter) == (100, 6)
+
+
+def test_score_inside_autocast_is_that_of_the_merged_model(start_study):
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.ones_(model.weight)
+    peer = start_study(model)
+    options = {"evaluate_model": lambda module: {"output": module(torch.ones(1, 1))}}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, **options)
+    callback.on_train_begin()
+    with torch.autocast("cpu"):
+        model(torch.ones(1, 1))
+        model.weight.data += 1
+        callback.on_batch_end()
+        assert model(torch.ones(1, 1)).requires_grad
+    assert callback.base_model_metrics == {"output": 2}
+
+
+def test_evaluation_keeps_the_random_states_of_numpy_and_python(start_study):
+    def draw_numbers(module=None):
+        return {"python": random.random(), "numpy": np.random.rand()}
+
+    model, results = nn.Linear(1, 1), []
+    callback = SwarmCallback(model, start_study(model).site_directory, sample_count=1, evaluate_model=draw_numbers)
+    for function in (lambda: None, callback.on_train_begin):
+        random.seed(0)
+        np.random.seed(0)
+        function()
+        results.append(draw_numbers())
+    assert results[0] == results[1]
+
+
+def test_restarted_trainer_handles_a_revert_until_its_next_update_is_merged(start_study):
+    peer = start_study(nn.Linear(1, 1), max_rounds=None)
+
+    def restart_trainer():
+        model, reverts = nn.Linear(1, 1), []
+        optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
+        model(torch.ones(1)).backward()
+        optimizer.step()
+        options = {"optimizer": optimizer, "on_revert": lambda module, round_number: reverts.append(round_number)}
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, **options)
+        callback.on_train_begin()
+        result = list(reverts), bool(optimizer.state)
+        callback.on_batch_end()
+        return result
+
+    assert restart_trainer() == ([], True)
+    peer.changes = {2: [{"type": "revert", "round": 0}]}
+    peer.commit()
+    peer.commit()
+    assert restart_trainer() == ([3], False)
+    assert restart_trainer() == ([], True)
+
+
+class Classifier(nn.Module):
+    """The backbone has its weight in a buffer, or in a parameter that requires gradients."""
+
+    def __init__(self, kind, revision):
+        super().__init__()
+        self.kind, self.backbone, self.head = kind, nn.Module(), nn.Linear(2, 1)
+        if kind == "buffer":
+            self.backbone.register_buffer("weight", torch.full((2,), float(revision)))
+        else:
+            self.backbone.weight = nn.Parameter(torch.full((2,), float(revision)))
+
+    def forward(self):
+        with torch.set_grad_enabled(self.kind != "no_grad"):
+            features = self.backbone.weight * (self.kind != "zero_gradient")
+        return self.head(features).sum()
+
+
+@pytest.mark.parametrize("kind", ["buffer", "no_grad"])
+def test_unchanged_backbone_with_other_values_is_refused(start_study, kind):
+    peer = start_study(Classifier(kind, 1), "backbone.*")
+    for _ in range(2):
+        with pytest.raises(SwarmLedgerError, match=r"'backbone\.weight' has other values"):
+            train_model(Classifier(kind, 2), peer.site_directory, Classifier.forward, "backbone.*")
+    assert peer.updates == {}
+    train_model(Classifier(kind, 1), peer.site_directory, Classifier.forward, "backbone.*")
+    assert safetensors.torch.load_file(next(peer.site_directory.glob("local-tensors-*"))) == {}
+    with pytest.raises(SwarmLedgerError, match=r"'backbone\.weight' has other values"):
+        train_model(Classifier(kind, 2), peer.site_directory, Classifier.forward, "backbone.*")
+
+
+@pytest.mark.parametrize(("kind", "patterns"), [("zero_gradient", "backbone.*"), ("no_grad", "~backbone.*")])
+def test_unchanged_tensor_of_the_site_is_accepted_and_stored(start_study, kind, patterns):
+    peer, restarted_model = start_study(Classifier(kind, 1), "backbone.*"), Classifier(kind, 3)
+    for model in (Classifier(kind, 2), restarted_model):
+        train_model(model, peer.site_directory, Classifier.forward, patterns)
+    assert restarted_model.backbone.weight.tolist() == [2, 2]
+
+
+def test_load_model_compares_the_buffers_of_a_backbone(found_study, tmp_path):
+    save_model(Classifier("buffer", 1), tmp_path / "initial", "backbone.*")
+    genesis_path = found_study(tmp_path / "initial")[0].path / "genesis.json"
+    load_model(Classifier("buffer", 1), tmp_path / "initial", "backbone.*", genesis_path=genesis_path)
+    with pytest.raises(SwarmLedgerError, match=r"'backbone\.weight' has other values"):
+        load_model(Classifier("buffer", 2), tmp_path / "initial", "backbone.*", genesis_path=genesis_path)
+
+
+def test_time_to_store_local_tensors_is_reserved(start_study, monkeypatch):
+    """The clock is simulated: a step takes 1 s and the storage 20 s, in rounds of 100 s."""
+    clock, submission_times = SimpleNamespace(seconds=0.0, deadline=100.0), []
+
+    def store_slowly(*arguments):
+        clock.seconds += 20
+        submission_times.append(clock.seconds - clock.deadline)
+        clock.deadline = clock.seconds + 100
+
+    monkeypatch.setattr(callback_module, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(SwarmCallback, "_get_seconds_left", lambda self: clock.deadline - clock.seconds)
+    monkeypatch.setattr(local_tensors, "write_tensor_file", store_slowly)
+    model = nn.Linear(1, 1)
+    peer = start_study(model, "bias")
+    peer.max_steps = None
+
+    def compute_loss(module):
+        clock.seconds += 1
+        return module(torch.ones(1)).sum()
+
+    train_model(model, peer.site_directory, compute_loss, "bias")
+    assert [seconds <= 0 for seconds in submission_times] == [False, True, True]
+
+
+def test_sigterm_during_a_step_submits_and_does_not_wait_for_the_commit(start_study):
+    model, signals, status_counter = nn.Linear(1, 1), [], itertools.count()
+    peer = start_study(model)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    previous_handler = signal.signal(signal.SIGTERM, handler := lambda number, frame: signals.append(number))
+    try:
+        callback.on_train_begin()
+        callback.on_batch_end()
+        signal.raise_signal(signal.SIGTERM)
+        get_status = peer.get_status
+        peer.get_status = lambda: get_status() | {"request_index": next(status_counter)}
+        callback.on_train_end()
+        assert signal.getsignal(signal.SIGTERM) is handler
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+    assert (signals, list(peer.updates), callback.is_terminated) == ([signal.SIGTERM], [1], True)
+    assert next(status_counter) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the callback cannot tell a script's own average from any other tensor")
+def test_average_in_a_plain_tensor_forgets_reverted_rounds(start_study):
+    model = nn.Linear(1, 1)
+    peer, average = start_study(model), model.bias.detach().clone()
+    peer.changes = {3: [{"type": "revert", "round": 0}]}
+
+    def update_average(module, round_number):
+        average.lerp_(module.bias.detach(), 0.5)
+        if round_number == 2:
+            peer.models.append(peer.models[0])
+            peer.state = "finished"
+
+    train_model(model, peer.site_directory, lambda module: module.bias.sum(), on_merged_model=update_average)
+    assert torch.equal(average, model.bias)

@@ -1,0 +1,223 @@
+"""Whatever changes a local tensor, the change is stored, checked for NaN and restored."""
+
+import copy
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import safetensors.torch  # noqa: E402
+from torch import nn  # noqa: E402
+
+from swarmledger.errors import SwarmLedgerError  # noqa: E402
+from swarmledger.torch import SwarmCallback, load_model, local_state, save_model  # noqa: E402
+from tests.client.model_studies import train_model  # noqa: E402
+from tests.support.cluster import run_command  # noqa: E402
+
+PATTERNS = ["norm.*", "head.*"]
+
+
+def create_model():
+    torch.manual_seed(0)
+    model = nn.Sequential()
+    model.body, model.norm, model.head = nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Linear(4, 2)
+    model.head.register_buffer("prototypes", torch.zeros(2))
+    model.head.register_buffer("queue", None)
+    return model
+
+
+def compute_loss(model):
+    return model(torch.randn(8, 4)).square().mean()
+
+
+def train_step(model, callback):
+    model.zero_grad()
+    compute_loss(model).backward()
+    torch.optim.SGD(model.parameters(), lr=0.1).step()
+    callback.on_batch_end()
+
+
+def assert_same_state(first_state, second_state):
+    torch.testing.assert_close(dict(first_state), dict(second_state), rtol=0, atol=0)
+
+
+@pytest.fixture
+def peer(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(create_model(), PATTERNS), auto_commit=True, max_rounds=2)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    return peer
+
+
+@pytest.fixture
+def start_trainer(peer):
+    def start(model, **options):
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors=PATTERNS, **options)
+        callback.on_train_begin()
+        return callback
+
+    return start
+
+
+@pytest.mark.parametrize("max_copy_bytes", [0, 1024])
+def test_tensors_that_are_frozen_at_each_submission_are_stored(start_trainer, monkeypatch, max_copy_bytes):
+    monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", max_copy_bytes)
+    model, restarted_model = create_model(), create_model()
+    model[1:].requires_grad_(False)
+    callback = start_trainer(model)
+    while not callback.should_stop:
+        for is_trainable in (True, False):
+            committed_state = copy.deepcopy(model.state_dict())
+            model[1:].requires_grad_(is_trainable)
+            train_step(model, callback)
+            if is_trainable and (max_copy_bytes or callback.round == 2):
+                assert_same_state(callback.get_committed_state_dict(), committed_state)
+    callback.on_train_end()
+    start_trainer(restarted_model)
+    assert_same_state(restarted_model.state_dict(), model.state_dict())
+    assert model.norm.num_batches_tracked == 3
+
+
+def test_buffers_that_the_training_changes_or_creates_are_stored(start_trainer):
+    model, restarted_model = create_model(), create_model()
+    callback = start_trainer(model)
+    while not callback.should_stop:
+        model.head.prototypes.data += 1
+        model.head.queue = torch.ones(callback.round)
+        train_step(model, callback)
+    callback.on_train_end()
+    start_trainer(restarted_model)
+    assert (restarted_model.head.prototypes.tolist(), restarted_model.head.queue.tolist()) == ([4, 4], [1, 1])
+
+
+def test_trained_buffer_of_a_loss_is_stored_and_its_loss_is_noticed(start_fake_peer, serialize_model):
+    def create_callback():
+        model = nn.Sequential(nn.Linear(4, 2))
+        model.loss = nn.MSELoss()
+        model.loss.register_buffer("center", torch.zeros(()))
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)
+        callback.on_train_begin()
+        return model.loss.center, callback
+
+    peer = start_fake_peer(serialize_model(nn.Sequential(nn.Linear(4, 2))), auto_commit=True)
+    for expected_value in (0, 1):
+        center, callback = create_callback()
+        assert center == expected_value
+        center += 1
+        callback.on_batch_end()
+    next(peer.site_directory.glob("local-tensors-*")).unlink()
+    center, callback = create_callback()
+    center += 1
+    with pytest.raises(SwarmLedgerError, match="has contributed before"):
+        callback.on_batch_end()
+    assert list(peer.updates) == [1, 2]
+
+
+def test_non_finite_local_statistics_repeat_the_round(peer, start_trainer):
+    model = create_model()
+    callback, expected_state = start_trainer(model), copy.deepcopy(model.state_dict())
+    model(torch.full((8, 4), torch.nan))
+    callback.on_batch_end()
+    callback.on_batch_end()
+    assert_same_state(model.state_dict(), expected_state)
+    assert (peer.updates, list(peer.site_directory.glob("local-tensors-*"))) == ({}, [])
+
+
+@pytest.mark.parametrize(("value", "expected_value"), [(7.0, 7.0), (torch.nan, 0.0)])
+@pytest.mark.parametrize("place", ["on_merged_model", "use_committed_model", "last_round"])
+def test_change_under_the_committed_model_is_kept_if_it_is_finite(start_trainer, place, value, expected_value):
+    model, restarted_model = create_model(), create_model()
+
+    def calibrate_head(module, round_number):
+        if place == "on_merged_model" and round_number == 2:
+            module.head.prototypes.fill_(value)
+
+    callback = start_trainer(model, on_merged_model=calibrate_head)
+    for _ in range(3):
+        train_step(model, callback)
+    trained_weight = model.head.weight.clone()
+    with callback.use_committed_model():
+        if place == "use_committed_model":
+            model.head.prototypes.fill_(value)
+            assert callback.get_committed_state_dict()["head.prototypes"].allclose(torch.tensor(value), equal_nan=True)
+    assert torch.equal(model.head.weight, trained_weight)
+    train_step(model, callback)
+    if place == "last_round":
+        model.head.prototypes.fill_(value)
+    callback.on_train_end()
+    start_trainer(restarted_model)
+    for state in (model.state_dict(), restarted_model.state_dict(), callback.get_committed_state_dict()):
+        assert state["head.prototypes"].tolist() == [expected_value] * 2
+
+
+def test_model_keeps_the_score_of_its_first_local_tensors(peer, start_trainer):
+    """The update of round 2 is stored and then lost, so the restarted trainer has model 1 with later tensors."""
+    options = {"evaluate_model": lambda module: {"batch_count": module.norm.num_batches_tracked}}
+    model = create_model()
+    callback = start_trainer(model, **options)
+    for _ in range(3):
+        train_step(model, callback)
+    peer.upload_faults = [(422, "invalid_update")]
+    with pytest.raises(SwarmLedgerError, match="invalid_update"):
+        train_step(model, callback)
+    callback = start_trainer(create_model(), **options)
+    callback.on_train_end()
+    assert (callback.base_model_metrics, peer.evaluations[1]["metrics"]) == ({"batch_count": 4}, {"batch_count": 2})
+
+
+@pytest.mark.parametrize(("target_round", "expected_metrics"), [(1, {"batch_count": 2}), (0, None)])
+def test_local_tensors_of_undone_rounds_do_not_score_the_reverted_model(
+    peer, start_trainer, target_round, expected_metrics
+):
+    def revert_model(module, round_number):
+        if round_number == 2:
+            peer.changes, peer.state = {3: [{"type": "revert", "round": target_round}]}, "finished"
+            peer.models.append(peer.models[target_round])
+
+    model, peer.max_rounds = create_model(), None
+    options = {"evaluate_model": lambda module: {"batch_count": module.norm.num_batches_tracked}}
+    callback = start_trainer(model, on_merged_model=revert_model, **options)
+    while not callback.should_stop:
+        train_step(model, callback)
+    assert peer.evaluations.get(3, {}).get("metrics") == expected_metrics
+
+
+def test_load_model_restores_the_local_tensors_of_each_retained_round(found_study, tmp_path):
+    model, states = create_model(), {}
+    save_model(model, tmp_path / "initial", PATTERNS)
+    site = found_study(tmp_path / "initial", max_rounds=5, retention={"keep_every": 2})[0].path
+
+    def record_state(module, round_number):
+        states[round_number] = copy.deepcopy(module.state_dict())
+
+    train_model(model, site, compute_loss, PATTERNS, on_merged_model=record_state)
+    for round_number in (2, 5):
+        path, loaded_model = tmp_path / f"round-{round_number}", create_model().requires_grad_(False)
+        run_command("export", site, "--round", round_number, "--output", path)
+        load_model(loaded_model, path, PATTERNS, genesis_path=site / "genesis.json")
+        assert_same_state(loaded_model.state_dict(), states[round_number])
+    assert not list(site.glob("local-tensor-history/*/*-1.safetensors"))
+    with pytest.raises(SwarmLedgerError, match=r"lacks the trained local tensors head\.bias.*genesis_path"):
+        load_model(create_model(), path, PATTERNS)
+    next(site.glob("local-tensor-history/*/*-5.safetensors")).unlink()
+    with pytest.raises(SwarmLedgerError, match="has no file for this model"):
+        load_model(create_model(), path, PATTERNS, genesis_path=site / "genesis.json")
+
+
+@pytest.mark.parametrize("patterns", [PATTERNS, ["*.running_*"]])
+def test_load_model_reads_the_local_tensors_of_a_site_checkpoint(found_study, tmp_path, patterns):
+    model, loaded_model = create_model(), create_model()
+    save_model(model, tmp_path / "initial", patterns)
+    genesis_path = found_study(tmp_path / "initial")[0].path / "genesis.json"
+    compute_loss(model)
+    safetensors.torch.save_file(model.state_dict(), tmp_path / "checkpoint")
+    if patterns != PATTERNS:
+        with pytest.raises(SwarmLedgerError, match="the site's or the founder's"):
+            load_model(loaded_model, tmp_path / "checkpoint", patterns)
+    load_model(loaded_model, tmp_path / "checkpoint", patterns, genesis_path=genesis_path)
+    assert_same_state(loaded_model.state_dict(), model.state_dict())
+
+
+def test_load_model_names_the_local_buffers_that_it_leaves(tmp_path, caplog):
+    save_model(create_model(), tmp_path / "model", "head.prototypes")
+    load_model(create_model(), tmp_path / "model", "head.prototypes")
+    assert "lacks the local tensors head.prototypes" in caplog.text
