@@ -25,8 +25,8 @@ from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
 
 
-def write_large_study(cluster, member_count, round_count, names=None):
-    """Return the only real site. `names` replaces the names at some indices.
+def write_large_study(cluster, member_count, round_count, names=None, exclusions=None):
+    """Return the only real site. `names` replaces the names at some indices, and `exclusions` adds some by round.
 
     Every tenth member is often late, the last one is offline from round 5, and member 4 is an outlier in round 40.
     Every second round changes a setting.
@@ -50,6 +50,7 @@ def write_large_study(cluster, member_count, round_count, names=None):
                 excluded[member_count - 1] = ExclusionReason.OFFLINE
             if round_number == 40:
                 excluded[4] = ExclusionReason.OUTLIER
+            excluded |= (exclusions or {}).get(round_number, {})
             committed = _create_entry(state, signers, excluded)
             database.write({}, [committed])
             state = apply_entry(state, committed.entry) if state.round else validate_committed_entry(state, committed)

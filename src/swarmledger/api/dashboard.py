@@ -14,6 +14,7 @@ from swarmledger.api.warnings.members import find_unreachable_neighbors
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
+from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_change, describe_entry
@@ -64,6 +65,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     view = get_view(request)
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
+    is_unconfirmed = not (state.is_finished or (is_member and peer.replica.quorum.is_recovered))
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]
     selected_rounds = [query.selected_round] if query.selected_round else []
@@ -77,8 +79,9 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         "status": describe_status(view),
         "diagnostics": describe_diagnostics(view),
         "is_member": is_member,
+        "may_lack_rounds": is_unconfirmed or not history.is_complete,
         "open_round": _describe_open_round(view) if is_member and not state.is_finished else None,
-        "absences": _list_absences(history),
+        "absences": _list_absences(view),
         "proposals": [item | {"text": format_change(item["change"])} for item in list_proposals(view)],
         "commit_times": [(times.round, times.commit_seconds) for times in view.recent_rounds],
         "round_limit": round_limit,
@@ -114,16 +117,17 @@ def _describe_open_round(view: PeerView) -> dict[str, Any]:
     }
 
 
-def _list_absences(history: History) -> list[dict[str, Any]]:
+def _list_absences(view: PeerView) -> list[dict[str, Any]]:
     """Describe the members that the last merge excluded. An absence may be older than the page's rounds."""
     return [
         {
             "member": member.name,
-            "causes": sorted((first_round, reason.name.lower()) for reason, first_round in first_rounds.items()),
-            "reason": history.recent_exclusions[-1][member.key].name.lower(),
+            "first_round": absence.first_round,
+            "causes": [(first_round, reason.name.lower()) for first_round, reason in absence.causes],
+            "is_online": view.is_reachable(member.key),
         }
-        for member in history.state.members
-        if (first_rounds := history.absences.get(member.key))
+        for member in view.state.members
+        if (absence := view.history.absences.get(member.key))
     ]
 
 
@@ -145,7 +149,7 @@ def _summarize_round(history: History, committed: CommittedEntry) -> dict[str, A
         **{name: description[name] for name in ("round", "proposed_at", "leader", "model_hash", "excluded")},
         "mode": _format_mode(history.get_settings(entry.round)),
         "merged": [update["member"] for update in description["updates"]],
-        "metrics": average_metrics((update.sample_count, update.metrics) for update in entry.updates),
+        "metrics": average_metrics((get_data_size(update), update.metrics) for update in entry.updates),
         "reverted_to": revert.round if (revert := find_revert(entry.proposals)) else None,
     }
 

@@ -7,7 +7,7 @@ from typing import Any, Literal, NamedTuple
 
 from swarmledger.api.metric_modes import infer_mode
 from swarmledger.ledger.history import History
-from swarmledger.ledger.scores import Scoreboard
+from swarmledger.ledger.scores import Score, Scoreboard
 from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_best_round
 from swarmledger.peer.evaluations import create_scoreboard
@@ -17,6 +17,7 @@ _MAX_WAIT_SECONDS = 0.5
 _MAX_RESULT_COUNT = 8
 _EMPTY_FIELDS: dict[str, Any] = {
     "scores": None,
+    "estimate_counts": [],
     "selected_score": None,
     "score_names": [],
     "reverted_by": [],
@@ -96,12 +97,14 @@ def _summarize_scores(
         ranking = _choose_default_ranking(state, names)
     origin_rounds = list(enumerate(scoreboard.origin_rounds))[-round_count - 1 :]
     first_round = origin_rounds[0][0]
-    scores = scoreboard.compute_scores(state.members, first_round)
+    scores = dict(scoreboard.iterate_scores(state.members, first_round))
     for origin in {origin for _, origin in origin_rounds if origin < first_round}:
-        scores |= scoreboard.compute_scores(state.members, origin, origin)
+        scores.update(scoreboard.iterate_scores(state.members, origin, origin))
+    tables = [(number, *_split_scores(scores[origin])) for number, origin in origin_rounds if origin in scores]
     return {
         "reverted_by": _list_reverts(scoreboard, range(first_round, len(scoreboard.origin_rounds))),
-        "scores": [(round_number, scores[origin]) for round_number, origin in origin_rounds if origin in scores],
+        "scores": [(round_number, values) for round_number, values, _ in tables],
+        "estimate_counts": [(round_number, counts) for round_number, _, counts in tables if counts],
         "score_names": names,
         "best": ranking and describe_best_round(history, scoreboard, *ranking),
     }
@@ -111,10 +114,17 @@ def _score_round(round_number: int, state: StudyState, scoreboard: Scoreboard) -
     if round_number >= len(scoreboard.origin_rounds):
         return {}
     origin = scoreboard.origin_rounds[round_number]
+    scores = dict(scoreboard.iterate_scores(state.members, origin, origin)).get(origin, {})
     return {
-        "selected_score": (round_number, scoreboard.compute_scores(state.members, origin, origin).get(origin, {})),
+        "selected_score": (round_number, *_split_scores(scores)),
         "reverted_by": _list_reverts(scoreboard, [round_number]),
     }
+
+
+def _split_scores(scores: dict[str, Score]) -> tuple[dict[str, float], dict[str, int]]:
+    """Return each metric's value, and the number of estimates of each metric that has any."""
+    counts = {name: score.estimate_count for name, score in scores.items() if score.estimate_count}
+    return {name: score.value for name, score in scores.items()}, counts
 
 
 def _list_reverts(scoreboard: Scoreboard, round_numbers: Iterable[int]) -> list[tuple[int, int]]:

@@ -16,6 +16,7 @@ from swarmledger.cli.options import (
     site_argument,
 )
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
+from swarmledger.cli.records import print_fork_notice
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import check_absent, write_file
 from swarmledger.ledger.encoding import hash_value
@@ -114,6 +115,7 @@ def genesis_command(
     other_fields: dict[str, object] = {}
     if continue_from is not None and round_number is not None:
         with SiteReader(Site(continue_from)) as reader:
+            print_fork_notice(reader)
             layout, digest, predecessor = _read_predecessor(reader, round_number, model_path)
             genesis = create_genesis(settings, founders, layout, digest, predecessor)
             changes = _compare_with_predecessor(reader, genesis, allow_setting_changes)

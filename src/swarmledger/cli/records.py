@@ -55,10 +55,12 @@ def log_command(
     with SiteReader(Site(site_directory)) as reader:
         first_round = max(0, reader.committed_round + 1 - entry_count) if entry_count else 0
         reader.check_history(first_round)
+        print_fork_notice(reader)
         if metric is not None and mode is not None:
             reader.check_database()
             _print_best_round(_find_best_round(reader, first_round, metric, mode), as_json)
             return
+        reader.scan_entries(first_round)
         entries = _describe_entries(reader, first_round)
         if as_json:
             _print_json_entries(entries)
@@ -85,6 +87,7 @@ def export_command(site_directory: Path, round_number: int | None, output_path: 
         if round_number is None:
             reader.check_database()
             round_number = reader.committed_round
+        print_fork_notice(reader)
         with (
             open_atomically(output_path, overwrite=True) as file,
             show_progress("Exporting the model", reader.models.layout.file_size) as advance,
@@ -102,6 +105,7 @@ def inspect_command(site_directory: Path, as_json: bool) -> None:
     with SiteReader(Site(site_directory), is_thorough=True) as reader:
         report = verify_stored_models(reader)
         entry = reader.get_accepted_entry()
+    print_fork_notice(reader)
     accepted = entry and {
         "round": entry.round,
         "entry_hash": hash_value(entry).hex(),
@@ -139,6 +143,12 @@ def inspect_command(site_directory: Path, as_json: bool) -> None:
             "corrupt_models": format_list(corrupt_hashes),
         }
     )
+
+
+def print_fork_notice(reader: SiteReader) -> None:
+    if reader.fork is not None:
+        cause = reader.fork.describe()
+        click.echo(f"Note: the ledger has forked, and other sites may have other models from there: {cause}", err=True)
 
 
 def verify_stored_models(reader: SiteReader) -> ModelReport:

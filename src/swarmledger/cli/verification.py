@@ -7,7 +7,7 @@ import click
 
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, OUTPUT_FILE, json_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
-from swarmledger.cli.records import verify_stored_models
+from swarmledger.cli.records import print_fork_notice, verify_stored_models
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors
 from swarmledger.ledger.encoding import hash_value
@@ -33,7 +33,8 @@ def verify_command(
 ) -> None:
     """Verify a site's hash chain, certificates and stored models, or an audit bundle."""
     if bundle_path is not None:
-        _verify_bundle_file(bundle_path, model_path, study_id or _read_study_id(site_directory), as_json)
+        expected_id = _read_study_id(site_directory) if study_id is None else study_id
+        _verify_bundle_file(bundle_path, model_path, expected_id, as_json)
     elif site_directory is not None and model_path is None:
         _verify_site(Site(site_directory), study_id, as_json)
     else:
@@ -57,6 +58,9 @@ def audit_command(site_directory: Path, model_path: Path, output_path: Path, as_
         with show_progress("Verifying entries", model_round) as advance:
             bundle = create_bundle(reader, model_round, advance)
         write_bundle(output_path, bundle, reader.iterate_encoded_entries(bundle.summary["last_round"]))
+    print_fork_notice(reader)
+    if reader.database_error is not None:
+        click.echo(f"Note: {reader.database_error}; repeat the audit at another site, or after recovery", err=True)
     _print_summary(bundle.summary, as_json, f"Check it anywhere with `swarmledger verify --bundle {output_path}`.")
 
 
@@ -137,6 +141,8 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
         print_line(f"The model depends on {len(frozen_tensors)} frozen local tensors; the bundle has their hashes.")
     if reverting_round := summary.get("reverted_by"):
         print_line(f"Round {reverting_round} reverted this model: the study did not continue from it.")
+    if (known_round := summary.get("unknown_after_round")) is not None:
+        print_line(f"Scores and reverts after round {known_round} are unknown: the ledger was damaged or forked.")
     if predecessor := summary["predecessor"]:
         print_line(f"The initial model is from round {predecessor['round']} of the study {predecessor['study_id']}.")
     columns = ("member", "fingerprint", "update_count", "first_round", "last_round", "last_sample_count")

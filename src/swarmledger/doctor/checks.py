@@ -5,6 +5,8 @@ import shutil
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, NamedTuple
 
+import msgspec
+
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import Member
@@ -65,7 +67,11 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
         ]
     else:
         with SiteReader(site) as reader:
-            inspection.study_id, inspection.members = reader.history.state.study_id, list(reader.history.state.members)
+            inspection.study_id = reader.history.state.study_id
+            inspection.members = [
+                msgspec.structs.replace(member, address=reader.addresses.get(member.key, member.address))
+                for member in reader.history.state.members
+            ]
             try:
                 _inspect_running_peer(site, inspection, timeout_seconds)
             except PeerUnreachableError as error:

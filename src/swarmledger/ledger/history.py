@@ -4,7 +4,7 @@ import bisect
 import collections
 import functools
 from collections.abc import Iterable, Mapping
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -33,6 +33,18 @@ from swarmledger.ledger.state import (
 )
 
 RECENT_MERGE_COUNT = 6
+_MAX_CAUSE_COUNT = 5
+
+
+class Absence(NamedTuple):
+    first_round: int
+    causes: tuple[tuple[int, ExclusionReason], ...]
+    """The last few changes of the reason, each with its round."""
+
+    def add_exclusion(self, round_number: int, reason: ExclusionReason) -> "Absence":
+        if self.causes and self.causes[-1][1] is reason:
+            return self
+        return Absence(self.first_round, (*self.causes, (round_number, reason))[-_MAX_CAUSE_COUNT:])
 
 
 class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
@@ -47,7 +59,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     model_hashes: list[bytes]
     departures: dict[Key, Departure]
     last_merged_rounds: dict[Key, int]
-    absences: dict[Key, dict[ExclusionReason, int]]
+    absences: dict[Key, Absence]
     applied_proposal_rounds: dict[bytes, int]
     change_rounds: list[int]
     membership_rounds: list[int]
@@ -87,8 +99,8 @@ class History:
         self.departures = dict(departures)
         self._link_keys()
         self.last_merged_rounds: dict[Key, int] = {}
-        self.absences: dict[Key, dict[ExclusionReason, int]] = {}
-        """For each member that the last merge excluded, each reason's first round in the consecutive exclusions."""
+        self.absences: dict[Key, Absence] = {}
+        """For each member that the last merge excluded, its consecutive exclusions."""
         self.applied_proposal_rounds: dict[bytes, int] = {}
         self.change_rounds: list[int] = []
         """The rounds whose entries carry a proposal or an incarnation claim."""
@@ -217,7 +229,7 @@ class History:
             self.last_updates = entry.updates
             self.recent_exclusions.append({members[index].key: reason for index, reason in entry.excluded})
             self.absences = {
-                key: {reason: entry.round} | self.absences.get(key, {})
+                key: self.absences.get(key, Absence(entry.round, ())).add_exclusion(entry.round, reason)
                 for key, reason in self.recent_exclusions[-1].items()
             }
 

@@ -10,8 +10,8 @@ import functools
 import itertools
 import operator
 import sys
-from collections.abc import Container, Iterable, Mapping
-from typing import Self
+from collections.abc import Container, Iterable, Iterator, Mapping
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -40,6 +40,12 @@ SiteScores = dict[str, Report]
 """For each metric, the report of one site that has its value."""
 _SiteValues = dict[Key, tuple[int, float]]
 """The weight and the value of one metric at each site."""
+
+
+class Score(NamedTuple):
+    value: float
+    estimate_count: int
+    """The number of members that count with their value of another model."""
 
 
 class ScoreIndex(msgspec.Struct):
@@ -182,18 +188,27 @@ class Scoreboard:
         estimate: its previous value of that metric, or else its first one. All scores are thus over the same sites,
         and none is high because a site with difficult data was absent. A reverted model gives no estimate.
         """
+        return {
+            round_number: {name: score.value for name, score in scores.items()}
+            for round_number, scores in self.iterate_scores(member_keys, first_round, last_round)
+        }
+
+    def iterate_scores(
+        self, member_keys: Container[Key], first_round: int, last_round: int = sys.maxsize
+    ) -> Iterator[tuple[int, dict[str, Score]]]:
+        """Yield the results of `compute_scores`, each with the number of its estimates."""
         rounds = self.index.scored_rounds
         estimates = self._find_estimates(member_keys, first_round)
-        scores: dict[int, dict[str, float]] = {}
         for round_number in rounds[bisect.bisect_left(rounds, first_round) : bisect.bisect_right(rounds, last_round)]:
-            scores[round_number] = {}
+            scores = {}
             for name, site_values in self.get_metric_values(round_number).items():
                 member_values = {key: pair for key, pair in site_values.items() if key in member_keys}
                 counted_values = estimates.get(name, {}) | member_values
-                scores[round_number][name] = compute_mean((counted_values if member_values else site_values).values())
+                mean = compute_mean((counted_values if member_values else site_values).values())
+                scores[name] = Score(mean, len(counted_values) - len(member_values) if member_values else 0)
                 if self.find_reverting_round(round_number) is None:
                     estimates[name] = counted_values
-        return scores
+            yield round_number, scores
 
     def find_estimated_keys(self, member_keys: Container[Key], origin_round: int, metric: str) -> set[Key]:
         """Return the members that count with an estimate in a model's result of `compute_scores`."""

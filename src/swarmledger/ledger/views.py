@@ -56,6 +56,9 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
     entry = committed.entry
     members, next_members = history.get_members(entry.round), history.get_members(entry.round + 1)
     settings = history.get_settings(entry.round)
+    # A later entry may give a learner a name, which must not change this description.
+    names = {member.key: member.name for member in (*members, *next_members)} if entry.awaited_keys else {}
+    awaited_names = [names.get(key) or format_fingerprint(key) for key in entry.awaited_keys]
     decisions = [_describe_decision(decision, members) for decision in entry.decisions]
     return {
         "round": entry.round,
@@ -74,7 +77,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         ],
         "excluded_updates": [_describe_update(update, members) for update in entry.excluded_updates],
         # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
-        **({"deadline_extended_for": history.list_names(entry.awaited_keys)} if entry.awaited_keys else {}),
+        **({"deadline_extended_for": awaited_names} if awaited_names else {}),
         "changes": [
             {
                 "proposal_id": compute_proposal_id(history.state.study_id, proposal).hex(),

@@ -3,7 +3,8 @@
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
 model, and a readable summary. It has later entries only up to the admission of a site that scored the model, or up to
 the last revert that decides whether the study continued from the model.
-Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed.
+Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed, except for
+`unknown_after_round`, which is the statement of the site that wrote it.
 """
 
 from collections.abc import Iterable, Sequence
@@ -19,6 +20,7 @@ from swarmledger.ledger.format_1 import ENTRY_VIEW_FIELDS
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
+from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.ledger.state import StudyState, apply_entry
@@ -49,12 +51,18 @@ class _AuditedModel(NamedTuple):
 
 
 def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
-    """Return the first round that produced `model_hash`."""
-    reader.check_history(0)
-    if model_hash not in reader.history.model_hashes:
+    """Return the first round that produced `model_hash` and is not reverted, or else the first one.
+
+    It limits `reader` to the entries before any damage or fork.
+    """
+    reader.scan_entries(0)
+    reader.discard_forked_entries()
+    rounds = [number for number, value in enumerate(reader.history.model_hashes) if value == model_hash]
+    if not rounds:
         reader.check_database()
-        raise SwarmLedgerError(f"no round from 0 to {reader.committed_round} has the model {model_hash.hex()}")
-    return reader.history.model_hashes.index(model_hash)
+        cause = f"; later ones cannot be certified, because of a fork: {reader.fork.describe()}" if reader.fork else ""
+        raise SwarmLedgerError(f"no round from 0 to {reader.committed_round} has the model {model_hash.hex()}{cause}")
+    return next((number for number in rounds if not reader.history.scoreboard.find_reverting_round(number)), rounds[0])
 
 
 def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCallback = ignore_progress) -> Bundle:
@@ -65,8 +73,12 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
         last_round = max(last_round, *reverts)
     outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})
     contents = reader.iterate_encoded_entries(last_round)
-    summary, model = _summarize_entries(reader.genesis, contents, outline, model_round, on_progress)
+    summary, model = _summarize_entries(
+        reader.genesis, contents, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
+    )
     summary["evaluations"] = summarize_scores(model.state, model.names, scores, LEDGER_FORMAT_VERSION)
+    if reader.database_error is not None or reader.fork is not None:
+        _mark_incomplete(summary, reader.committed_round)
     encoded_scores = ([encode_value(record) for record in records] for records in scores)
     return Bundle(LEDGER_FORMAT_VERSION, summary, format_genesis(reader.genesis), *encoded_scores)
 
@@ -91,8 +103,11 @@ def verify_bundle(
     model_round = bundle.summary.get("round") if bundle.format_version >= 3 else outline.entry_count
     if type(model_round) is not int or not 0 <= model_round <= outline.entry_count:
         raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
-    summary, model = _summarize_entries(genesis, iterate_bundle_entries(path, {}), outline, model_round, on_progress)
+    contents = iterate_bundle_entries(path, {})
+    summary, model = _summarize_entries(genesis, contents, outline, model_round, bundle.format_version, on_progress)
     summary["evaluations"] = summarize_scores(model.state, model.names, scores, bundle.format_version)
+    if type(known_round := bundle.summary.get("unknown_after_round")) is int and bundle.format_version >= 4:
+        _mark_incomplete(summary, max(known_round, outline.entry_count))
     if bundle.format_version <= 2:
         del summary["last_round"], summary["reverted_by"]
     if bundle.format_version == 1:
@@ -104,6 +119,13 @@ def verify_bundle(
     return genesis
 
 
+def _mark_incomplete(summary: dict[str, Any], known_round: int) -> None:
+    """The site's ledger is damaged or forked after `known_round`, where a revert or more scores may follow."""
+    summary["unknown_after_round"] = known_round
+    if summary["reverted_by"] is None:
+        del summary["reverted_by"]
+
+
 def _decode_records(contents: Sequence[bytes], record_type: type[RecordT], subject: str) -> list[RecordT]:
     try:
         return [msgspec.msgpack.decode(content, type=record_type) for content in contents]
@@ -112,7 +134,12 @@ def _decode_records(contents: Sequence[bytes], record_type: type[RecordT], subje
 
 
 def _summarize_entries(
-    genesis: Genesis, contents: Iterable[bytes], outline: Outline, model_round: int, on_progress: ProgressCallback
+    genesis: Genesis,
+    contents: Iterable[bytes],
+    outline: Outline,
+    model_round: int,
+    format_version: int,
+    on_progress: ProgressCallback,
 ) -> tuple[dict[str, Any], _AuditedModel]:
     """Verify the entries. There is one contributor per key, because a replacement may keep its predecessor's name."""
     history, reverts = History(genesis), {}
@@ -141,7 +168,8 @@ def _summarize_entries(
                 }
             if contributor := contributors.get(update.signer):
                 contributor["update_count"] += 1
-                contributor["last_round"], contributor["last_sample_count"] = entry.round, update.sample_count
+                sample_count = get_data_size(update) if format_version >= 4 else update.sample_count
+                contributor["last_round"], contributor["last_sample_count"] = entry.round, sample_count
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")

@@ -22,7 +22,9 @@ class ModelScores(NamedTuple):
 
 def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
     model_hash = reader.history.model_hashes[model_round]
-    evaluations = [item for item in reader.pending_evaluations if not reader.history.is_recorded(item)]
+    # The admission of a site may follow the damage or the fork at which the reader's entries end.
+    pending = (item for item in reader.pending_evaluations if reader.history.find_name(item.signer) is not None)
+    evaluations = [item for item in pending if not reader.history.is_recorded(item)]
     updates: list[UpdateHeader] = []
     for committed in reader.iterate_entries(model_round + 1):
         evaluations += (item for item in committed.entry.evaluations if item.model_hash == model_hash)

@@ -10,12 +10,14 @@ from typing import Any, Self
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.entry import CommittedEntry, Entry, Evaluation
+from swarmledger.ledger.governance import SignedApprovals
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.segment import Fork
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.site.directory import Site
-from swarmledger.storage.data_directory import EVALUATION_PREFIX, FORK_NAME, check_study
+from swarmledger.storage.data_directory import APPROVALS_PREFIX, EVALUATION_PREFIX, FORK_NAME, check_study
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
@@ -40,18 +42,22 @@ class SiteReader:
         self.fork: Fork | None = None
         self.pending_evaluations: list[Evaluation] = []
         """Those that may be in no entry yet."""
+        self.addresses: dict[Key, str | None] = {}
+        """The addresses that members have announced, which override those in the ledger."""
         self.database_error: str | None = None
         self._database: Database | None = None
         try:
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
+            self.fork = self._database.read_value(FORK_NAME, Fork)
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
             self.is_current = is_directory_current(self.disk, self._database)
             self.voter = read_voter(self._database)
             self.pending_evaluations = self._database.read_values(EVALUATION_PREFIX, Evaluation)
+            approval_records = self._database.read_values(APPROVALS_PREFIX, SignedApprovals)
+            self.addresses = {record.signer: record.address for record in approval_records}
             self.history = load_history(self._database, self.genesis)
             self.lost_hashes = self._database.read_value(LOST_MODELS_NAME, list[bytes]) or []
-            self.fork = self._database.read_value(FORK_NAME, Fork)
             if is_thorough:
                 self._database.check_integrity()
         except CorruptDatabaseError as error:
@@ -86,13 +92,28 @@ class SiteReader:
                 "have all earlier entries yet; repeat this after `swarmledger run` has fetched them"
             )
 
+    def scan_entries(self, first_round: int) -> None:
+        """Fall back to the intact prefix if an entry from `first_round` on is corrupt, which a snapshot hides."""
+        self.check_history(first_round)
+        try:
+            for _ in self.iterate_encoded_entries(self.committed_round, first_round):
+                pass
+        except CorruptDatabaseError as error:
+            self.database_error = str(error)
+            self._load_intact_prefix()
+
+    def discard_forked_entries(self) -> None:
+        """Fall back to the entries that both branches of a known fork have."""
+        if self.fork is not None and self.fork.position[0] <= self.committed_round:
+            self._load_intact_prefix(self.fork.position[0] - 1)
+
     def iterate_entries(self, first_round: int = 1) -> Iterator[CommittedEntry]:
         self.check_history(first_round)
         return self._database.iterate_entries(first_round, self.committed_round) if self._database else iter(())
 
-    def iterate_encoded_entries(self, last_round: int) -> Iterator[bytes]:
-        self.check_history(0)
-        return self._database.iterate_encoded_entries(1, last_round) if self._database else iter(())
+    def iterate_encoded_entries(self, last_round: int, first_round: int = 0) -> Iterator[bytes]:
+        self.check_history(first_round)
+        return self._database.iterate_encoded_entries(max(1, first_round), last_round) if self._database else iter(())
 
     def create_scoreboard(self) -> Scoreboard:
         self.check_history(0)
@@ -130,8 +151,8 @@ class SiteReader:
         retained_hashes = self.history.retained.model_hashes
         return [round_number for round_number, model_hash in retained_hashes.items() if model_hash in stored_hashes]
 
-    def _load_intact_prefix(self) -> None:
+    def _load_intact_prefix(self, last_round: int = 2**62) -> None:
         if self._database is not None:
             self.history = create_history(self._database, self.genesis)
             with contextlib.suppress(CorruptDatabaseError):
-                replay_entries(self._database, self.history)
+                replay_entries(self._database, self.history, last_round)

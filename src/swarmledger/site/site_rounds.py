@@ -47,7 +47,7 @@ def iterate_site_rounds(
                 proposed_at=entry["proposed_at"],
                 member=name,
                 outcome=outcomes.get(name),
-                sample_count=update.get("sample_count"),
+                sample_count=update.get("reported_sample_count", update.get("sample_count")),
                 step_count=update.get("step_count"),
                 distance=update.get("distance"),
                 evaluation_sample_count=report.get("sample_count"),

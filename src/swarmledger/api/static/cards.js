@@ -1,6 +1,6 @@
 // The four summary cards. `open_round` is null if this site takes no part in a round, and then has no view of the quorum.
 
-import { createElement, createName, createNote, formatCode, formatDuration } from "./elements.js";
+import { createElement, createName, createNote, formatCode, formatDateTime, formatDuration } from "./elements.js";
 import { getRoundDelay, isHistoryUnknown } from "./health.js";
 
 // The figure, tone and note of the first card, for the states in which this site does not collect updates.
@@ -49,7 +49,9 @@ function createRoundCard(data) {
   return createCard(title, figure, getRoundDelay(data)?.tone ?? "active", fraction, `${count} submitted · led by `, createName(status.leader));
 }
 
-function createQuorumCard({ status: { state, quorum_margin: margin, members }, open_round: openRound, diagnostics }) {
+function createQuorumCard(data) {
+  const { status: { state, quorum_margin: margin, members }, open_round: openRound, diagnostics } = data;
+  if (isHistoryUnknown(data) && state !== "no_quorum") return createCard("Study", "Not known yet", "neutral", 0, "This site knows only the founders.");
   if (!openRound || (margin < 0 && state !== "no_quorum")) {
     const reason = state === "finished" ? "No round is left to vote on." : "This site does not vote.";
     const note = openRound ? "This peer has not heard from a majority yet." : reason;
@@ -62,19 +64,23 @@ function createQuorumCard({ status: { state, quorum_margin: margin, members }, o
     `${majority + margin} of ${members.length} voting; a commit needs ${majority}`);
 }
 
-function createMergeCard({ rounds }) {
+function createMergeCard({ rounds, may_lack_rounds: mayLackRounds }) {
   const last = rounds.findLast(({ merged, reverted_to: revertedTo }) => merged.length || revertedTo !== null);
+  if (!last && mayLackRounds) return createCard("Last merge", "Not known yet", "neutral", 0, "This site may lack rounds.");
   if (!last) return createCard("Last merge", "None", "neutral", 0, "No recent round has merged updates.");
-  const time = new Date(last.proposed_at).toLocaleString(), memberCount = last.merged.length + last.excluded.length;
+  const time = formatDateTime(last.proposed_at), memberCount = last.merged.length + last.excluded.length;
   if (last.reverted_to !== null) return createCard(`Last model: round ${last.round}`, `Reverted to ${last.reverted_to}`, "caution", 1, time);
   return createCard(`Last merge: round ${last.round}`, `${last.merged.length} of ${memberCount} sites`,
     last.excluded.length ? "caution" : "good", last.merged.length / memberCount, time);
 }
 
-function createSiteCard({ status, rounds, is_member: isMember }) {
+function createSiteCard(data) {
+  const { status, rounds, is_member: isMember, may_lack_rounds: mayLackRounds, diagnostics: { warnings } } = data;
   const { name, state, catch_up: catchUp, last_merged_round: mergedRound, model_round: modelRound } = status;
   const modelText = modelRound === null ? "holds no model" : `holds model ${modelRound}`;
-  const note = `${mergedRound === null ? "Never merged" : `Last merged in round ${mergedRound}`} · ${modelText}`;
+  const noMergeText = mayLackRounds ? "No merge known" : "Never merged";
+  const note = `${mergedRound === null ? noMergeText : `Last merged in round ${mergedRound}`} · ${modelText}`;
+  if (isHistoryUnknown(data)) return createCard("This site", "Waiting for the members", "neutral", 0, note);
   if (catchUp && ["catching_up", "learner"].includes(state)) {
     return createCard("This site", `Fetching model ${catchUp.round}`, "caution", catchUp.bytes_done / catchUp.bytes_total, note);
   }
@@ -83,6 +89,9 @@ function createSiteCard({ status, rounds, is_member: isMember }) {
   const reason = merges.at(-1)?.excluded.find(({ member }) => member === name)?.reason;
   const mergedCount = merges.filter(({ merged }) => merged.includes(name)).length;
   const isMerged = merges.at(-1)?.merged.includes(name);
+  const fraction = mergedCount / (merges.length || 1);
+  if (warnings.some(({ code }) => code === "trainer_stopped")) return createCard("This site", "Trainer stopped", "bad", fraction, note);
+  if (reason === "training_ended") return createCard("This site", "Training ended", "neutral", fraction, note);
   const figure = reason ? `Excluded: ${formatCode(reason)}` : isMerged ? "Merged" : "Not merged yet";
-  return createCard("This site", figure, reason ? "bad" : isMerged ? "good" : "active", mergedCount / (merges.length || 1), note);
+  return createCard("This site", figure, reason ? "bad" : isMerged ? "good" : "active", fraction, note);
 }

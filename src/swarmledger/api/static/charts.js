@@ -1,12 +1,13 @@
 // One small chart per metric, and one of the commit times. A point is [round, value].
 
-import { createElement, createNote, createSvgElement, formatNumber } from "./elements.js";
+import { createElement, createNote, createSvgElement, formatEstimateCount, formatNumber } from "./elements.js";
 
 const WIDTH = 320, HEIGHT = 130, RIGHT = 312, TOP = 8, BOTTOM = 110, CHARACTER_WIDTH = 6;
 const MAX_METRIC_CHART_COUNT = 11, MIN_DIGIT_COUNT = 3, MAX_DIGIT_COUNT = 17;
 
-export function createCharts({ scores, rounds, best, commit_times: commitTimes, reverted_by: revertedBy }) {
+export function createCharts({ scores, rounds, best, commit_times: commitTimes, reverted_by: revertedBy, estimate_counts: estimateCounts }) {
   const scoreSeries = collectSeries(scores ?? [], "Merged model on the sites' validation data")
+    .map((series) => ({ ...series, estimateCounts: collectEstimateCounts(estimateCounts, series.title) }))
     .map((series) => (series.title === best?.metric ? { ...series, bestRound: best.round } : series))
     .sort((a, b) => ("bestRound" in b) - ("bestRound" in a));
   const localSeries = collectSeries(rounds.map(({ round, metrics }) => [round, metrics]), "Local models, weighted by sample count");
@@ -30,13 +31,24 @@ function collectSeries(metricsByRound, caption) {
   return [...seriesByName.values()];
 }
 
+function collectEstimateCounts(countsByRound, metric) {
+  return new Map(countsByRound.filter(([, counts]) => Object.hasOwn(counts, metric)).map(([round, counts]) => [round, counts[metric]]));
+}
+
+// The newest value of a round that the study has continued from.
+function formatHeadline({ points, unit, revertingRounds, estimateCounts }, digitCount) {
+  const point = points.findLast(([round]) => !revertingRounds?.has(round)), [round, value] = point ?? points.at(-1);
+  return `${estimateCounts?.has(round) ? "≈ " : ""}${formatNumber(value, digitCount)}${unit}${point ? "" : ", reverted"}`;
+}
+
 function createPanel(series, createMarks) {
   const axis = series.points.length ? computeAxis(series) : null;
-  const latest = axis ? formatNumber(series.points.at(-1)[1], axis.digitCount) + series.unit : "";
+  const latest = axis ? formatHeadline(series, axis.digitCount) : "";
   return createElement("div", { class: "panel" },
     createElement("div", { class: "chart-heading" }, createElement("h2", {}, series.title), createElement("strong", {}, latest)),
     createNote(series.caption),
-    axis ? createPlot(series, axis, createMarks) : createNote("No merge since this peer started."));
+    axis ? createPlot(series, axis, createMarks) : createNote("No merge since this peer started."),
+    series.estimateCounts?.size ? createNote("Orange points include estimates for sites that did not score the model.") : "");
 }
 
 // The labels have enough digits to resolve a tenth of the range.
@@ -49,7 +61,7 @@ function computeAxis({ points, includesZero }) {
   return { low, high, digitCount, ticks };
 }
 
-function createPlot({ title, points, unit, bestRound, revertingRounds }, { low, high, digitCount, ticks }, createMarks) {
+function createPlot({ title, points, unit, bestRound, revertingRounds, estimateCounts }, { low, high, digitCount, ticks }, createMarks) {
   const firstRound = points[0][0], lastRound = points.at(-1)[0];
   const left = CHARACTER_WIDTH * (Math.max(...ticks.map(({ label }) => label.length)) + 1);
   const step = (RIGHT - left) / (lastRound - firstRound + 1);
@@ -59,7 +71,9 @@ function createPlot({ title, points, unit, bestRound, revertingRounds }, { low, 
   const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
   const marks = points.map(([round, value]) => ({
     round, x: getX(round), y: getY(value), isBest: round === bestRound, isReverted: revertingRounds?.has(round),
-    tooltip: createSvgElement("title", {}, `round ${round}: ${formatNumber(value, digitCount + 2)}${unit}${revertingRounds?.has(round) ? ", reverted" : ""}`),
+    isEstimated: estimateCounts?.has(round),
+    tooltip: createSvgElement("title", {}, `round ${round}: ${formatNumber(value, digitCount + 2)}${unit}`,
+      `${formatEstimateCount(estimateCounts?.get(round))}${revertingRounds?.has(round) ? ", reverted" : ""}`),
   }));
   return createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${title} by round` },
     ticks.flatMap(({ value, label }) => [
@@ -74,8 +88,10 @@ function createPlot({ title, points, unit, bestRound, revertingRounds }, { low, 
 function createLine(marks, step) {
   return [
     createSvgElement("polyline", { points: marks.map(({ x, y }) => `${x},${y}`).join(" ") }),
-    ...marks.map(({ round, x, y, isBest, isReverted, tooltip }) => createSvgElement("circle",
-      { "data-round": round, class: isBest ? "best" : isReverted ? "reverted" : "", cx: x, cy: y, r: isBest ? 4 : step > 12 || isReverted ? 2.4 : 1 }, tooltip)),
+    ...marks.map(({ round, x, y, isBest, isReverted, isEstimated, tooltip }) => createSvgElement("circle", {
+      "data-round": round, class: `${isBest ? "best" : isReverted ? "reverted" : ""} ${isEstimated ? "estimated" : ""}`,
+      cx: x, cy: y, r: isBest ? 4 : step > 12 || isReverted || isEstimated ? 2.4 : 1,
+    }, tooltip)),
   ];
 }
 

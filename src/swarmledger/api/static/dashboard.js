@@ -3,7 +3,7 @@
 import { createCards } from "./cards.js";
 import { createCharts } from "./charts.js";
 import { createBestRound, createRankingOptions, createRoundDetails } from "./details.js";
-import { createElement, createName, formatTime, updateChildren } from "./elements.js";
+import { createElement, createName, createNote, formatDateTime, formatTime, updateChildren } from "./elements.js";
 import { Feed } from "./feed.js";
 import { createGrid, createLegend } from "./grid.js";
 import { getHealth, isHistoryUnknown } from "./health.js";
@@ -18,7 +18,7 @@ function renderSection(id, ...children) {
 
 function renderPage() {
   const { data, problem, receivedAt } = feed;
-  renderSection("notice", problem ?? "", problem && data ? ` This page shows the state of ${receivedAt.toLocaleString()}.` : "");
+  renderSection("notice", problem ?? "", problem && data ? ` This page shows the state of ${formatDateTime(receivedAt)}.` : "");
   getElement("notice").hidden = !problem;
   getElement("content").hidden = !data;
   getElement("content").classList.toggle("stale", Boolean(problem));
@@ -32,17 +32,19 @@ function renderPage() {
   renderSection("identity", "This site: ", createName(status.name),
     ` · study ${status.study_id.slice(0, 12)} · swarmledger ${data.version}`, ` · ${formatTime(receivedAt)}`);
   renderSection("summary", createCards(data));
-  renderSection("warnings", createWarnings(warnings, Boolean(problem)));
-  renderSection("grid", createGrid(data, getElement("filter").value));
+  renderSection("warnings", createWarnings(warnings, Boolean(problem), status.members));
+  renderSection("grid", isHistoryUnknown(data) ? createNote("Not known yet.") : createGrid(data, getElement("filter").value));
   renderSection("ranking", createRankingOptions(data));
   getElement("ranking").hidden = !data.score_names.length;
   renderSection("best", createBestRound(data));
   getElement("round").max = status.committed_round;
-  const { valueAsNumber: roundNumber } = getElement("round");
+  const { value, valueAsNumber: roundNumber, validity } = getElement("round");
   feed.selectedRound = Number.isSafeInteger(roundNumber) && roundNumber >= 0 ? roundNumber : null;
-  renderSection("details", createRoundDetails(data, feed.selectedRound ?? status.committed_round));
+  const isInvalid = feed.selectedRound === null && (value !== "" || validity.badInput);
+  renderSection("details", isInvalid ? createNote(`Enter a whole number from 0 to ${status.committed_round}.`)
+    : createRoundDetails(data, feed.selectedRound ?? status.committed_round));
   renderSection("charts", createCharts(data));
-  renderSection("proposals", createProposals(data.proposals));
+  renderSection("proposals", createProposals(data));
   renderSection("changes", createChanges(data));
 }
 

@@ -1,6 +1,8 @@
 // The best round, and one chosen round in full. Whatever a tooltip of the grid or of a chart shows is text here.
 
-import { createElement, createName, createNameList, createNote, createRoundLink, formatCode, formatNumber } from "./elements.js";
+import {
+  createElement, createName, createNameList, createNote, createRoundLink, formatCode, formatDateTime, formatEstimateCount, formatNumber,
+} from "./elements.js";
 
 const ADJECTIVE_BY_MODE = { max: "highest", min: "lowest" };
 const DIGIT_COUNT = 6;
@@ -12,7 +14,8 @@ export function createRankingOptions({ score_names: names, best }) {
   }));
 }
 
-export function createBestRound({ best, scores, score_names: names }) {
+export function createBestRound({ best, scores, score_names: names, may_lack_rounds: mayLackRounds }) {
+  if (!best && mayLackRounds) return createNote("Not known yet: this site may lack rounds.");
   if (!scores) return createNote("The peer is computing the scores.");
   if (!best && names.length) return createNote("Only reverted models have this score.");
   if (!best) return createNote("No model has a score yet. Trainers report one with base_model_metrics or submit_evaluation.");
@@ -29,15 +32,17 @@ export function createBestRound({ best, scores, score_names: names }) {
         : ["Pruned", `The retention policy has dropped this model${retainedText}.`],
       best.members_without_score.length > 0 && ["Not scored by", createNameList(best.members_without_score)],
     ]),
+    createNote("Models are compared on the sites that scored both, so the chart may show a better value for another round."),
   ];
 }
 
 export function createRoundDetails(data, roundNumber) {
   const { status, rounds, selected_rounds: selectedRounds, scores, selected_score: selectedScore } = data;
   const round = [...rounds, ...selectedRounds].find((candidate) => candidate.round === roundNumber);
-  const score = selectedScore?.[0] === roundNumber ? selectedScore[1] : new Map(scores).get(roundNumber);
+  const [, score, estimateCounts] = selectedScore?.[0] === roundNumber ? selectedScore
+    : [roundNumber, new Map(scores).get(roundNumber), new Map(data.estimate_counts).get(roundNumber)];
   const commitSeconds = new Map(data.commit_times).get(roundNumber);
-  if (roundNumber === 0) return createFields([["Round", "0, the initial model"], score && ["Score", formatMetrics(score)]]);
+  if (roundNumber === 0) return createFields([["Round", "0, the initial model"], score && ["Score", formatMetrics(score, estimateCounts)]]);
   if (roundNumber > status.committed_round) return createNote(`This site's newest round is ${status.committed_round}.`);
   if (roundNumber < status.first_round) return createNote(`This site has not fetched round ${roundNumber} yet.`);
   if (!round) return createNote(`Loading round ${roundNumber}.`);
@@ -45,13 +50,13 @@ export function createRoundDetails(data, roundNumber) {
   const exclusionsByReason = Map.groupBy(round.excluded, ({ reason }) => reason);
   const commitText = commitSeconds === undefined ? "" : ` · committed in ${formatNumber(commitSeconds)} s`;
   return createFields([
-    [`Round ${round.round}`, new Date(round.proposed_at).toLocaleString(), " · led by ", createName(round.leader), commitText],
+    [`Round ${round.round}`, formatDateTime(round.proposed_at), " · led by ", createName(round.leader), commitText],
     ["Model hash", createHash(round.model_hash)],
     ["Mode", round.mode],
     round.reverted_to !== null && ["Reverted", `to the model of round ${round.reverted_to}`],
     revertingRound && ["Reverted by", createRoundLink(revertingRound, `round ${revertingRound}`), ". The study did not continue from this model."],
     ["Merged", `${round.merged.length} of ${round.merged.length + round.excluded.length} sites`],
-    ["Score", formatMetrics(score ?? {})],
+    ["Score", scores ? formatMetrics(score ?? {}, estimateCounts) : "not known yet"],
     ["Local metrics", formatMetrics(round.metrics)],
     ...[...exclusionsByReason].map(([reason, exclusions]) => [formatCode(reason), createNameList(exclusions.map(({ member }) => member))]),
   ]);
@@ -67,6 +72,8 @@ function createHash(hash) {
   return createElement("code", { class: "hash" }, hash);
 }
 
-function formatMetrics(metrics) {
-  return Object.entries(metrics).map(([name, value]) => `${name} ${formatNumber(value, DIGIT_COUNT)}`).join(" · ") || "none";
+function formatMetrics(metrics, estimateCounts = {}) {
+  const counts = new Map(Object.entries(estimateCounts));
+  return Object.entries(metrics)
+    .map(([name, value]) => `${name} ${formatNumber(value, DIGIT_COUNT)}${formatEstimateCount(counts.get(name))}`).join(" · ") || "none";
 }

@@ -56,7 +56,15 @@ export function formatNumber(value, digitCount = 3) {
 }
 
 export function formatTime(date) {
-  return date.toLocaleTimeString();
+  return date.toLocaleTimeString([], { timeZoneName: "short" });
+}
+
+export function formatDateTime(time) {
+  return new Date(time).toLocaleString([], { timeZoneName: "short" });
+}
+
+export function formatEstimateCount(count) {
+  return count ? ` (estimated for ${count} ${count === 1 ? "site" : "sites"})` : "";
 }
 
 export function formatDuration(seconds) {

@@ -13,6 +13,8 @@ export class Feed {
   // The round whose details the page shows, which may be older than `data.rounds`, or null for the newest.
   selectedRound = null;
   #failure = null;
+  #requestedAt = null;
+  #lastLatency = 0;
   #onChange;
 
   constructor(onChange) {
@@ -20,13 +22,18 @@ export class Feed {
   }
 
   get problem() {
-    return this.#failure ?? (this.data && Date.now() - this.receivedAt >= MAX_AGE_MILLISECONDS ? NO_ANSWER : null);
+    // A peer that is always slow is not stale between its answers.
+    const isOverdue = this.#requestedAt !== null && Date.now() - this.#requestedAt >= Math.max(MAX_AGE_MILLISECONDS, 2 * this.#lastLatency);
+    return this.#failure ?? (this.data && isOverdue ? NO_ANSWER : null);
   }
 
   async poll() {
     // A frozen peer accepts the connection, so the data expires long before the request fails.
     const expiryTimer = setInterval(this.#onChange, POLL_INTERVAL_MILLISECONDS / 2);
+    this.#requestedAt = Date.now();
     this.#failure = await this.#fetchData().catch(() => NO_ANSWER);
+    this.#lastLatency = this.#failure ? 0 : Math.min(Date.now() - this.#requestedAt, MAX_AGE_MILLISECONDS);
+    this.#requestedAt = null;
     clearInterval(expiryTimer);
     setTimeout(() => this.poll(), POLL_INTERVAL_MILLISECONDS);
     this.#onChange();

@@ -7,16 +7,18 @@ const COLUMN_COUNT = 32, NARROW_COLUMN_COUNT = 16, MAX_ROW_COUNT = 48, MAX_SPACI
 const CATEGORIES = {
   merged: { label: "merged", symbol: "" },
   late: { label: "late", symbol: "!" },
+  stopped: { label: "trainer lost", symbol: "■" },
   behind: { label: "catching up or disk full", symbol: "↓" },
   offline: { label: "offline", symbol: "×" },
   rejected: { label: "outlier or other", symbol: "≠" },
   idle: { label: "no merge", symbol: "–" },
+  ended: { label: "training ended", symbol: "·" },
   submitted: { label: "submitted", symbol: "✓" },
 };
 const CATEGORY_BY_OUTCOME = {
   merged: "merged", offline: "offline", catching_up: "behind", disk_full: "behind", paused: "idle", no_merge: "idle",
   deadline_missed: "late", upload_incomplete: "late", upload_too_slow: "late", sum_unrecoverable: "idle",
-  trainer_lost: "late", training_ended: "idle",
+  trainer_lost: "stopped", training_ended: "ended",
 };
 // Letters match whatever their case and accents.
 const COLLATOR = new Intl.Collator("en", { usage: "search", sensitivity: "base" });
@@ -61,7 +63,7 @@ function collectSites(rounds, { status, open_round: openRound, absences }) {
       const isMember = members.has(name), category = submitted.has(name) ? "submitted" : offline.has(name) ? "offline" : silentCategory;
       sitesByName.set(name, {
         name, outcomes: new Map(), exclusions: [], score: 0, isSelf: name === status.name, isMember,
-        absence: absencesByName.get(name), openCategory: openRound && isMember ? category : null,
+        absence: absencesByName.get(name), isOffline: offline.has(name), openCategory: openRound && isMember ? category : null,
       });
     }
     return sitesByName.get(name);
@@ -72,7 +74,7 @@ function collectSites(rounds, { status, open_round: openRound, absences }) {
     for (const { member, reason } of excluded) {
       const site = getSite(member);
       site.outcomes.set(round, reason);
-      if (getCategory(reason) === "idle") continue;
+      if (["idle", "ended"].includes(getCategory(reason))) continue;
       site.exclusions.push({ round, reason });
       site.score += 0.9 ** (status.committed_round - round);
     }
@@ -116,22 +118,35 @@ function createRow(site, rounds) {
     createElement("th", { class: "name", scope: "row" }, createName(site.name)),
     cells,
     createCell(site.openCategory, "open", site.openCategory ? { title: `open round: ${site.openCategory}` } : {}),
-    createElement("td", { class: `outcome ${site.absence ? "bad" : ""}` }, describeExclusions(site)));
+    createElement("td", { class: `outcome ${site.isOffline || isMissing(site) ? "bad" : ""}` }, describeExclusions(site)));
 }
 
 function createCell(category, columnClass, attributes) {
   return createElement("td", { class: `cell ${category ?? ""} ${columnClass}`, ...attributes }, CATEGORIES[category]?.symbol ?? "");
 }
 
-function describeExclusions({ isMember, absence, exclusions, outcomes }) {
-  const last = exclusions.at(-1), counts = `${exclusions.length} of ${outcomes.size}`;
-  if (!isMember) return "left the study";
-  if (absence) return [...describeAbsence(absence), last ? ` (${counts})` : ""];
-  return last ? `${counts}, last in round ${last.round}: ${formatCode(last.reason)}` : "";
+// The last merge says nothing about a site that was offline then, and is online now.
+function hasReturned({ causes, is_online: isOnline }) {
+  return isOnline && causes.at(-1)[1] === "offline";
 }
 
-function describeAbsence({ causes, reason: currentReason }) {
-  const parts = causes.flatMap(([round, reason], index) =>
-    [index ? "; since " : "missing since ", createRoundLink(round, `round ${round}`), `: ${formatCode(reason)}`]);
-  return causes.at(-1)[1] === currentReason ? parts : [...parts, `; now ${formatCode(currentReason)}`];
+function isMissing({ absence }) {
+  return absence && !hasReturned(absence) && absence.causes.at(-1)[1] !== "training_ended";
+}
+
+function describeExclusions(site) {
+  const { isMember, isOffline, absence, exclusions, outcomes } = site;
+  const last = exclusions.at(-1), counts = `${exclusions.length} of ${outcomes.size}`;
+  if (!isMember) return "left the study";
+  const lastText = last ? `${counts}, last in round ${last.round}: ${formatCode(last.reason)}` : "";
+  if (!absence) return [isOffline && "offline now", lastText].filter(Boolean).join("; ");
+  const [causeRound, reason] = absence.causes.at(-1), offlineText = isOffline && reason !== "offline" ? "; offline now" : "";
+  if (reason === "training_ended") return ["training ended since ", createRoundLink(causeRound, `round ${causeRound}`), offlineText];
+  return [isMissing(site) ? "missing since " : "online again; not merged since ", ...describeCauses(absence), offlineText, last ? ` (${counts})` : ""];
+}
+
+// `causes` are the last few, so the absence may have begun before the first.
+function describeCauses({ first_round: firstRound, causes }) {
+  const parts = causes.flatMap(([round, reason]) => ["; since ", createRoundLink(round, `round ${round}`), `: ${formatCode(reason)}`]);
+  return causes[0][0] === firstRound ? parts.slice(1) : [createRoundLink(firstRound, `round ${firstRound}`), " for several causes", ...parts];
 }

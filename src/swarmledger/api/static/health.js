@@ -19,9 +19,9 @@ export function getRoundDelay({ status, open_round: openRound }) {
   return isStalled ? { label: "stalled", tone: "bad" } : { label: "overdue", tone: "caution" };
 }
 
-// The members send a joiner no entry before they have approved it, so it knows only the genesis.
-export function isHistoryUnknown({ status }) {
-  return status.state === "learner" && status.committed_round === 0;
+// The members send a joiner no entry before they have approved it, so it knows only the genesis, as a wiped peer does.
+export function isHistoryUnknown({ status, may_lack_rounds: mayLackRounds }) {
+  return mayLackRounds && status.committed_round === 0;
 }
 
 // The tone is "good" only without a warning.

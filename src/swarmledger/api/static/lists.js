@@ -1,20 +1,22 @@
 // The warnings, the pending proposals and the history of changes.
 
-import { createElement, createNameList, createNote, formatCode } from "./elements.js";
+import { createElement, createNameList, createNote, formatCode, formatDateTime } from "./elements.js";
 import { getWarningTone } from "./health.js";
 
-export function createWarnings(warnings, isStale) {
-  if (warnings.length) return warnings.map(({ code, message }) => createWarning(getWarningTone(code), formatCode(code), message));
+export function createWarnings(warnings, isStale, memberNames) {
+  // Backticks mark commands, unless they may be a part of a site's name.
+  const formatMessage = (message) => (memberNames.some((name) => name.includes("`") && message.includes(name)) ? message
+    : message.split(/`(swarmledger [^`]*)`/).map((text, index) => (index % 2 ? createElement("code", {}, text) : text)));
+  if (warnings.length) return warnings.map(({ code, message }) => createWarning(getWarningTone(code), formatCode(code), formatMessage(message)));
   return isStale ? createWarning("neutral", "Warnings unknown", "") : createWarning("good", "No warnings", "");
 }
 
-function createWarning(tone, title, message) {
-  const parts = message.split(/`(swarmledger [^`]*)`/).map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
+function createWarning(tone, title, parts) {
   return createElement("li", { class: tone }, createElement("strong", {}, title), createElement("span", {}, parts));
 }
 
-export function createProposals(proposals) {
-  if (!proposals.length) return createElement("li", { class: "note" }, "None");
+export function createProposals({ proposals, may_lack_rounds: mayLackRounds }) {
+  if (!proposals.length) return createElement("li", { class: "note" }, mayLackRounds ? "Not known yet" : "None");
   return proposals.map((proposal) => {
     const progress = proposal.is_approved
       ? [`approved; ${proposal.deferral_reason ?? "applies at the next round boundary"}`]
@@ -23,10 +25,12 @@ export function createProposals(proposals) {
   });
 }
 
-export function createChanges({ changes, change_count: changeCount, founder_count: founderCount, founding_mode: foundingMode }) {
+export function createChanges(data) {
+  const { changes, change_count: changeCount, founder_count: founderCount, founding_mode: foundingMode } = data;
   const items = changes.toReversed().map(({ round, proposed_at: time, member_count: memberCount, mode, texts }) =>
     createElement("li", {}, texts.map((text) => createElement("div", {}, text)),
-      createNote(`Round ${round} · ${new Date(time).toLocaleString()} · ${memberCount} members · then ${mode}`)));
+      createNote(`Round ${round} · ${formatDateTime(time)} · ${memberCount} members · then ${mode}`)));
+  if (data.may_lack_rounds) items.unshift(createElement("li", { class: "note" }, "This site may lack rounds, and their changes."));
   const omission = createElement("li", { class: "note" },
     `The newest ${changes.length} of ${changeCount} rounds with changes. `, createElement("code", {}, "swarmledger log SITE_DIR"), " lists all.");
   return changeCount > changes.length ? [omission, ...items] : [...items, createElement("li", {}, `Founded with ${founderCount} members`, createNote(foundingMode))];

@@ -15,6 +15,7 @@ SLOW_LINK_REMEDY = "the link needs more than {rate}, or the study a longer round
 _MIN_EXCLUSION_COUNT = 3
 # Only its own site can restart a trainer, and that site keeps the warning `trainer_stopped`.
 _LOST_TRAINER_ROUND_COUNT = 20
+_RETURNED_REMEDY = "the peer is online again; if this repeats, run `swarmledger doctor` at the site"
 _REMEDY_BY_REASON = {
     ExclusionReason.OFFLINE: "the leaders got no heartbeat from the peer; run `swarmledger doctor` at the site",
     ExclusionReason.DEADLINE_MISSED: "no update arrived in time; check that the trainer runs and obeys seconds_left",
@@ -53,30 +54,41 @@ def describe_remedy(view: PeerView, reason: ExclusionReason) -> str:
 
 def check_exclusions(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     """The warning ends once a site is merged twice in a row, or has declared the end of its training."""
-    if view.state.configuration.is_paused:
+    # Without merges, the last ones say nothing about the present.
+    if view.state.configuration.is_paused or view.state_name == "no_quorum":
         return
     recent = list(view.history.recent_exclusions)
-    counts = collections.Counter(
-        key for excluded in recent for key, reason in excluded.items() if reason is not ExclusionReason.TRAINING_ENDED
-    )
-    keys_by_reason = collections.defaultdict(list)
-    for key, reason in {key: reason for excluded in recent[-2:] for key, reason in excluded.items()}.items():
-        is_reported = key in view.state.members and key not in unreachable and not _is_accepted(view, key, reason)
-        if counts[key] >= _MIN_EXCLUSION_COUNT and is_reported:
-            keys_by_reason[reason].append(key)
-    for reason, keys in sorted(keys_by_reason.items()):
+    keys_by_cause = collections.defaultdict(list)
+    counts: dict[Key, int] = {}
+    for key, last_reason in {key: reason for excluded in recent[-2:] for key, reason in excluded.items()}.items():
+        reasons = [item[key] for item in recent if item.get(key) not in (None, ExclusionReason.TRAINING_ENDED)]
+        is_reported = key in view.state.members and key not in unreachable and not _is_accepted(view, key, last_reason)
+        if len(reasons) >= _MIN_EXCLUSION_COUNT and is_reported:
+            counts[key] = len(reasons)
+            keys_by_cause[_find_main_cause(reasons)].append(key)
+    for (reason, qualifier), keys in sorted(keys_by_cause.items()):
         names = view.list_names(keys)
         count = min(counts[key] for key in keys)
         subject = (
             f"{names[0]} was excluded from" if len(names) == 1 else f"{format_list(names)} were excluded from at least"
         )
-        message = f"{subject} {count} of the last {len(recent)} merges ({reason.name.lower()}): "
-        yield Alert("excluded", message + describe_remedy(view, reason), names)
+        message = f"{subject} {count} of the last {len(recent)} merges{qualifier} ({reason.name.lower()}): "
+        is_back = reason is ExclusionReason.OFFLINE and all(key in view.online for key in keys)
+        yield Alert("excluded", message + (_RETURNED_REMEDY if is_back else describe_remedy(view, reason)), names)
+
+
+def _find_main_cause(reasons: list[ExclusionReason]) -> tuple[ExclusionReason, str]:
+    """Return the last reason if it lasts, or else the most frequent one. A returning site misses one more deadline."""
+    if len(set(reasons)) == 1:
+        return reasons[0], ""
+    if reasons[-1] is reasons[-2]:
+        return reasons[-1], ", lately"
+    return max(reversed(reasons), key=reasons.count), ", most often"
 
 
 def _is_accepted(view: PeerView, key: Key, reason: ExclusionReason) -> bool:
     """Return whether the study goes on without the site, so that its exclusion needs no warning."""
     if reason is ExclusionReason.TRAINER_LOST:
-        first_round = view.history.absences.get(key, {}).get(reason, view.state.round)
-        return view.state.round - first_round >= _LOST_TRAINER_ROUND_COUNT
+        absence = view.history.absences.get(key)
+        return absence is not None and view.state.round - absence.causes[-1][0] >= _LOST_TRAINER_ROUND_COUNT
     return reason is ExclusionReason.TRAINING_ENDED

@@ -1,0 +1,140 @@
+"""What the commands say about a damaged or forked ledger, and about rounds that repeat a model or were reweighted."""
+
+import csv
+import io
+import json
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from swarmledger.doctor.checks import inspect_site
+from swarmledger.ledger.genesis import format_genesis
+from swarmledger.ledger.governance import AddMember, SignedApprovals
+from swarmledger.ledger.segment import Fork, Segment
+from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.views import describe_entry
+from swarmledger.site.audit import create_bundle, find_model_round
+from swarmledger.site.directory import Site
+from swarmledger.site.reader import SiteReader
+from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME
+from swarmledger.storage.database import Database
+from swarmledger.storage.disk import LocalDisk
+from swarmledger.storage.history import load_history, store_snapshot
+from tests.cli.test_records import entries, finished_study  # noqa: F401
+from tests.ledger.builders import Study
+
+pytestmark = pytest.mark.usefixtures("entries")
+
+AUDIT = "audit", "site", "--model", "model", "--output", "bundle.json"
+
+
+def open_database():
+    return closing(Database(LocalDisk(Path("site/data"))))
+
+
+def damage_entry(round_number, *, has_snapshot):
+    if has_snapshot:
+        with open_database() as database:
+            store_snapshot(database, load_history(database, Site(Path("site")).read_genesis()))
+    with closing(sqlite3.connect("site/data/ledger.sqlite3", isolation_level=None)) as connection:
+        connection.execute("UPDATE entries SET content = zeroblob(100) WHERE round = ?", (round_number,))
+
+
+def check_bundle_is_incomplete(cli, known_round):
+    summary = cli.get_json("verify", "--bundle", "bundle.json")
+    assert summary["unknown_after_round"] == known_round and "reverted_by" not in summary
+    assert f"after round {known_round} are unknown" in cli.get_output("verify", "--bundle", "bundle.json")
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_log_and_audit_use_the_entries_before_the_damage_and_report_it(cli, has_snapshot):
+    cli.get_output("export", "site", "--round", 2, "--output", "model")
+    damage_entry(4, has_snapshot=has_snapshot)
+    exit_code, stdout, stderr = cli.invoke("log", "site", "--json")
+    assert (exit_code, len(json.loads(stdout)["entries"])) == (1, 4) and "entry 4 fails its checksum" in stderr
+    assert {row["round"] for row in csv.DictReader(io.StringIO(cli.invoke("log", "site", "--csv")[1]))} == set("0123")
+    exit_code, _, stderr = cli.invoke(*AUDIT)
+    assert exit_code == 0 and "entry 4 fails its checksum" in stderr
+    check_bundle_is_incomplete(cli, 3)
+
+
+def test_commands_report_a_fork_and_audit_certifies_no_branch(cli):
+    with open_database() as database:
+        database.write({FORK_NAME: Fork((4, 0), (bytes(32), b"1" * 32), Segment(()))})
+    Path("study.toml").write_text('name = "successor"')
+    successor = "genesis", "study.toml", "site/member.json", "--output", "genesis.json", "--allow-setting-changes"
+    for arguments in (
+        ("log", "site"),
+        ("inspect", "site"),
+        (*successor, "--continue-from", "site", "--round", 4),
+        ("export", "site", "--round", 4, "--output", "model"),
+    ):
+        exit_code, _, stderr = cli.invoke(*arguments)
+        assert exit_code == 0 and "round 4 has two certificates" in stderr
+    assert "round 4 has two certificates" in cli.get_error(*AUDIT) and not Path("bundle.json").exists()
+    cli.invoke("export", "site", "--round", 3, "--output", "model")
+    assert cli.invoke(*AUDIT)[0] == 0
+    check_bundle_is_incomplete(cli, 3)
+
+
+def test_empty_study_id_matches_no_bundle(cli):
+    cli.get_output("export", "site", "--output", "model")
+    cli.get_output(*AUDIT)
+    assert "not the expected study" in cli.get_error("verify", "--bundle", "bundle.json", "--study-id", "")
+
+
+def test_doctor_of_a_stopped_site_dials_the_announced_address():
+    site = Site(Path("site"))
+    key = next(founder.key for founder in site.read_genesis().founders if founder.key != site.read_public_key())
+    with open_database() as database:
+        database.write({APPROVALS_PREFIX + key.hex(): SignedApprovals(key, b"", 1, "moved.invalid:7400", ())})
+    addresses = {target.fingerprint: target.address for target in inspect_site(site, [], 1).targets}
+    assert addresses[format_fingerprint(key)] == "moved.invalid:7400"
+
+
+def write_site(cli, study, create_entries):
+    """Store the entries that `create_entries` yields, each after the previous one is committed."""
+    cli.get_output("init", "written", "--name", "site-0", "--address", "127.0.0.1:7400")
+    site = Site(Path("written"))
+    site.genesis_path.write_text(json.dumps(format_genesis(study.genesis)))
+    with closing(Database(LocalDisk(site.data_path))) as database:
+        for entry in create_entries():
+            database.write({}, [study.certify_entry(entry)])
+            study.commit_entry(entry)
+    return site
+
+
+def test_audit_prefers_the_round_that_reproduced_a_reverted_model(cli):
+    study = Study()
+
+    def create_entries():
+        for _ in range(2):
+            yield study.create_entry([study.create_update(0)])
+        yield study.create_revert(1)
+        yield replace(study.create_entry([study.create_update(1)]), model_hash=study.history.model_hashes[2])
+
+    with SiteReader(write_site(cli, study, create_entries)) as reader:
+        summary = create_bundle(reader, find_model_round(reader, study.state.model_hash)).summary
+    assert (summary["round"], summary["reverted_by"]) == (4, None)
+
+
+def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):
+    study = Study()
+    update = study.create_update(0, sample_count=800, reported_sample_count=100)
+    site = write_site(cli, study, lambda: [study.create_entry([update])])
+    with SiteReader(site) as reader:
+        assert create_bundle(reader, 1).summary["contributors"][0]["last_sample_count"] == 100
+    rows = csv.DictReader(io.StringIO(cli.get_output("log", site.path, "--csv")))
+    assert {row["sample_count"] for row in rows} == {"", "100"}
+
+
+def test_admission_of_a_learner_changes_no_earlier_description():
+    study = Study()
+    committed = study.certify_entry(replace(study.create_entry(), awaited_keys=(study.keys[1], study.keys[3])))
+    study.commit_entry(committed.entry)
+    study.commit_change(AddMember(study.records[3]))
+    expected = ["site-1", format_fingerprint(study.keys[3])]
+    assert describe_entry(study.history, committed)["deadline_extended_for"] == expected
