@@ -93,6 +93,8 @@ class CatchUp:
                 state = previous
             target = ModelId(state.model_hash, state.manifest_hash)
             download = self._downloader.start_model_download(state.round, target)
+            if self.download is not None:
+                download.continue_from(self.download)
             if self._store.newest_round < state.round - 1:
                 download.use_slow_start()
             self._replace_download(download)
@@ -125,7 +127,7 @@ class CatchUp:
         A majority holds a retained model. A pruned one is kept only by the peers that are serving it.
         """
         is_retained = download.target is not None and download.target.model_hash in self._history.retained
-        if not is_retained and download.state is DownloadState.FETCHING_MANIFEST:
+        if not is_retained and (download.state is DownloadState.FETCHING_MANIFEST or download.is_refused):
             return True
         timeout_seconds = self._context.get_timeout_seconds()
         if is_retained and download.received_chunk_count:

@@ -90,6 +90,7 @@ class Download:
         """Counts chunks."""
         self.max_idle_seconds = 0.0
         """The longest wait for the holders of `target` so far."""
+        self._inherited_idle_seconds = 0.0
         self._services = services
         self._get_time = services.context.get_time
         self._find_holders = find_holders
@@ -126,9 +127,19 @@ class Download:
         is_waiting = self.state is DownloadState.FETCHING_MANIFEST or bool(self._transfer.missing)
         return self._get_time() - self._transfer.progressed_at if is_waiting else 0.0
 
+    @property
+    def inherited_idle_seconds(self) -> float:
+        """The wait of the downloads that this one replaces, until its own first chunk arrives."""
+        return 0.0 if self.digests else self._inherited_idle_seconds
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether a request has failed, and none has succeeded."""
+        return self._transfer.has_failed_request and not self.digests
+
     def list_holders(self) -> Sequence[Key]:
         if self.target is not None:
-            idle_seconds = min(self.idle_seconds, self._get_time() - self._target_set_at)
+            idle_seconds = min(self.idle_seconds, self._get_time() - self._target_set_at) + self.inherited_idle_seconds
             self.max_idle_seconds = max(self.max_idle_seconds, idle_seconds)
         return self._find_holders(self)
 
@@ -144,6 +155,11 @@ class Download:
         assert self.target is not None, f"the download of round {self.round_number} has no target"
         self.is_committed = True
         self._transfer.is_urgent = self.priority is Priority.MODEL
+
+    def continue_from(self, previous: "Download") -> None:
+        """Take over the wait for holders from `previous`. Their refusals of its model say nothing about this one."""
+        self._inherited_idle_seconds = previous.idle_seconds + previous.inherited_idle_seconds
+        self._services.scheduler.clear_retry_delays(self.priority)
 
     def use_slow_start(self) -> None:
         """TCP limits each holder's connection, but not their sum, which would overflow the link's queue at once."""

@@ -35,7 +35,7 @@ def find_holders(
     ]
     linked_holders = [key for key in holders if key in links.by_key]
     heartbeat_seconds = timeout_seconds / tuning.HEARTBEATS_PER_TIMEOUT
-    is_idle = download.idle_seconds > heartbeat_seconds
+    is_idle = download.idle_seconds + download.inherited_idle_seconds > heartbeat_seconds
     is_widened = download.max_idle_seconds > heartbeat_seconds
     members = history.state.members
     if members.group_count > 1 and not is_widened:
@@ -44,7 +44,7 @@ def find_holders(
             # Members that return together all hear the leader first, and it may have dialed each of them.
             neighbors = {*group, *members.get_column(links.key)}
             neighbor_holders = [key for key in linked_holders if key in neighbors]
-            if neighbor_holders or not is_idle:
+            if neighbor_holders or (not is_idle and not neighbors.isdisjoint(links.by_key)):
                 return neighbor_holders
         elif links.key not in history.departures and any(key in links.by_key for key in group):
             # All learners are connected to the same few relays, which hear of their admission early.

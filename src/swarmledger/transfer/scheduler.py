@@ -92,6 +92,7 @@ class Transfer:
     bytes_in_flight: int = 0
     progressed_at: float = 0.0
     delivered_at: float | None = None
+    has_failed_request: bool = False
     mean_gap_seconds: float = 0.0
     """The moving average of the time between two replies."""
     holders: Sequence[Key] = ()
@@ -202,6 +203,10 @@ class TransferScheduler:
         for requests in transfer.requests.values():
             for request in requests:
                 self._requests[request].cancel()
+
+    def clear_retry_delays(self, priority: Priority) -> None:
+        for source in self._lanes[priority].sources.values():
+            source.retry_at = 0.0
 
     def close(self) -> None:
         for transfer in [transfer for lane in self._lanes for transfer in lane.transfers]:
@@ -322,6 +327,7 @@ class TransferScheduler:
         try:
             byte_count = await transfer.fetch_chunks(request.source, request.indices)
         except TRANSIENT_ERRORS:
+            transfer.has_failed_request = True
             if source.retry_at <= get_time():
                 min_seconds, max_seconds = tuning.RETRY_SECONDS_RANGE
                 source.retry_seconds = min(max(2 * source.retry_seconds, min_seconds), max_seconds)
