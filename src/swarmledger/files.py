@@ -84,7 +84,9 @@ def open_atomically(path: Path, mode: int = PUBLIC_MODE, *, overwrite: bool = Fa
         check_absent(path)
     elif path.exists() and not path.is_file():
         raise SwarmLedgerError(f"cannot write {path}: it is not a regular file")
-    temporary_path = path.parent / f".swarmledger-{secrets.token_hex(8)}.tmp"
+    # A rename onto a symbolic link would replace the link, and leave its target as it was.
+    real_path = Path(os.path.realpath(path))
+    temporary_path = real_path.parent / f".swarmledger-{secrets.token_hex(8)}.tmp"
     try:
         with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             try:
@@ -93,10 +95,10 @@ def open_atomically(path: Path, mode: int = PUBLIC_MODE, *, overwrite: bool = Fa
                 os.fsync(file.fileno())
                 if not overwrite:
                     check_absent(path)
-                os.replace(temporary_path, path)
+                os.replace(temporary_path, real_path)
             finally:
                 temporary_path.unlink(missing_ok=True)
-        sync_directory(path.parent)
+        sync_directory(real_path.parent)
     except OSError as error:
         raise SwarmLedgerError(f"cannot write {path}: {error.strerror}") from error
 

@@ -138,6 +138,35 @@ def test_inspect_shows_a_vote_without_a_certificate(cli, entries):
     result = cli.get_json("inspect", "site")
     assert result["committed_round"] == LAST_ROUND - 1
     assert result["accepted"] == {field: entries[-1][field] for field in ("round", "entry_hash", "model_hash")}
+    assert "--model-hash" in cli.get_error("export", "site", "--round", LAST_ROUND, "--output", "model")
+    cli.get_output("export", "site", "--model-hash", entries[-1]["model_hash"], "--output", "model")
+    assert hash_file("model") == entries[-1]["model_hash"]
+    assert "has no model with the hash" in cli.get_error("export", "site", "--model-hash", "", "--output", "model")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_backup_without_a_ledger_fails_verification(cli, entries, is_deleted):
+    for path in Path("site/data").glob("ledger.sqlite3*"):
+        path.unlink()
+    if not is_deleted:
+        Path("site/data/ledger.sqlite3").touch()
+    assert "has no ledger" in cli.get_error("verify", "site")
+
+
+@pytest.mark.parametrize("output_path", ["site/local-tensors-0-0.safetensors", "link"])
+def test_export_keeps_local_tensors(cli, entries, output_path):
+    (path := Path("site/local-tensors-0-0.safetensors")).write_bytes(b"trained")
+    Path("link").symlink_to(path)
+    assert "local tensors" in cli.get_error("export", "site", "--output", output_path)
+    assert path.read_bytes() == b"trained"
+
+
+def test_export_writes_the_target_of_a_symbolic_link(cli, entries):
+    Path("target").write_bytes(b"previous")
+    Path("link").symlink_to("target")
+    cli.get_output("export", "site", "--output", "link")
+    assert Path("link").is_symlink()
+    assert hash_file("target") == entries[-1]["model_hash"]
 
 
 def test_deleted_data_directory_is_reported_and_not_created(cli, entries):

@@ -77,14 +77,19 @@ def log_command(
 @click.command("export")
 @site_argument
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the newest round on this site's disk.")
+@click.option("--model-hash", help="Export the stored model with this SHA-256, even if the site lacks its entry.")
 @click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
 @json_option
-def export_command(site_directory: Path, round_number: int | None, output_path: Path, as_json: bool) -> None:
+def export_command(
+    site_directory: Path, round_number: int | None, model_hash: str | None, output_path: Path, as_json: bool
+) -> None:
     """Write a round's model to a file whose SHA-256 is the ledger's model hash."""
+    if round_number is not None and model_hash is not None:
+        raise click.UsageError("pass either --round or --model-hash")
     site = Site(site_directory)
     site.check_output_path(output_path)
     with SiteReader(site) as reader:
-        if round_number is None:
+        if round_number is None and model_hash is None:
             reader.check_database()
             round_number = reader.committed_round
         print_fork_notice(reader)
@@ -92,9 +97,13 @@ def export_command(site_directory: Path, round_number: int | None, output_path: 
             open_atomically(output_path, overwrite=True) as file,
             show_progress("Exporting the model", reader.models.layout.file_size) as advance,
         ):
-            model = reader.open_round_model(round_number, lambda block: advance(file.write(block)))
+            if round_number is None:
+                model = reader.open_stored_model(model_hash or "", lambda block: advance(file.write(block)))
+            else:
+                model = reader.open_round_model(round_number, lambda block: advance(file.write(block)))
     result = {"round": round_number, "model_hash": model.model_hash.hex(), "output": str(output_path)}
-    print_result(result, as_json, f"Wrote round {round_number} to {output_path}, SHA-256 {result['model_hash']}")
+    subject = "the model" if round_number is None else f"round {round_number}"
+    print_result(result, as_json, f"Wrote {subject} to {output_path}, SHA-256 {result['model_hash']}")
 
 
 @click.command("inspect")

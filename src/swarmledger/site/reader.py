@@ -136,6 +136,11 @@ class SiteReader:
 
     def open_round_model(self, round_number: int, on_block: Callable[[bytes], object]) -> StoredModel:
         """Read and verify the model of a committed round. `on_block` receives bytes before they are verified."""
+        if (entry := self.get_accepted_entry()) is not None and entry.round == round_number:
+            raise SwarmLedgerError(
+                f"round {round_number} is not committed on this site, which has only voted for the model "
+                f"{entry.model_hash.hex()}; if `log` at another site shows that hash, export it with --model-hash"
+            )
         model_hash = bytes.fromhex(self.describe_round(round_number)["model_hash"])
         if model_hash in self.models.list_models():
             return self.models.open_model(model_hash, on_block)
@@ -144,6 +149,13 @@ class SiteReader:
         stored_rounds = self.list_retained_rounds(self.models.list_models())
         alternative = f"the newest one is of round {stored_rounds[-1]}" if stored_rounds else "it has no model"
         raise SwarmLedgerError(f"this site has not downloaded the model of round {round_number} yet; {alternative}")
+
+    def open_stored_model(self, hex_hash: str, on_block: Callable[[bytes], object]) -> StoredModel:
+        """The same for a model file that needs no entry. A backup may have copied the database before the file."""
+        model_hash = next((value for value in self.models.list_models() if value.hex() == hex_hash.lower()), None)
+        if model_hash is None:
+            raise SwarmLedgerError(f"{self.site.data_path} has no model with the hash {hex_hash!r}")
+        return self.models.open_model(model_hash, on_block)
 
     def list_retained_rounds(self, model_hashes: Iterable[bytes]) -> list[int]:
         """Return the retained rounds whose model is one of `model_hashes`, in ascending order."""

@@ -69,8 +69,8 @@ class Database:
             self._connection.close()
 
     def check_integrity(self) -> None:
-        """Read every page and verify every checksum, in constant memory."""
-        result = self._query("PRAGMA quick_check(1)")
+        """Read every page and verify every checksum and the index of the names, in constant memory."""
+        result = self._query("PRAGMA integrity_check(1)")
         if result and result[0][0] != "ok":
             raise CorruptDatabaseError(repr(result[0][0]))
         statement = "SELECT 'entry ' || round, content FROM entries UNION ALL SELECT name, content FROM named_values"
@@ -111,9 +111,8 @@ class Database:
         """Return the newest version up to `saved_round` of a row of the history, which must have one."""
         bounds = _get_row_name(name, 0), _get_row_name(name, saved_round)
         for table in self._row_tables:
-            statement = f"SELECT content FROM {table} WHERE name BETWEEN ? AND ? ORDER BY name DESC LIMIT 1"
-            if rows := self._query(statement, *bounds):
-                return self._decode_content(rows[0][0], bytes, name)
+            if contents := self._select_contents(table, *bounds, max_count=1):
+                return self._decode_content(contents[0], bytes, name)
         raise CorruptDatabaseError(f"{name} is missing")
 
     def write_rows(self, saved_round: int, rows: Mapping[str, bytes], values: Mapping[str, object]) -> None:
@@ -129,14 +128,12 @@ class Database:
             self._row_tables = ["temp.rows", "main.named_values"]
 
     def read_value(self, name: str, value_type: type[ValueT]) -> ValueT | None:
-        rows = self._query("SELECT content FROM named_values WHERE name = ?", name)
-        return self._decode_content(rows[0][0], value_type, name) if rows else None
+        contents = self._select_contents("named_values", name, name, max_count=1)
+        return self._decode_content(contents[0], value_type, name) if contents else None
 
     def read_values(self, prefix: str, value_type: type[ValueT]) -> list[ValueT]:
-        statement = "SELECT content FROM named_values WHERE name BETWEEN ? AND ? ORDER BY name"
-        return [
-            self._decode_content(row[0], value_type, prefix) for row in self._query(statement, prefix, prefix + "~")
-        ]
+        contents = self._select_contents("named_values", prefix, prefix + "~")
+        return [self._decode_content(content, value_type, prefix) for content in reversed(contents)]
 
     def write(self, values: Mapping[str, object | None], entries: Sequence[CommittedEntry] = ()) -> None:
         """Store `values` and `entries` in one durable transaction. The value None deletes a name."""
@@ -164,6 +161,32 @@ class Database:
             if committed.entry.round != round_number:
                 raise CorruptDatabaseError(f"entry {round_number} is missing")
             yield committed, len(encoded)
+
+    def _select_contents(self, table: str, first_name: str, last_name: str, max_count: int = 2**62) -> list[object]:
+        """Return the contents of the inclusive range of names, in descending order.
+
+        No checksum covers the index, so each of its entries is compared with the row that it names. The two entries
+        next to the range are compared too, because a damaged name moves an entry out of it.
+        """
+        if not self._has_schema:
+            return []
+        source = f"FROM {table} AS entry LEFT JOIN {table} AS stored ON stored.rowid = entry.rowid WHERE entry.name"
+        columns = "entry.name, stored.name, CASE WHEN entry.name BETWEEN :first AND :last THEN stored.content END"
+        bounds = {"first": first_name, "last": last_name}
+        contents: list[object] = []
+        for condition in ("> :last ORDER BY entry.name", "<= :last ORDER BY entry.name DESC"):
+            with self._lock, self._detect_corruption():
+                cursor = self._connection.execute(f"SELECT {columns} {source} {condition}", bounds)
+                with contextlib.closing(cursor):
+                    for indexed_name, name, content in cursor:
+                        if indexed_name != name or not isinstance(name, str):
+                            raise CorruptDatabaseError(f"the index has {indexed_name!r} in place of {name!r}")
+                        if not first_name <= name <= last_name:
+                            break
+                        contents.append(content)
+                        if len(contents) == max_count:
+                            break
+        return contents
 
     def _query(self, statement: str, *parameters: object) -> list[tuple[object, ...]]:
         if not self._has_schema:

@@ -256,7 +256,7 @@ class LocalDisk:
         path = self._root / DATABASE_NAME
         _check_log_index_space(self._root)
         if self._read_only:
-            return sqlite3.connect(_get_read_only_uri(path), uri=True, isolation_level=None, timeout=30)
+            return _connect_read_only(path)
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
         # this process's POSIX locks on it.
         path.touch(SECRET_MODE)
@@ -301,9 +301,17 @@ def _checkpoint_log(connection: sqlite3.Connection) -> None:
         raise sqlite3.OperationalError("another process keeps a transaction open")
 
 
-def _get_read_only_uri(path: Path) -> str:
-    """Even a read-only connection creates a missing log, unless the database is declared immutable."""
+def _connect_read_only(path: Path) -> sqlite3.Connection:
+    """Even a read-only connection creates a missing log or index, which a read-only directory does not permit.
+
+    No peer runs there. So a database without a log is immutable, and the index of a log can be built in memory.
+    """
+    connect = functools.partial(sqlite3.connect, uri=True, isolation_level=None, timeout=30)
     if not path.exists():
-        return "file::memory:"
-    is_archived = not os.access(path.parent, os.W_OK) and not Path(f"{path}-wal").exists()
-    return f"{path.as_uri()}?mode=ro&immutable={int(is_archived)}"
+        return connect("file::memory:")
+    uri, has_log = f"{path.as_uri()}?mode=ro", Path(f"{path}-wal").exists()
+    if os.access(path.parent, os.W_OK) or (has_log and Path(f"{path}-shm").exists()):
+        return connect(uri)
+    connection = connect(f"{uri}&vfs=unix-none&immutable={int(not has_log)}")
+    connection.execute("PRAGMA locking_mode=EXCLUSIVE")
+    return connection

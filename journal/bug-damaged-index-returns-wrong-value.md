@@ -1,0 +1,13 @@
+# A damaged index page returned another row
+
+Found by a model acting as tester of the data path and disks.
+
+**Symptom.** One flipped bit in the index of `named_values` served the scores of round 49 for round 50, or restarted the peer at each request. `verify` passed.
+
+**Cause.** `PRAGMA quick_check` does not compare an index with its table, and the checksum does not cover the name.
+
+**Fix.** The start and `verify` use `integrity_check`. Each read also compares the index entries in its range, and the two next to it, with their rows. A search ends between two adjacent entries, so its result is right if both are intact. That covers damage after the start, and the offline commands, which run no full check. A checksum over the name was not chosen: it would leave existing rows unprotected, and would miss an entry that the search no longer finds.
+
+**Cost.** Two queries per read instead of one.
+
+**Test.** `tests/storage/test_damaged_index.py` flips a bit in every used byte of the index.

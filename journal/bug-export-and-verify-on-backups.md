@@ -1,0 +1,15 @@
+# `export` overwrote local tensors, and backups were misread
+
+Found by models acting as testers of the operator's tools and of leads.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `--output` replaced the trained local tensors. | The list of protected files omitted them. | Any name `local-tensors-*` is refused, also behind a link and in another directory. |
+| `--output LINK` replaced the link. | The rename used the unresolved path. | `open_atomically` resolves it. |
+| `verify` passed on an empty or missing database. | That read as a ledger at round 0. | A directory without a voter state fails. |
+| The commands failed on a read-only backup with `-wal` but no `-shm`. | SQLite must create the log's index. | The index is built in memory, in exclusive mode without locks. |
+| `export` refused a difference whose entry the backup had only voted for. | It found models only through committed entries. | `export --model-hash`, which the error names. |
+
+`export --round` still refuses that round, so the tester's script, which expects it to work, still fails. A vote does not show that the round committed with this model, and exporting it under the round's number could be a wrong answer.
+
+**Tests.** `tests/cli/test_records.py`, `tests/storage/test_read_only_backup.py`
