@@ -3,9 +3,13 @@
 A channel is a Unix socket and a ring of slots in shared memory. It grants nothing by itself: each transfer is an HTTP
 request with the token, whose CHANNEL_HEADER names the channel.
 
-- Update: the trainer fills the slots in turn, and sends each block's length. The peer copies the block into its own
-  memory, and sends ACKNOWLEDGEMENT to free the slot.
-- Model: the peer sends a read-only descriptor of the file, and responds with the digests of its chunks.
+- Update: the trainer fills the slots in turn, and sends a BLOCK_MESSAGE for each. The peer copies the block into its
+  own memory, checks the copy against the message, and sends ACKNOWLEDGEMENT to free the slot.
+- Model: the peer sends DESCRIPTOR_MESSAGE with a read-only descriptor of the file, and responds with the digests of its
+  chunks.
+
+A proxy can fail or repeat a request that the peer has handled. A channel therefore ends with any failed request or
+unexpected message.
 """
 
 import contextlib
@@ -17,15 +21,25 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+from blake3 import blake3
+
 IS_SUPPORTED = sys.platform == "linux"
 SOCKET_DIRECTORY_NAME = "handover"
+OPEN_PATH = "/v1/trainer/channels/2"
+"""It ends with the version of this protocol, so that a client and a peer of different versions use HTTP bodies."""
 CHANNEL_HEADER = "X-Channel"
 UPDATE_LENGTH_HEADER = "X-Update-Length"
 HEADER_DIGEST_HEADER = "X-Header-Digest"
 SLOT_COUNT = 2
-BLOCK_LENGTH = struct.Struct("=I")
+BLOCK_MESSAGE = struct.Struct("=QI32s")
+"""A block's offset in the update, its length and its digest."""
 ACKNOWLEDGEMENT = b"a"
+DESCRIPTOR_MESSAGE = b"d"
 CONNECT_TIMEOUT_SECONDS = 10.0
+
+
+def compute_digest(block: bytes | memoryview) -> bytes:
+    return blake3(block).digest()
 
 
 def create_socket() -> socket.socket:
@@ -43,6 +57,15 @@ def shorten_socket_path(path: Path) -> Iterator[str]:
 
 
 def is_disconnected(stream: socket.socket) -> bool:
+    return _has_event(stream, select.POLLHUP)
+
+
+def is_readable(stream: socket.socket) -> bool:
+    """Return whether the other end has sent a message or disconnected."""
+    return _has_event(stream, select.POLLIN)
+
+
+def _has_event(stream: socket.socket, event: int) -> bool:
     poller = select.poll()
-    poller.register(stream, select.POLLHUP)
+    poller.register(stream, event)
     return bool(poller.poll(0))

@@ -9,7 +9,6 @@ import shutil
 import socket
 import subprocess
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -169,7 +168,7 @@ def test_channel_grants_nothing_without_the_token(peer):
     with open_channel(peer) as channel:
         for token, status_code in (("wrong", 401), (read_token, 403)):
             connection = ApiConnection(address.host, address.port, token)
-            for request in ("POST /v1/trainer/channels", "GET /v1/rounds/0/model", "PUT /v1/rounds/1/update"):
+            for request in (f"POST {channels.OPEN_PATH}", "GET /v1/rounds/0/model", "PUT /v1/rounds/1/update"):
                 with (
                     pytest.raises(HttpStatusError) as error,
                     connection.open_response(*request.split(), channel.headers),
@@ -182,7 +181,7 @@ def test_channel_grants_nothing_without_the_token(peer):
 
 
 def test_socket_serves_only_the_holder_of_the_channel_id(peer):
-    offer = peer.request("POST", "/v1/trainer/channels")
+    offer = peer.request("POST", channels.OPEN_PATH)
     with pytest.raises(ConnectionError, match="no descriptor"):
         handover.Channel("0" * len(offer["channel"]), Path(offer["socket"]))
     assert handover.Channel(offer["channel"], Path(offer["socket"])).is_usable
@@ -257,24 +256,48 @@ def test_damaged_file_is_repaired_and_never_returned(create_cluster, offset):
         wait_until(lambda: path.exists() and hashlib.sha256(path.read_bytes()).hexdigest() == expected_hash)
 
 
-def test_peer_hashes_and_merges_the_same_bytes_while_the_trainer_changes_them(peer):
-    """The trainer keeps overwriting the ring with finite values, also the slots that the peer is reading."""
+def test_peer_signs_no_block_that_changed_after_the_trainer_sent_it(peer, monkeypatch):
+    """The slot gets other finite values between the trainer's digest and the peer's copy."""
     parts = encode_weights(add_step(create_weights()))[1]
-    stop_event = threading.Event()
+    compute_digest = channels.compute_digest
 
-    def overwrite_ring(channel):
-        values = np.frombuffer(channel._ring, np.uint32).reshape(channels.SLOT_COUNT, -1)[:, len(parts[0]) :]
-        while not stop_event.is_set():
-            values ^= 1
+    def hash_and_overwrite(block):
+        digest = compute_digest(block)
+        block[0] ^= block != parts[0]
+        return digest
 
-    with open_channel(peer) as channel, ThreadPoolExecutor(1) as executor:
-        executor.submit(overwrite_ring, channel)
-        try:
-            update_hash = put_update(peer, channel, lambda request: channel.send_update(parts, 60, request))
-        finally:
-            stop_event.set()
-    assert update_hash["update_hash"] != hash_weights(add_step(create_weights()))
-    assert Client(peer.path).get_entry(1, 60)["model_hash"] == update_hash["update_hash"]
+    with monkeypatch.context() as patch, pytest.raises(HttpStatusError) as error, open_channel(peer) as channel:
+        patch.setattr(channels, "compute_digest", hash_and_overwrite)
+        put_update(peer, channel, lambda request: channel.send_update(parts, 60, request))
+    assert error.value.code == "upload_interrupted" and not peer.has_update(1)
+    complete_round(Client(peer.path))
+
+
+def request_descriptor(peer, channel):
+    """Leave a descriptor in `channel`, as a request does whose response a proxy has replaced or repeated."""
+    with ApiConnection.from_site(peer.path).open_response("GET", "/v1/rounds/0/model", channel.headers):
+        pass
+
+
+@pytest.mark.parametrize("has_failed", [True, False])
+def test_channel_with_an_unread_descriptor_carries_no_update(peer, has_failed):
+    client = Client(peer.path)
+    task = wait_until(client.poll_task)
+    with contextlib.suppress(HttpStatusError), client._connection.use_channel() as channel:
+        request_descriptor(peer, channel)
+        if has_failed:
+            raise HttpStatusError(504, "http_504", "gateway timeout")
+    assert not channel.is_usable
+    update = add_step(task.weights)
+    assert task.submit(update, 1).update_hash == hash_weights(update)
+
+
+def test_descriptor_that_arrives_late_is_no_acknowledgement(peer):
+    parts = encode_weights(add_step(create_weights()))[1]
+    with pytest.raises(HttpStatusError) as error, open_channel(peer) as channel:
+        request_descriptor(peer, channel)
+        put_update(peer, channel, lambda request: channel.send_update(parts, 60, request))
+    assert error.value.code == "upload_interrupted" and not peer.has_update(1)
 
 
 @pytest.mark.parametrize("action", ["os._exit(1)", "print(flush=True), time.sleep(600)"], ids=["crash", "hang"])
@@ -299,7 +322,16 @@ task.submit({{name: array + 9 for name, array in task.weights.items()}}, 1)
 
 
 @pytest.mark.parametrize(
-    "message", [b"x", b"12345", channels.BLOCK_LENGTH.pack(0), channels.BLOCK_LENGTH.pack(2**31), None]
+    "message",
+    [
+        b"x",
+        b"12345" * 9,
+        channels.BLOCK_MESSAGE.pack(0, 0, channels.compute_digest(b"")),
+        channels.BLOCK_MESSAGE.pack(0, 2**31, b""),
+        channels.BLOCK_MESSAGE.pack(8, 8, channels.compute_digest(bytes(8))),
+        channels.BLOCK_MESSAGE.pack(0, 8, channels.compute_digest(b"other")),
+        None,
+    ],
 )
 def test_malformed_block_ends_the_update_and_the_channel(peer, message):
     with open_channel(peer) as channel:
@@ -380,7 +412,7 @@ def test_peer_runs_on_a_python_without_memfd_create(create_cluster, bulk_request
 
 
 def test_channel_with_unacknowledged_blocks_is_not_reused(peer):
-    offer = peer.request("POST", "/v1/trainer/channels")
+    offer = peer.request("POST", channels.OPEN_PATH)
     channel = handover.Channel(offer["channel"], Path(offer["socket"]))
     request, server = socket.socketpair()
     with request, server:

@@ -78,21 +78,23 @@ class Channel:
         with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
             self._send_descriptor(file.fileno())
 
-    def read_block(self, max_byte_count: int) -> memoryview:
-        """Wait for the trainer's next block, and return a private copy of it. Call this in a thread."""
+    def read_block(self, offset: int, max_byte_count: int) -> memoryview:
+        """Wait for the trainer's block at `offset`, and return a verified private copy of it. Call this in a thread."""
         with contextlib.suppress(OSError, struct.error):
-            (byte_count,) = channels.BLOCK_LENGTH.unpack(self._stream.recv(channels.BLOCK_LENGTH.size + 1))
-            if 0 < byte_count <= min(self.slot_bytes, max_byte_count):
+            message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
+            sent_offset, byte_count, digest = channels.BLOCK_MESSAGE.unpack(message)
+            if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
                 # NumPy copies without the GIL.
                 block = self._slots[self._slot_index, :byte_count].copy()
                 self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
-                return block.data
+                if channels.compute_digest(block.data) == digest:
+                    return block.data
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:
         rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", descriptor)
-        self._stream.sendmsg([channels.ACKNOWLEDGEMENT], [rights], socket.MSG_DONTWAIT)
+        self._stream.sendmsg([channels.DESCRIPTOR_MESSAGE], [rights], socket.MSG_DONTWAIT)
 
 
 class ChannelTable:
@@ -210,4 +212,4 @@ async def create_channel(request: web.Request) -> web.Response:
     return create_json_response({"channel": channel_id, "socket": os.fsencode(path).decode(errors="replace")}, 201)
 
 
-FULL_ROUTES = [web.post("/v1/trainer/channels", create_channel)]
+FULL_ROUTES = [web.post(channels.OPEN_PATH, create_channel)]

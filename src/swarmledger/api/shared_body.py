@@ -20,7 +20,8 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
 
     def __init__(self, channel: Channel, byte_count: int) -> None:
         self._channel = channel
-        self._remaining_byte_count = byte_count
+        self._byte_count = byte_count
+        self._offset = 0
 
     async def __anext__(self) -> Buffer:
         if (block := await asyncio.to_thread(self.take_block)) is None:
@@ -43,10 +44,10 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
             yield run_thread()
 
     def take_block(self) -> Block | None:
-        if self._remaining_byte_count == 0:
+        if self._offset == self._byte_count:
             return None
-        data = self._channel.read_block(self._remaining_byte_count)
-        self._remaining_byte_count -= len(data)
+        data = self._channel.read_block(self._offset, self._byte_count - self._offset)
+        self._offset += len(data)
         return [data]
 
     def interrupt_jobs(self) -> None:

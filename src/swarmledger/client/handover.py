@@ -38,11 +38,11 @@ class Channel:
 
     @property
     def is_usable(self) -> bool:
-        return self.close.alive and not channels.is_disconnected(self._stream)
+        return self.close.alive and not channels.is_readable(self._stream)
 
     @contextlib.contextmanager
     def receive_descriptor(self) -> Iterator[int]:
-        _, descriptors, _, _ = socket.recv_fds(self._stream, len(channels.ACKNOWLEDGEMENT), 1)
+        _, descriptors, _, _ = socket.recv_fds(self._stream, len(channels.DESCRIPTOR_MESSAGE), 1)
         if not descriptors:
             raise ConnectionError("the peer sent no descriptor")
         try:
@@ -63,29 +63,32 @@ class Channel:
         def wait_for_slot() -> bool:
             if not (events := dict(poller.poll(1000 * timeout_seconds))):
                 raise TimeoutError(f"the peer read nothing for {timeout_seconds:g} s")
-            if self._stream.fileno() in events and self._stream.recv(len(channels.ACKNOWLEDGEMENT)):
+            message = self._stream.recv(len(channels.ACKNOWLEDGEMENT)) if self._stream.fileno() in events else None
+            if message == channels.ACKNOWLEDGEMENT:
                 return True
             # The next update would take a late acknowledgement for its own, and overwrite a slot that is in use.
             self.close()
             return False
 
-        filled_slot_count = 0
+        filled_slot_count = update_offset = 0
         for section in (parts[:1], parts[1:]):
             for block in _split_blocks(section, self._slot_bytes):
                 if filled_slot_count < channels.SLOT_COUNT:
                     filled_slot_count += 1
                 elif not wait_for_slot():
                     return
-                self._send_block(block)
+                self._send_block(block, update_offset)
+                update_offset += sum(map(len, block))
         while filled_slot_count and wait_for_slot():
             filled_slot_count -= 1
 
-    def _send_block(self, pieces: list[memoryview]) -> None:
-        offset = self._slot_index * self._slot_bytes
+    def _send_block(self, pieces: list[memoryview], update_offset: int) -> None:
+        offset = slot_offset = self._slot_index * self._slot_bytes
         for piece in pieces:
             self._ring[offset : offset + len(piece)] = piece
             offset += len(piece)
-        self._stream.send(channels.BLOCK_LENGTH.pack(sum(map(len, pieces))))
+        block = self._ring[slot_offset:offset]
+        self._stream.send(channels.BLOCK_MESSAGE.pack(update_offset, len(block), channels.compute_digest(block)))
         self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
 
 
@@ -106,7 +109,7 @@ class ChannelPool:
     def take_channel(self, request_channel: Callable[[], dict[str, str]]) -> Channel | None:
         """Return None if the peer is on another machine, or its socket is out of this process's reach.
 
-        `request_channel` returns the response of POST /v1/trainer/channels, or raises ConnectionRefusedError.
+        `request_channel` returns the response of `channels.OPEN_PATH`, or raises ConnectionRefusedError.
         """
         with contextlib.suppress(IndexError):
             if (channel := self._idle_channels.pop()).is_usable:

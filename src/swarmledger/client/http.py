@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
 
+from swarmledger.channels import OPEN_PATH
 from swarmledger.client.handover import Channel, ChannelPool
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
@@ -97,10 +98,11 @@ class ApiConnection:
             return
         try:
             yield channel
-        except HttpStatusError as error:
-            if error.code == "no_channel":
+        except BaseException as error:
+            # The peer may have sent a descriptor, or may not have read every block.
+            channel.close()
+            if isinstance(error, HttpStatusError) and error.code == "no_channel":
                 raise PeerUnreachableError(f"the peer at {self.url} has closed the channel") from error
-            self.channels.return_channel(channel)
             raise
         self.channels.return_channel(channel)
 
@@ -140,7 +142,7 @@ class ApiConnection:
 
     def _request_channel(self) -> dict[str, str]:
         try:
-            return dict(self.request_json("POST", "/v1/trainer/channels"))
+            return dict(self.request_json("POST", OPEN_PATH))
         except HttpStatusError as error:
             raise ConnectionRefusedError(str(error)) from error
 

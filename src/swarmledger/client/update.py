@@ -8,7 +8,7 @@ import functools
 import hashlib
 import operator
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from typing import Any, SupportsFloat, SupportsIndex
 from urllib.parse import urlencode
 
@@ -75,20 +75,16 @@ class Update:
         """Make one attempt, and return the update hash."""
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
         file_size = str(self._layout.file_size)
-        with connection.use_channel() as channel, ExitStack() as on_failure:
+        with connection.use_channel() as channel:
             if channel is None:
                 headers = {"Content-Type": "application/octet-stream", "Content-Length": file_size}
                 request = connection.open_response("PUT", path, headers, self._parts, TRANSFER_TIMEOUT_SECONDS)
             else:
-                # After a refusal, blocks of the update may be left in the channel.
-                on_failure.callback(channel.close)
                 headers = {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
                 send_update = functools.partial(channel.send_update, self._parts, TRANSFER_TIMEOUT_SECONDS)
                 request = connection.open_response("PUT", path, headers, (), TRANSFER_TIMEOUT_SECONDS, send_update)
             with request as response:
-                update_hash = str(connection.read_json(response)["update_hash"])
-            on_failure.pop_all()
-        return update_hash
+                return str(connection.read_json(response)["update_hash"])
 
     def compute_hash(self) -> str:
         """Return the update hash of the arrays' current content."""
