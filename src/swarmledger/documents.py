@@ -47,6 +47,10 @@ class DocumentError(SwarmLedgerError):
     """A document is malformed, exceeds a limit or does not match its schema."""
 
 
+class NestingError(DocumentError):
+    """A document has more than MAX_NESTING_DEPTH levels."""
+
+
 def decode_toml(text: str) -> dict[str, Any]:
     try:
         if _LONG_DOTTED_KEY.search(text):
@@ -156,7 +160,7 @@ def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 def _create_limit_error(error: ValueError | RecursionError) -> DocumentError:
     """Apart from syntax errors, both parsers raise ValueError only for Python's limit on an integer's digits."""
     if isinstance(error, RecursionError):
-        return DocumentError(f"nested too deeply; the limit is {MAX_NESTING_DEPTH} levels")
+        return NestingError(f"nested too deeply; the limit is {MAX_NESTING_DEPTH} levels")
     return DocumentError("a number does not fit in a 64-bit integer")
 
 

@@ -40,7 +40,8 @@ def test_invalid_bodies_are_refused_and_valid_text_is_escaped_in_the_log(create_
     connection = ApiConnection.from_site(proposer.path)
     for body, message in INVALID_BODIES.items():
         error = post_proposal(connection, body, len(body))
-        assert (error.code, message in str(error), len(str(error)) < 3000) == ("invalid_proposal", True, True), error
+        code = "too_large" if body.count(b"[") > 32 else "invalid_proposal"
+        assert (error.code, message in str(error), len(str(error)) < 3000) == (code, True, True), error
     assert post_proposal(connection, b"{", 10**9).code == "too_large"
     connection.request_json("POST", "/v1/proposals", {"type": "set", "settings": {"training.a\nb\x1b[2J": 1}})
     wait_until(lambda: r"training.a\nb\x1b[2J" in peer.log_path.read_text())

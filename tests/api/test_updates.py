@@ -219,7 +219,7 @@ def test_repeated_conflicting_and_non_member_updates(create_cluster):
     cluster = start_manual_cluster(create_cluster, 2)
     first, second, non_member = *cluster, cluster.add_site()
     non_member.start()
-    assert get_refusal(lambda: submit_content(non_member, 1, CONTENT)) == (403, "not_member")
+    assert get_refusal(lambda: submit_content(non_member, 1, CONTENT)) == (503, "recovering")
     assert get_refusal(lambda: submit_content(first, 1, replace_value(np.nan))) == (422, "invalid_update")
     reply = {"update_hash": hashlib.sha256(CONTENT).hexdigest()}
     assert put_chunked(first, 1, [CONTENT[:3], CONTENT[3:50], CONTENT[50:]]) == (202, reply)

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 import ml_dtypes
 import numpy as np
 import pytest
-from safetensors.numpy import load, save
+from safetensors.numpy import save
 
 from swarmledger import Client
 from swarmledger.client.task import Outcome
@@ -155,17 +155,37 @@ def test_arrays_modified_after_submit_are_not_resubmitted(peer, client):
     task.submit(task.weights, 1)
     peer.updates.clear()
     task.weights["matrix"][0, 0] = 99
-    task.resubmit_if_lost()
+    assert not task.resubmit_if_lost()
     assert peer.updates == {}
 
 
-def test_conflicting_update_is_not_fatal_and_replaces_a_lost_one(peer, client):
-    peer.updates[1] = save(create_weights(1))
-    task = next(client.iter_tasks())
-    assert task.submit(create_weights(2), 1) == Outcome("excluded", "conflicting_update")
+@pytest.mark.parametrize("cause", ["changed_arrays", "conflicting_update", "not_member", "timeout"])
+def test_round_without_an_update_to_send_gets_another_task(peer, client, cause):
+    tasks, weights = client.iter_tasks(), create_weights(2)
+    task = next(tasks)
+    if cause == "conflicting_update":
+        peer.updates[1] = save(create_weights(1))
+    peer.upload_faults = {"not_member": [(403, cause)], "timeout": [(503, "no_quorum")]}.get(cause, [])
+    if cause == "timeout":
+        with pytest.raises(RequestError):
+            task.submit(weights, 1, timeout_seconds=0)
+    elif cause == "changed_arrays":
+        task.submit(weights, 1)
+        weights["count"] += 1
+    else:
+        assert task.submit(weights, 1) == Outcome("excluded", cause)
     peer.updates.clear()
-    task.resubmit_if_lost()
-    assert load(peer.updates[1])["count"] == 2
+    with request_next_task(client, tasks) as next_task:
+        assert next_task.result(60).round == 1
+    assert peer.updates == {}
+
+
+def test_entry_wait_outlasts_the_limit_of_one_request(peer, client):
+    with ThreadPoolExecutor(1) as executor:
+        entry = executor.submit(client.get_entry, 1, 900)
+        assert client.get_entry(1, 0.2) is None
+        peer.commit()
+        assert entry.result()["round"] == 1
 
 
 def test_poll_task_returns_a_task_only_while_the_peer_needs_an_update(peer, client):

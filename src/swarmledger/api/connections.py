@@ -1,17 +1,23 @@
 """Bounds the API's connections, so that clients cannot use up the descriptors that the rounds need.
 
-A connection is idle unless it is serving a request that passed the token check.
+A connection is idle unless it is serving a request that passed the token check. Each of the two tokens may occupy
+less than half of the connections, so that neither locks the other out.
 """
 
 import asyncio
+import collections
 import mmap
 import resource
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from swarmledger.errors import RequestError
+
 IDLE_TIMEOUT_SECONDS = 60
 _MAX_CONNECTION_COUNT = 1024
+# How long a connection stays open after its client has stopped sending, for a request that has not started yet.
+_HALF_CLOSED_SECONDS = 1
 _DESCRIPTOR_FRACTION = 0.25
 # The event loop's own reads of 256 KB make an update cost eight times as many thread switches.
 _SHARED_RECEIVE_BUFFER = memoryview(mmap.mmap(-1, 2 * 1024 * 1024, flags=mmap.MAP_PRIVATE))
@@ -24,34 +30,61 @@ class ConnectionLimiter:
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = min(_MAX_CONNECTION_COUNT, int(descriptor_limit * _DESCRIPTOR_FRACTION))
         self._idle_timers: dict[asyncio.Transport, asyncio.TimerHandle] = {}
-        self._active: set[asyncio.Transport] = set()
+        self._active: dict[asyncio.Transport, web.Request] = {}
+        self._half_closed: set[asyncio.Transport] = set()
+        self._request_counts = collections.Counter[str]()
+        """By token."""
 
     def add_connection(self, transport: asyncio.Transport) -> None:
-        self._start_timer(transport)
+        self._start_timer(transport, IDLE_TIMEOUT_SECONDS)
         if len(self._idle_timers) + len(self._active) > self._max_count:
             self._close_connection(next(iter(self._idle_timers)))
 
     def remove_connection(self, transport: asyncio.Transport) -> None:
-        self._active.discard(transport)
+        self._active.pop(transport, None)
+        self._half_closed.discard(transport)
         if timer := self._idle_timers.pop(transport, None):
             timer.cancel()
+
+    def handle_end_of_input(self, transport: asyncio.Transport) -> bool:
+        """Return whether to keep the connection open, so that a body that ended early gets its error response."""
+        if (request := self._active.get(transport)) is not None:
+            if request.content.is_eof():
+                return False
+            request.content.set_exception(web.RequestPayloadError("the body ended early"))
+        else:
+            self.remove_connection(transport)
+            self._start_timer(transport, _HALF_CLOSED_SECONDS)
+        self._half_closed.add(transport)
+        return True
 
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if (transport := request.transport) is None:
             raise ConnectionResetError("the client has disconnected")
+        if not (token := request.headers.get("Authorization", "").rpartition(" ")[2]):
+            return await handler(request)
+        if 2 * (self._request_counts[token] + 1) >= self._max_count:
+            raise RequestError("too_many_requests", f"{self._request_counts[token]} requests with this token are open")
+        is_half_closed = transport in self._half_closed
         self.remove_connection(transport)
-        self._active.add(transport)
+        self._active[transport] = request
+        self._request_counts[token] += 1
         try:
+            if is_half_closed and not self.handle_end_of_input(transport):
+                transport.close()
             return await handler(request)
         finally:
-            if transport in self._active:
-                self._active.remove(transport)
-                self._start_timer(transport)
+            self._request_counts[token] -= 1
+            if self._active.pop(transport, None) is not None:
+                if is_half_closed := transport in self._half_closed:
+                    # Otherwise aiohttp drains the body after the response, and logs its error.
+                    request.content.feed_eof()
+                self._start_timer(transport, _HALF_CLOSED_SECONDS if is_half_closed else IDLE_TIMEOUT_SECONDS)
 
-    def _start_timer(self, transport: asyncio.Transport) -> None:
+    def _start_timer(self, transport: asyncio.Transport, timeout_seconds: float) -> None:
         loop = asyncio.get_running_loop()
-        self._idle_timers[transport] = loop.call_later(IDLE_TIMEOUT_SECONDS, self._close_connection, transport)
+        self._idle_timers[transport] = loop.call_later(timeout_seconds, self._close_connection, transport)
 
     def _close_connection(self, transport: asyncio.Transport) -> None:
         self.remove_connection(transport)
@@ -81,7 +114,7 @@ class LimitedProtocol(asyncio.BufferedProtocol):
         self._handler.data_received(bytes(_SHARED_RECEIVE_BUFFER[:nbytes]))
 
     def eof_received(self) -> bool | None:
-        return self._handler.eof_received()
+        return self._limiter.handle_end_of_input(self._transport) or self._handler.eof_received()
 
     def pause_writing(self) -> None:
         self._handler.pause_writing()

@@ -69,7 +69,7 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
         site.config.address,
         tuple(site.config.seeds),
         is_restored,
-        bool(site.config.require_secure_aggregation),
+        site.config.require_secure_aggregation,
         site.config.require_min_updates or 1,
     )
     genesis, runtime = site.read_genesis(), ThreadRuntime()

@@ -93,14 +93,16 @@ async def _stream_model(request: web.Request, model: StoredModel) -> web.StreamR
                 if not response.prepared:
                     await response.prepare(request)
                     await response.write(peer.layout.header)
-                await response.write(block)
+                async with asyncio.timeout(BODY_IDLE_TIMEOUT_SECONDS):
+                    await response.write(block)
     except CorruptModelError as error:
         if not response.prepared:
             raise RequestError("catching_up", f"{error}; this peer is fetching it again") from error
         if request.transport is not None:
             request.transport.abort()
-    except ConnectionError:
-        pass
+    except (ConnectionError, TimeoutError):
+        if request.transport is not None:
+            request.transport.abort()
     return response
 
 

@@ -10,6 +10,7 @@ from swarmledger.peer.peer import Peer
 
 # The trainer's kernel answers these probes also while its process is busy. The lease closes after 10 + 9 * 10 seconds.
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 9}
+_LEASE_HEADER = "X-Lease"
 
 
 async def start_training(request: web.Request) -> web.Response:
@@ -26,7 +27,7 @@ async def end_training(request: web.Request) -> web.Response:
 
 async def release_leases(request: web.Request) -> web.Response:
     peer = request.app[PEER]
-    peer.trainer.release_leases()
+    peer.trainer.release_leases(request.headers.get(_LEASE_HEADER))
     return _create_state_response(peer)
 
 
@@ -35,7 +36,7 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
     peer = request.app[PEER]
     response = web.StreamResponse()
     _enable_keepalive(request)
-    with peer.trainer.hold_lease():
+    with peer.trainer.hold_lease(request.headers.get(_LEASE_HEADER)):
         await peer.trainer.record_training()
         await response.prepare(request)
         await asyncio.Future()

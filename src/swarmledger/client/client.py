@@ -6,6 +6,7 @@ base model is the newest committed one. All state of a training loop lives in th
 
 import contextlib
 import os
+import time
 from collections.abc import Generator
 from pathlib import Path
 from typing import Any, Self, SupportsIndex
@@ -13,13 +14,16 @@ from typing import Any, Self, SupportsIndex
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
 from swarmledger.client.model import Model, download_model
 from swarmledger.client.presence import TrainerLease, announce_training
-from swarmledger.client.retry import Backoff, logger
+from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
 from swarmledger.errors import SwarmLedgerError
 
 TERMINAL_STATES = frozenset({"finished", "leaving", "removed"})
 _LONG_POLL_SECONDS = 5.0
+# The peer ends a longer wait by itself.
+_MAX_POLL_SECONDS = 300.0
+_UNCOMMITTED_CODES = frozenset({"not_committed", "recovering", "no_quorum"})
 
 Status = dict[str, Any]
 
@@ -55,14 +59,24 @@ class Client:
         return status
 
     def get_entry(self, round_number: int, wait_seconds: float = 0) -> dict[str, Any] | None:
-        """Return the ledger entry of `round_number`, or None if it is not committed within `wait_seconds`."""
-        path = f"/v1/rounds/{round_number}?wait={wait_seconds:g}"
-        try:
-            return dict(self._connection.request_json("GET", path, None, wait_seconds + DEFAULT_TIMEOUT_SECONDS))
-        except HttpStatusError as error:
-            if error.code == "not_committed":
-                return None
-            raise
+        """Return the ledger entry of `round_number`, or None if it is not committed within `wait_seconds`.
+
+        A peer that has not caught up by then cannot know that, and its `recovering` or `no_quorum` is raised.
+        """
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            poll_seconds = min(max(deadline - time.monotonic(), 0), _MAX_POLL_SECONDS)
+            path = f"/v1/rounds/{round_number}?wait={poll_seconds:.3f}"
+            try:
+                return dict(self._connection.request_json("GET", path, None, poll_seconds + DEFAULT_TIMEOUT_SECONDS))
+            except HttpStatusError as error:
+                if error.code not in _UNCOMMITTED_CODES:
+                    raise
+                if time.monotonic() >= deadline:
+                    if error.code == "not_committed":
+                        return None
+                    raise
+            time.sleep(MIN_DELAY_SECONDS)
 
     def get_tensor_catalog(self) -> dict[str, Any]:
         """Return `GET /v1/tensor-catalog`, which describes the study's local tensors. Waits through outages."""
@@ -82,8 +96,9 @@ class Client:
         backoff = Backoff(timeout_seconds)
         while True:
             try:
-                selected_round = self._get_latest_round() if round_number is None else round_number
-                return download_model(self._connection, selected_round, wait_seconds=0)
+                connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
+                selected_round = self._get_latest_round(connection) if round_number is None else round_number
+                return download_model(connection, selected_round, wait_seconds=0)
             except SwarmLedgerError as error:
                 # Retention can prune the newest model between the two requests.
                 is_overtaken = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
@@ -105,7 +120,8 @@ class Client:
         evaluation, backoff = create_evaluation(metrics, sample_count), Backoff(timeout_seconds)
         while not self.dry_run:
             try:
-                self._connection.request_json("PUT", f"/v1/rounds/{round_number}/evaluation", evaluation)
+                connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
+                connection.request_json("PUT", f"/v1/rounds/{round_number}/evaluation", evaluation)
                 return
             except SwarmLedgerError as error:
                 backoff.handle_error(error)
@@ -128,9 +144,14 @@ class Client:
         return self._create_task(model, self.get_status())
 
     def iter_tasks(self) -> Generator[Task, None, None]:
-        """Yield one task per open round until the study finishes or this site leaves it. Waits through outages."""
+        """Yield one task per open round until the study finishes or this site leaves it. Waits through outages.
+
+        A round gets another task if its update was submitted, but neither the peer nor this client has it any more.
+        """
         previous_task = None
-        with contextlib.closing(TrainerLease(self._connection)) as lease:
+        lease = TrainerLease(self._connection)
+        with contextlib.ExitStack() as on_exit:
+            on_exit.callback(lease.close)
             while (task := self._wait_for_task(previous_task, lease)) is not None:
                 is_first_task = previous_task is None
                 previous_task = task
@@ -140,8 +161,9 @@ class Client:
                     # `next(client.iter_tasks())` closes the generator too, and is no training loop.
                     if not is_first_task:
                         self.warn_about_early_stop(task)
-                    else:
-                        lease.release()
+                    elif not self.dry_run:
+                        on_exit.pop_all()
+                        task.adopt_lease(lease)
                     raise
 
     def end_training(self) -> None:
@@ -174,19 +196,23 @@ class Client:
     def _wait_for_task(self, previous_task: Task | None, lease: TrainerLease) -> Task | None:
         backoff = Backoff()
         model = None
+        is_first_task = previous_task is None
         while not self._is_closed:
             try:
                 status = self.get_status()
                 if status["state"] in TERMINAL_STATES:
                     break
-                if not self.dry_run:
+                # A new lease would undo `end_training`.
+                if not self.dry_run and (is_first_task or status.get("trainer") != "ended"):
                     lease.renew()
                 if status["state"] == "forked":
                     raise SwarmLedgerError(status["warnings"][0])
                 if previous_task is not None and status["committed_round"] < previous_task.round:
                     if status["state"] == "ready":
-                        previous_task.resubmit_if_lost()
-                        self._wait_for_commit(previous_task.round)
+                        if previous_task.resubmit_if_lost():
+                            self._wait_for_commit(previous_task.round)
+                        else:
+                            previous_task = None
                         backoff = Backoff()
                         continue
                 elif (task := self._create_task(model, status)) is not None:
@@ -236,10 +262,10 @@ class Client:
             return True
         return bool(status["state"] == "ready" and status["seconds_left"] is not None)
 
-    def _get_latest_round(self) -> int:
-        status = self.get_status()
+    def _get_latest_round(self, connection: ApiConnection) -> int:
+        status = self.get_status(min(DEFAULT_TIMEOUT_SECONDS, connection.max_timeout_seconds))
         if status["state"] in TERMINAL_STATES:
             # The other members may have stopped, and /v1/rounds/latest needs a majority.
             uses_held_model = status["state"] != "finished" and status["model_round"] is not None
             return int(status["model_round" if uses_held_model else "committed_round"])
-        return int(self._connection.request_json("GET", "/v1/rounds/latest")["round"])
+        return int(connection.request_json("GET", "/v1/rounds/latest")["round"])

@@ -4,8 +4,10 @@ Every request has its own TCP connection, so a restarted peer leaves no stale st
 `http.client` reads no proxy variables, so the token and the weights go only to the configured address.
 """
 
+import copy
 import http.client
 import json
+import math
 import os
 import selectors
 import socket
@@ -47,6 +49,7 @@ class ApiConnection:
         self.host = _LOOPBACK_BY_WILDCARD.get(host, host)
         self.port = port
         self.channels = ChannelPool(site_directory and site_directory.absolute())
+        self.max_timeout_seconds = math.inf
         self._token = token
 
     @classmethod
@@ -73,6 +76,12 @@ class ApiConnection:
     @property
     def url(self) -> str:
         return f"http://[{self.host}]:{self.port}" if ":" in self.host else f"http://{self.host}:{self.port}"
+
+    def limit_timeouts(self, max_timeout_seconds: float) -> Self:
+        """Return a connection with the same channels, on which no timeout exceeds `max_timeout_seconds`."""
+        connection = copy.copy(self)
+        connection.max_timeout_seconds = max_timeout_seconds
+        return connection
 
     def request_json(
         self, method: str, path: str, body: object | None = None, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -120,6 +129,7 @@ class ApiConnection:
 
         An `OSError` in the block counts as a connection failure.
         """
+        timeout_seconds = min(timeout_seconds, self.max_timeout_seconds)
         try:
             with closing(http.client.HTTPConnection(self.host, self.port, timeout=timeout_seconds)) as connection:
                 connection.putrequest(method, path)

@@ -4,10 +4,13 @@ From a peer on this machine, several threads copy the model's file and check eac
 is read straight into the buffer, and a second thread computes the file's SHA-256 meanwhile.
 """
 
+import contextlib
 import functools
 import hashlib
 import os
-from concurrent.futures import ThreadPoolExecutor
+import queue
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
 from typing import Any
@@ -123,10 +126,8 @@ def _copy_file(descriptor: int, header_digest: str, manifest: bytes) -> tuple[Mo
     bounds = [layout.chunk_count * index // thread_count for index in range(thread_count + 1)]
     first_range, *other_ranges = map(range, bounds, bounds[1:])
     copy_chunks = functools.partial(_copy_chunks, descriptor, layout, manifest, data.data)
-    with ThreadPoolExecutor(thread_count) as pool:
-        results = pool.map(copy_chunks, other_ranges)
+    with _run_in_threads(functools.partial(copy_chunks, indices) for indices in other_ranges):
         copy_chunks(first_range)
-        list(results)
     return layout, data
 
 
@@ -152,12 +153,42 @@ def _read_stream(response: HTTPResponse, file_size: int) -> tuple[bytes, NDArray
     header = bytes(prefix + header_json)
     data = allocate_buffer(file_size - len(header))
     digest = hashlib.sha256(header)
-    with ThreadPoolExecutor(max_workers=1) as hasher:
-        for offset in range(0, len(data), _BLOCK_BYTES):
-            block = data.data[offset : offset + _BLOCK_BYTES]
-            _read_exactly(response, block)
-            hasher.submit(digest.update, block)
+    blocks = queue.SimpleQueue[memoryview | None]()
+
+    def hash_blocks() -> None:
+        while (block := blocks.get()) is not None:
+            digest.update(block)
+
+    with _run_in_threads([hash_blocks]):
+        try:
+            for offset in range(0, len(data), _BLOCK_BYTES):
+                block = data.data[offset : offset + _BLOCK_BYTES]
+                _read_exactly(response, block)
+                blocks.put(block)
+        finally:
+            blocks.put(None)
     return header, data, digest.hexdigest()
+
+
+@contextlib.contextmanager
+def _run_in_threads(functions: Iterable[Callable[[], None]]) -> Iterator[None]:
+    """Join the threads after the block. A ThreadPoolExecutor refuses work once the main thread has returned."""
+    errors: list[Exception] = []
+
+    def run_function(function: Callable[[], None]) -> None:
+        try:
+            function()
+        except Exception as error:
+            errors.append(error)
+
+    with contextlib.ExitStack() as joins:
+        for function in functions:
+            thread = threading.Thread(target=run_function, args=(function,), daemon=True)
+            thread.start()
+            joins.callback(thread.join)
+        yield
+    if errors:
+        raise errors.pop()
 
 
 def _read_exactly(response: HTTPResponse, destination: memoryview) -> None:

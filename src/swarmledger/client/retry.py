@@ -11,6 +11,7 @@ logger = logging.getLogger("swarmledger.client")
 
 MIN_DELAY_SECONDS = 0.01
 MAX_DELAY_SECONDS = 1.0
+_MIN_ATTEMPT_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
 _WARNING_INTERVAL_SECONDS = 60.0
 # A peer that was restored from a backup answers `future_round` until it has caught up with its trainer.
@@ -35,6 +36,11 @@ class Backoff:
     @property
     def is_expired(self) -> bool:
         return time.monotonic() >= self._deadline
+
+    @property
+    def attempt_timeout_seconds(self) -> float:
+        """How long the peer may be silent in the next attempt. Even an expired timeout permits one real attempt."""
+        return max(self._deadline - time.monotonic(), _MIN_ATTEMPT_SECONDS)
 
     def sleep(self, reason: object) -> None:
         now = time.monotonic()

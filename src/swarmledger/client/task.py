@@ -5,6 +5,7 @@ them again only if their hash is unchanged: arrays that the trainer has reused a
 """
 
 import time
+import weakref
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, SupportsIndex
@@ -13,6 +14,7 @@ from numpy.typing import ArrayLike
 
 from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.model import Model
+from swarmledger.client.presence import TrainerLease
 from swarmledger.client.retry import Backoff, logger
 from swarmledger.client.update import Metrics, Update
 from swarmledger.errors import SwarmLedgerError
@@ -56,7 +58,10 @@ class Task:
         self._base_model = base_model
         self._dry_run = dry_run
         self._retained: tuple[Update, str] | None = None
+        self._has_attempted_upload = False
+        self._lease: TrainerLease | None = None
         seconds_left = status["round_interval_seconds"] if status["seconds_left"] is None else status["seconds_left"]
+        self._interval_seconds: float = status["round_interval_seconds"]
         self._deadline: float = time.monotonic() + seconds_left
 
     @property
@@ -92,38 +97,53 @@ class Task:
             update.check_values()
             logger.warning("dry run: the update for round %d is valid and was not submitted", self.round)
             return Outcome("excluded", "dry_run", update.compute_hash())
+        self._has_attempted_upload = True
         outcome = self._upload_with_retries(update, Backoff(timeout_seconds))
+        if self._lease is not None:
+            self._lease.release()
         if outcome.update_hash is not None:
             self._retained = (update, outcome.update_hash)
-        elif outcome.reason == "conflicting_update" and self._retained is None:
-            # The update of an earlier trainer process is lost if the peer restarts; this one then replaces it.
-            self._retained = (update, update.compute_hash())
         if outcome.state == "excluded":
             logger.warning("the update for round %d was not taken: %s", self.round, outcome.reason)
         return outcome
 
-    def resubmit_if_lost(self) -> None:
-        """Make one attempt to send the submitted update again if the peer no longer has it."""
-        if self._retained is None or fetch_outcome(self._connection, self.round) is not None:
+    def adopt_lease(self, lease: TrainerLease) -> None:
+        """Hold `lease` until `submit` returns. It is lost if this task ends before, or is an interval late."""
+        self._lease = lease
+        if self._retained is not None:
+            lease.release()
             return
+        weakref.finalize(self, lease.close)
+        lease.close_later(self.seconds_left + self._interval_seconds)
+
+    def resubmit_if_lost(self) -> bool:
+        """Make one attempt to send the submitted update again if the peer no longer has it.
+
+        Return False if that is impossible, so that the round has no update of this site unless it trains again.
+        """
+        if not self._has_attempted_upload or fetch_outcome(self._connection, self.round) is not None:
+            return True
+        if self._retained is None:
+            return False
         update, submitted_hash = self._retained
         if update.compute_hash() != submitted_hash:
             logger.warning("the peer lost the update for round %d, and its arrays changed after submit", self.round)
             self._retained = None
-        elif self._upload_once(update).state == "excluded":
+        elif self._upload_once(update, self._connection).state == "excluded":
             self._retained = None
+        return self._retained is not None
 
     def _upload_with_retries(self, update: Update, backoff: Backoff) -> Outcome:
         """Repeating an upload is harmless, also after the commit that merged it."""
         while True:
             try:
-                return self._upload_once(update)
+                return self._upload_once(update, self._connection.limit_timeouts(backoff.attempt_timeout_seconds))
             except SwarmLedgerError as error:
                 backoff.handle_error(error)
 
-    def _upload_once(self, update: Update) -> Outcome:
+    def _upload_once(self, update: Update, connection: ApiConnection) -> Outcome:
         try:
-            return Outcome("pending", update_hash=update.upload(self._connection))
+            return Outcome("pending", update_hash=update.upload(connection))
         except HttpStatusError as error:
             if error.code in _EXCLUSION_CODES:
                 return Outcome("excluded", error.code)

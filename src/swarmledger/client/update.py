@@ -81,7 +81,8 @@ class Update:
                 request = connection.open_response("PUT", path, headers, self._parts, TRANSFER_TIMEOUT_SECONDS)
             else:
                 headers = {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
-                send_update = functools.partial(channel.send_update, self._parts, TRANSFER_TIMEOUT_SECONDS)
+                timeout_seconds = min(TRANSFER_TIMEOUT_SECONDS, connection.max_timeout_seconds)
+                send_update = functools.partial(channel.send_update, self._parts, timeout_seconds)
                 request = connection.open_response("PUT", path, headers, (), TRANSFER_TIMEOUT_SECONDS, send_update)
             with request as response:
                 return str(connection.read_json(response)["update_hash"])

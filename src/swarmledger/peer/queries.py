@@ -35,6 +35,24 @@ def require_recovery(peer: Peer) -> None:
         require_quorum(peer)
 
 
+def require_known_end(peer: Peer) -> None:
+    """Require that this peer knows where its ledger ends, before an answer that says what the ledger lacks.
+
+    The members send a former member nothing after its last round, so it never catches up with them.
+    """
+    has_left = peer.key in peer.history.departures and peer.key not in peer.history.state.members
+    if not has_left:
+        require_recovery(peer)
+
+
+def require_membership(peer: Peer) -> None:
+    """A new or restored disk may lack the entry that admitted this site."""
+    if peer.key not in peer.history.state.members:
+        require_known_end(peer)
+        message = f"{peer.config.name!r} is not a member of round {peer.history.state.round + 1}"
+        raise RequestError("not_member", message)
+
+
 async def require_history(peer: Peer, round_number: int) -> None:
     """Wait for up to one failure timeout if a checkpoint has skipped `round_number`."""
     history, timeout_seconds = peer.history, peer.replica.detector.timeout_seconds
@@ -112,5 +130,6 @@ async def wait_for_commit(peer: Peer, round_number: int, wait_seconds: float) ->
     await peer.stepper.wait_until(lambda: history.state.round >= round_number or replication.fork, wait_seconds)
     if history.state.round < round_number:
         refuse_if_forked(peer)
+        require_known_end(peer)
         message = f"round {round_number} is not committed; this peer is at round {history.state.round}"
         raise RequestError("not_committed", message)

@@ -18,7 +18,7 @@ from swarmledger.masking.earlier_sums import (
 )
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import read_entry, require_history, require_quorum
+from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
 from swarmledger.round.blocks import BlockSource
 from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
@@ -91,10 +91,7 @@ async def get_update_outcome(peer: Peer, round_number: int) -> dict[str, Any]:
 
 def _check_round(peer: Peer, request: UpdateRequest) -> None:
     state = peer.history.state
-    if peer.key not in state.members and (peer.replica.quorum.is_recovered or not peer.replica.quorum.is_behind):
-        raise RequestError(
-            "not_member", f"{peer.config.name!r} is not a member of round {peer.history.state.round + 1}"
-        )
+    require_membership(peer)
     if request.round <= state.round:
         raise RequestError("stale_round", f"round {request.round} is committed; the latest round is {state.round}")
     if state.is_finished:

@@ -14,6 +14,7 @@ The state affects only when a round closes. Every update that arrives in time is
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Iterator
 
 from swarmledger import tuning
@@ -30,6 +31,12 @@ _ENDED_NAME = "has_training_ended"
 _MISSED_REASONS = ExclusionReason.DEADLINE_MISSED, ExclusionReason.TRAINER_LOST
 
 
+@dataclasses.dataclass(eq=False)
+class _Lease:
+    lease_id: str | None
+    is_released: bool = False
+
+
 class TrainerTracker:
     """Only the declaration is stored. After a restart the rounds wait for any other trainer again."""
 
@@ -40,8 +47,7 @@ class TrainerTracker:
         self._context = context
         self._has_ended = bool(database.read_value(_ENDED_NAME, bool))
         self._write_lock = asyncio.Lock()
-        self._lease_count = 0
-        self._release_count = 0
+        self._leases: list[_Lease] = []
         self._is_lease_lost = False
         """Whether a lease has closed after the last sign of training."""
         self._active_round = 0
@@ -52,7 +58,7 @@ class TrainerTracker:
         if self._has_ended:
             return TrainerState.ENDED
         is_idle = self._history.state.round + 1 - self._active_round >= tuning.MISSED_MERGE_COUNT
-        if not self._lease_count and (self._is_lease_lost or (is_idle and self.has_missed_merges)):
+        if not self._leases and (self._is_lease_lost or (is_idle and self.has_missed_merges)):
             return TrainerState.LOST
         return TrainerState.TRAINING
 
@@ -80,22 +86,22 @@ class TrainerTracker:
         await self._set_ended(True)
 
     @contextlib.contextmanager
-    def hold_lease(self) -> Iterator[None]:
+    def hold_lease(self, lease_id: str | None = None) -> Iterator[None]:
         """The trainer counts as lost after the block, unless `release_leases` was called during it."""
-        if self._lease_count >= MAX_LEASE_COUNT:
-            raise RequestError("too_many_requests", f"{self._lease_count} trainers hold a lease, which is the limit")
-        release_count = self._release_count
-        self._lease_count += 1
+        if len(self._leases) >= MAX_LEASE_COUNT:
+            raise RequestError("too_many_requests", f"{MAX_LEASE_COUNT} trainers hold a lease, which is the limit")
+        self._leases.append(lease := _Lease(lease_id))
         try:
             yield
         finally:
-            self._lease_count -= 1
-            self._is_lease_lost |= release_count == self._release_count
+            self._leases.remove(lease)
+            self._is_lease_lost |= not lease.is_released
             self._context.on_change()
 
-    def release_leases(self) -> None:
-        """Let the open leases close without a loss, for a trainer that runs one process per round."""
-        self._release_count += 1
+    def release_leases(self, lease_id: str | None = None) -> None:
+        """Let one open lease or all close without a loss, for a trainer that runs one process per round."""
+        for lease in self._leases:
+            lease.is_released |= lease_id in (None, lease.lease_id)
 
     async def _set_ended(self, has_ended: bool) -> None:
         self._context.on_change()

@@ -1,0 +1,113 @@
+"""The client and the lease beside a real peer that is paused, restarted or restored."""
+
+import subprocess
+import sys
+
+import pytest
+
+from swarmledger import Client
+from swarmledger.client import client as client_module
+from swarmledger.client import model, update
+from swarmledger.client.http import PeerUnreachableError
+from tests.support.cluster import create_weights, wait_until
+from tests.support.faults import get_refusal
+
+MANUAL_ROUNDS = {"round_interval_seconds": 600, "close_early": True}
+
+
+@pytest.fixture
+def peer(create_cluster):
+    """Its study has a second site, so that a round stays open after this site's update."""
+    cluster = create_cluster(2, weights=create_weights(3_000_000), min_updates=2, **MANUAL_ROUNDS)
+    cluster[0].wait_for_state("ready")
+    return cluster[0]
+
+
+def run_trainer(peer, script):
+    prefix = "import sys\nfrom swarmledger import Client\nclient = Client(sys.argv[1])\n"
+    return subprocess.run([sys.executable, "-c", prefix + script, peer.path], capture_output=True, text=True)
+
+
+def wait_for_trainer_state(peer, state):
+    wait_until(lambda: peer.get_status()["trainer"] == state, f"the trainer state {state}")
+
+
+def test_wiped_joiner_gives_no_final_refusal_before_it_has_caught_up(create_cluster):
+    cluster = create_cluster(2, round_interval_seconds=0.5)
+    cluster.start_trainers()
+    joiner = cluster.add_site()
+    joiner.start()
+    for founder in cluster[:2]:
+        wait_until(
+            lambda founder=founder: founder.request("POST", "/v1/proposals", {"type": "add", "record": joiner.record})
+        )
+    joiner.wait_for_state("ready")
+    for site in cluster:
+        site.kill()
+    joiner.wipe()
+    joiner.start()
+    query = {"base_model_hash": "00" * 32, "sample_count": 1}
+    assert get_refusal(lambda: joiner.put_update(5, b"", **query))[0] == 503
+    assert get_refusal(lambda: joiner.get_entry(1))[0] == 503
+    assert get_refusal(lambda: joiner.get_model(1))[0] == 503
+    assert get_refusal(lambda: joiner.request("PUT", "/v1/rounds/1/evaluation", {"metrics": {"auc": 1}}))[0] == 503
+
+
+def test_timeout_limits_a_call_to_a_paused_peer(peer, monkeypatch):
+    """Without the caller's limit, each call would outlast the test."""
+    for module in (model, update):
+        monkeypatch.setattr(module, "TRANSFER_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(client_module.ApiConnection.request_json, "__defaults__", (None, 3600))
+    client = Client(peer.path)
+    task = wait_until(client.poll_task)
+    peer.pause()
+    for call in (
+        lambda: task.submit(task.weights, 1, timeout_seconds=0),
+        lambda: client.get_model(0, timeout_seconds=0),
+        lambda: client.submit_evaluation(0, {"auc": 1}, timeout_seconds=0),
+    ):
+        with pytest.raises(PeerUnreachableError):
+            call()
+
+
+def test_exception_in_the_first_task_loses_the_trainer(peer):
+    assert "KeyError" in run_trainer(peer, "for task in client.iter_tasks(): raise KeyError").stderr
+    wait_for_trainer_state(peer, "lost")
+
+
+def test_process_for_one_round_releases_only_its_own_lease(peer):
+    script = "task = next(client.iter_tasks())\ntask.submit(task.weights, 1)"
+    assert run_trainer(peer, script).returncode == 0
+    assert peer.get_status()["trainer"] == "training"
+    with client_module.ApiConnection.from_site(peer.path).open_response("POST", "/v1/trainer/lease"):
+        assert run_trainer(peer, script).returncode == 0
+    wait_for_trainer_state(peer, "lost")
+
+
+def test_restart_of_the_peer_does_not_undo_end_training(peer, monkeypatch):
+    client = Client(peer.path)
+    tasks = client.iter_tasks()
+    next(tasks)
+    client.end_training()
+    peer.kill()
+    peer.start()
+    peer.wait_for_state("ready")
+    monkeypatch.setattr(client, "_wait_for_commit", lambda _: client.close())
+    assert next(tasks, None) is None
+    assert peer.get_status()["trainer"] == "ended"
+
+
+@pytest.mark.parametrize("uses_shared_memory", [True, False])
+def test_thread_trains_after_the_main_thread_has_returned(peer, uses_shared_memory):
+    script = f"""
+import threading
+from swarmledger import channels
+channels.IS_SUPPORTED = {uses_shared_memory}
+def train():
+    threading.main_thread().join()
+    task = next(client.iter_tasks())
+    print(task.submit(task.weights, 1).state)
+threading.Thread(target=train).start()
+"""
+    result = run_trainer(peer, script)
+    assert (result.stdout, result.stderr) == ("pending\n", "")

@@ -1,0 +1,120 @@
+"""Sums from one base model stay private across a change of `secure_aggregation` or of a site's key."""
+
+import pytest
+import safetensors.numpy
+
+from swarmledger.client.http import HttpStatusError
+from tests.peer.test_contributions import (
+    SETTINGS,
+    WEIGHTS,
+    list_reasons,
+    revert_to_initial_model,
+    run_round,
+    submit_weights,
+    train_deterministically,
+)
+from tests.support.cluster import compute_update, wait_until
+
+
+def apply_change(cluster, members, **change):
+    """Approve `change`, and merge rounds until an entry has applied it."""
+    for peer in members:
+        proposal_id = wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", change))["proposal_id"]
+    for peer in members:
+        wait_until(lambda peer=peer: peer.request("GET", "/v1/proposals")["proposals"][0]["is_approved"])
+    while proposal_id not in [item["proposal_id"] for item in run_round(cluster, members)[0]["changes"]]:
+        pass
+
+
+@pytest.mark.parametrize(("compression", "metadata"), [("lossless", None), ("int8", {"attempt": "2"})])
+def test_masked_sum_of_plain_repeats_leaves_out_the_only_hidden_update(create_cluster, compression, metadata):
+    cluster = create_cluster(4, weights=WEIGHTS, compression=compression, **SETTINGS)
+    cluster[3].request("POST", "/v1/trainer/end")
+    run_round(cluster, cluster[:3])
+    apply_change(cluster, cluster[:3], type="set", settings={"secure_aggregation": True})
+    revert_to_initial_model(cluster, cluster.peers)
+    round_number, base_model_hash = cluster.get_committed_round() + 1, cluster[0].get_entry(0)["model_hash"]
+    for peer in reversed(cluster):
+        content = safetensors.numpy.save(train_deterministically(peer, round_number), metadata)
+        query = {"base_model_hash": base_model_hash, "sample_count": 100}
+        wait_until(lambda peer=peer, content=content, query=query: peer.put_update(round_number, content, **query))
+    cluster.wait_for_round(round_number)
+    entry = cluster[0].get_entry(round_number)
+    assert entry["excluded"] == [{"member": cluster[3].name, "reason": "repeated_update"}]
+    assert len(run_round(cluster, cluster[::-1])[0]["updates"]) == 4
+
+
+def test_plain_sum_is_compared_with_an_earlier_masked_sum(create_cluster):
+    cluster = create_cluster(5, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    run_round(cluster, cluster.peers)
+    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": False})
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[4].kill()
+    assert list_reasons(run_round(cluster, cluster[:4])[0]) == [*["repeated_update"] * 4, "offline"]
+    reweighted, _ = run_round(cluster, cluster[:4])
+    assert sorted(update["sample_count"] for update in reweighted["updates"]) == [200, 300, 500, 800]
+
+
+def test_part_of_a_masked_sum_with_a_removed_site_is_not_sent_unmasked(create_cluster):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    run_round(cluster, cluster.peers)
+    cluster[3].kill()
+    members = cluster[:3]
+    apply_change(cluster, members, type="remove", member=cluster[3].name)
+    apply_change(cluster, members, type="set", settings={"secure_aggregation": False})
+    revert_to_initial_model(cluster, members)
+    round_number = cluster.get_committed_round() + 1
+    content = safetensors.numpy.save(train_deterministically(cluster[0], round_number))
+    cluster[0].wait_for_state("ready")
+    with pytest.raises(HttpStatusError, match=f"masked sum of round 1, which hides the update of {cluster[3].name}"):
+        cluster[0].put_update(
+            round_number, content, base_model_hash=cluster[0].get_entry(0)["model_hash"], sample_count=1
+        )
+    for peer in members:
+        submit_weights(peer, round_number, compute_update(WEIGHTS, peer.name, round_number))
+    cluster.wait_for_round(round_number)
+    assert len(cluster[0].get_entry(round_number)["updates"]) == 3
+
+
+@pytest.mark.parametrize("keeps_name", [True, False])
+def test_repeat_under_a_new_key_counts_as_a_repeat(create_cluster, keeps_name):
+    cluster = create_cluster(5, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    old = cluster[0]
+    new = cluster.add_site(old.name if keeps_name else None)
+    new.start()
+    apply_change(cluster, cluster[:5], type="replace", member=old.name, record=new.record)
+    members = cluster[1:]
+    revert_to_initial_model(cluster, [*members])
+    cluster[4].kill()
+    members.remove(cluster[4])
+    round_number = cluster.get_committed_round(members) + 1
+    for peer in members:
+        submit_weights(peer, round_number, updates[old.name if peer is new else peer.name])
+    cluster.wait_for_round(round_number, members)
+    assert list_reasons(new.get_entry(round_number)) == [*["repeated_update"] * 4, "offline"]
+
+
+def test_site_that_did_not_approve_sends_no_unmasked_update_until_it_agrees(create_cluster):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    members, absent = cluster[:3], cluster[3]
+    absent.stop()
+    apply_change(cluster, members, type="remove", member=absent.name)
+    apply_change(cluster, members, type="set", settings={"secure_aggregation": False})
+    absent.start()
+    for peer in members:
+        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", {"type": "add", "record": absent.record}))
+    while absent.name not in members[0].get_status()["members"]:
+        run_round(cluster, members)
+    round_number = cluster.get_committed_round(members) + 1
+    cluster.wait_for_round(round_number - 1)
+    absent.wait_for_state("ready")
+    assert absent.get_status()["trainer"] == "refused"
+    with pytest.raises(HttpStatusError, match="without this site's approval"):
+        absent.submit_update(round_number)
+
+    absent.stop()
+    with (absent.path / "peer.toml").open("a") as file:
+        file.write("\nrequire_secure_aggregation = false\n")
+    absent.start()
+    assert wait_until(lambda: absent.submit_update(round_number))
