@@ -118,3 +118,13 @@ def test_site_that_did_not_approve_sends_no_unmasked_update_until_it_agrees(crea
         file.write("\nrequire_secure_aggregation = false\n")
     absent.start()
     assert wait_until(lambda: absent.submit_update(round_number))
+
+
+def test_second_reweighting_merges_one_site_more_than_k(create_cluster):
+    cluster = create_cluster(8, weights=WEIGHTS, secure_aggregation=True, min_updates=6, **SETTINGS)
+    cluster[7].kill()
+    assert len(run_round(cluster, cluster[:7])[0]["updates"]) == 7
+    revert_to_initial_model(cluster, cluster[:7])
+    cluster[6].kill()
+    update_counts = [len(run_round(cluster, cluster[:6])[0]["updates"]) for _ in range(3)]
+    assert update_counts == [0, 0, 6]

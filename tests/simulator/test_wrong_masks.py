@@ -17,6 +17,19 @@ def test_owner_that_recovers_a_wrong_seed_once_collects_the_shares_again():
     assert_scenario_passes(run_scenario, 4, parameter_count=2000, secure_aggregation=True)
 
 
+def test_masks_that_never_cancel_end_the_round():
+    async def run_scenario(study):
+        share_seeds = Keyring.share_seeds
+        Keyring.share_seeds = lambda keyring, seed: share_seeds(keyring, bytes(SECRET_SIZE))
+        await wait_until(study, lambda: study.checker.state.masked_list, "a decided list")
+        await wait_until(study, lambda: study.checker.state.round, "the end of the round", 120)
+        Keyring.share_seeds = share_seeds
+        assert study.checker.counters["excluded as sum_unrecoverable"] == 4
+        await wait_for_full_round(study, 120)
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=2000, secure_aggregation=True)
+
+
 def test_site_that_shares_a_wrong_seed_stalls_the_round_until_it_restarts():
     async def run_scenario(study):
         share_seeds, site = Keyring.share_seeds, study.sites[3]

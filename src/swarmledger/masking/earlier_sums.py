@@ -2,7 +2,7 @@
 
 A base model recurs after a revert or an unrecoverable sum, and a deterministic trainer then repeats itself. If that
 stops a merge, the sites multiply their weights by different factors in the next round. No multiple of the earlier sum
-then cancels more than a fifth of the repeated updates (journal/contribution-rule.md).
+then cancels more than a fifth of the repeated updates, or a twelfth in a second attempt (journal/contribution-rule.md).
 """
 
 import itertools
@@ -21,6 +21,8 @@ from swarmledger.masking.seeds import round_up_distance
 
 # Any two differ by more than CANCELLING_WEIGHT_RATIO. The first is the median, and the first few are the closest.
 _WEIGHT_FACTORS = (5, 3, 8, 2, 12)
+# For a round whose reweighting has failed. With still more factors, a few sites would dominate the new sum.
+_WIDE_WEIGHT_FACTORS = (*_WEIGHT_FACTORS, 16, 21, 27, 34, 43, 54, 68)
 _DISTANCE_TOLERANCE = 1e-6
 
 
@@ -36,7 +38,9 @@ def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
         key=lambda key: (members.get_group_index(key), hash_value((last_entry.parent_hash, key))),
     )
     rank = keys.index(site) if site in keys else 0
-    return _WEIGHT_FACTORS[rank % len(_WEIGHT_FACTORS)]
+    was_reweighted = any(update.reported_sample_count for update in last_entry.excluded_updates)
+    factors = _WIDE_WEIGHT_FACTORS if was_reweighted else _WEIGHT_FACTORS
+    return factors[rank % len(factors)]
 
 
 def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:

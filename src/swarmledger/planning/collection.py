@@ -75,7 +75,9 @@ class UpdateCollector:
     def adopt_decision(self, decided_list: MaskedList) -> None:
         self.mergeable = {update.signer: update for update in decided_list.updates}
         self._set_outlier_inputs(self.mergeable | {update.signer: update for update in decided_list.excluded_updates})
-        inputs = (update for key, update in self.outlier_inputs.items() if key not in self.outliers)
+        # The list has left out the update of a site that failed, and may have left out its group for that reason.
+        keys = (self.mergeable.keys() | self._table.announced.keys()) - self.outliers
+        inputs = (update for key, update in self.outlier_inputs.items() if key in keys)
         self.selection = self._rule.select_updates(inputs)
         self._draft.adopt_decision(decided_list)
 
@@ -129,7 +131,7 @@ class UpdateCollector:
             if key in self.mergeable:
                 kept.append(self.mergeable[key])
             elif key not in self._table.announced and key not in self.outliers:
-                if index in draft.delivered_indices:
+                if index in draft.delivered_indices and self._policy.can_merge_without_site(key, self._table):
                     kept.append(update)
                 else:
                     draft.record_drop(index, ExclusionReason.UPLOAD_INCOMPLETE)

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import Protocol
 
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.signing import Key
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.plan import PlanDraft
 
@@ -34,6 +35,9 @@ class ListPolicy(Protocol):
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         """Return whether the ledger must now fix the sealed list, before the merge can continue."""
 
+    def can_merge_without_site(self, key: Key, table: MemberTable) -> bool:
+        """Return whether a delivered update can be merged although its site has failed."""
+
     def assess_recovery(self, draft: PlanDraft, table: MemberTable, *, has_progressed: bool) -> Recovery:
         """Call once per review of a merge. `has_progressed` says that a chunk was processed since the last call."""
 
@@ -52,6 +56,9 @@ class PlainListPolicy:
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         return False
+
+    def can_merge_without_site(self, key: Key, table: MemberTable) -> bool:
+        return True
 
     def assess_recovery(self, draft: PlanDraft, table: MemberTable, *, has_progressed: bool) -> Recovery:
         return Recovery.POSSIBLE

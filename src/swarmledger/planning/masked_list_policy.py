@@ -73,11 +73,20 @@ class MaskedListPolicy:
             holders = assign_sum_holders(members, group_index, plan.owner_weights, plan.excluded_owners, updates)
             if not holders or not stored_keys.issuperset(holders):
                 return False
+            # A site that has failed unnoticed still seems to announce its update, but never reports this plan.
+            live_keys = stored_keys | (table.announced.keys() - table.storing)
+            has_sites = all(table.announced.get(item.signer) == item and item.signer in live_keys for item in updates)
+            if not has_sites and len(stored_keys) < get_share_threshold(len(group)):
+                return False
             expected_count = min(len(table.candidates.intersection(group)), get_share_threshold(len(group)) + 1)
             is_complete = len(stored_keys) >= expected_count and all(map(stored_keys.issuperset, holders.values()))
             if not (is_complete or has_timed_out):
                 return False
         return True
+
+    def can_merge_without_site(self, key: Key, table: MemberTable) -> bool:
+        group = self._members.get_group(self._members.get_group_index(key))
+        return len(table.storing.intersection(group)) >= get_share_threshold(len(group))
 
     def assess_recovery(self, draft: PlanDraft, table: MemberTable, *, has_progressed: bool) -> Recovery:
         now = draft.now

@@ -106,10 +106,10 @@ class Planner:
             return self.plan
         draft.now = now
         draft.deadline = deadline
-        if draft.decided_list is None and (decided_list := self._history.state.masked_list):
-            self._collector.adopt_decision(decided_list)
         if self._table.record_changes(now):
             self._next_review_at = now
+        if draft.decided_list is None and (decided_list := self._history.state.masked_list):
+            self._collector.adopt_decision(decided_list)
         draft.propose_merged_model(self._find_merged_model())
         is_frozen = self._is_awaiting_confirmations() or self._is_list_frozen()
         if self.plan.model is None and now >= self._next_review_at and not is_frozen:

@@ -50,6 +50,12 @@ class StallMonitor:
         elif has_progressed or recovery is Recovery.AWAITED:
             draft.progressed_at = draft.now
         elif draft.now - draft.progressed_at > tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds:
+            is_overdue = draft.now > draft.deadline + draft.state.settings.round_interval_seconds
+            if self._has_reassigned_chunks and draft.decided_list is not None and is_overdue:
+                # No leader can replace a decided list, as it would have to if the masks do not cancel.
+                logger.warning("the masked sum of round %d makes no progress, and is abandoned", round_number)
+                draft.abandon_list()
+                return
             logger.warning("the merge of round %d makes no progress; reassigning its chunks", round_number)
             draft.set_owners(assign_single_owners(draft.state.members, self._table.candidates, self._detector.key))
             if self._has_reassigned_chunks:
