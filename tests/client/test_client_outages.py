@@ -9,6 +9,7 @@ from swarmledger import Client
 from swarmledger.client import client as client_module
 from swarmledger.client import model, update
 from swarmledger.client.http import PeerUnreachableError
+from swarmledger.client.presence import TrainerLease
 from tests.support.cluster import create_weights, wait_until
 from tests.support.faults import get_refusal
 
@@ -111,3 +112,20 @@ threading.Thread(target=train).start()
 """
     result = run_trainer(peer, script)
     assert (result.stdout, result.stderr) == ("pending\n", "")
+
+
+def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
+    connection = client_module.ApiConnection.from_site(peer.path)
+    lease = TrainerLease(connection)
+    lease.renew()
+    selector = lease._selector
+    assert selector.select(60)
+    lease.renew()
+    assert lease._selector is selector and peer.get_status()["trainer"] == "training"
+    lease.close()
+    wait_for_trainer_state(peer, "lost")
+
+
+def test_process_exits_with_an_open_first_task(peer):
+    assert run_trainer(peer, "tasks = client.iter_tasks()\ntask = next(tasks)").returncode == 0
+    wait_for_trainer_state(peer, "lost")

@@ -44,10 +44,8 @@ def test_group_that_loses_its_share_holders_before_the_seal_costs_only_its_own_u
 
 def test_punctual_sites_of_a_group_that_lost_a_site_have_too_few_updates():
     async def run_scenario(study):
-        excluded = dict(
-            (await isolate_sites_before_the_last_update(study, [study.sites[11]], is_noticed=True)).excluded
-        )
-        assert excluded == {
+        entry = await isolate_sites_before_the_last_update(study, [study.sites[11]], is_noticed=True)
+        assert dict(entry.excluded) == {
             3: ExclusionReason.TOO_FEW_UPDATES,
             7: ExclusionReason.TOO_FEW_UPDATES,
             11: ExclusionReason.OFFLINE,

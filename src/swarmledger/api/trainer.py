@@ -1,6 +1,7 @@
 """The endpoints with which a trainer tells its peer whether the rounds should wait for it."""
 
 import asyncio
+import contextlib
 import socket
 
 from aiohttp import web
@@ -8,8 +9,9 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response
 from swarmledger.peer.peer import Peer
 
-# The trainer's kernel answers these probes also while its process is busy. The lease closes after 10 + 9 * 10 seconds.
-_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 9}
+# A proxy closes a connection without data. The trainer's kernel acknowledges the data also while its process is busy.
+_KEEPALIVE_SECONDS = 2
+_UNACKNOWLEDGED_MILLISECONDS = 98_000
 _LEASE_HEADER = "X-Lease"
 
 
@@ -38,16 +40,17 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
     _enable_keepalive(request)
     with peer.trainer.hold_lease(request.headers.get(_LEASE_HEADER)):
         await peer.trainer.record_training()
-        await response.prepare(request)
-        await asyncio.Future()
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            while True:
+                await asyncio.sleep(_KEEPALIVE_SECONDS)
+                await response.write(b"\n")
     return response
 
 
 def _enable_keepalive(request: web.Request) -> None:
-    if (stream := request.get_extra_info("socket")) is not None:
-        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-        for name in _KEEPALIVE_OPTIONS.keys() & vars(socket).keys():
-            stream.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _KEEPALIVE_OPTIONS[name])
+    if (stream := request.get_extra_info("socket")) is not None and hasattr(socket, "TCP_USER_TIMEOUT"):
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MILLISECONDS)
 
 
 def _create_state_response(peer: Peer) -> web.Response:

@@ -1,8 +1,10 @@
 """Tells the peer that this trainer is alive. A failure here only makes the peer guess, so it never stops training."""
 
 import contextlib
+import os
 import secrets
 import selectors
+import sys
 import threading
 
 from swarmledger.client.http import ApiConnection
@@ -28,8 +30,8 @@ class TrainerLease:
         close_after_fork(self)
 
     def renew(self) -> None:
-        """Open the request unless it is open. The peer sends no body, so a readable socket means that it has closed."""
-        if self._selector is not None and not self._selector.select(0):
+        """Open the request unless it is open."""
+        if self._is_open():
             return
         self.close()
         with contextlib.suppress(SwarmLedgerError):
@@ -49,6 +51,9 @@ class TrainerLease:
         self.close()
 
     def close_later(self, seconds: float) -> None:
+        # A generator can be closed while the interpreter exits, when starting a thread would block forever.
+        if sys.is_finalizing():
+            return
         self._timer = threading.Timer(seconds, self.close)
         self._timer.daemon = True
         self._timer.start()
@@ -56,3 +61,13 @@ class TrainerLease:
     def close(self) -> None:
         self._selector = None
         self._scope.close()
+
+    def _is_open(self) -> bool:
+        """Discard the peer's keepalive bytes."""
+        with contextlib.suppress(OSError):
+            while self._selector is not None:
+                if not (events := self._selector.select(0)):
+                    return True
+                if not os.read(events[0][0].fd, 65536):
+                    break
+        return False
