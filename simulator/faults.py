@@ -22,6 +22,27 @@ from swarmledger.storage.votes import read_marker
 logger = logging.getLogger(__name__)
 
 _DATABASE_HEADER_BYTES = 100
+# A ballot of all members starts after one failure timeout.
+_RESTORED_FOUNDERS_SECONDS = 15
+
+
+async def restore_founders(study: Study, backups: dict[Site, SimulatedDisk]) -> None:
+    """Run the founders, removed ones too, from `backups` or empty disks, and cut them off from the later members.
+
+    They can complete no ballot, whatever the later members are. Nothing is promised of the study after this fault.
+    """
+    generator = random.Random(f"{study.schedule.seed}/founders")
+    paths = [(site.host, other.host) for site in backups for other in study.sites if other not in backups]
+    study.fabric.block_paths([*paths, *(path[::-1] for path in paths)])
+    for site in backups:
+        site.stop_process(loses_power=True)
+        study.checker.damaged[site] = study.checker.state.round + 1
+        site.disk = backups[site] if generator.random() < 0.8 else SimulatedDisk(site.generator)
+        site.is_retired = False
+    for site in backups:
+        study.start_site(site)
+    study.checker.counters["restores of all founders"] += 1
+    await asyncio.sleep(_RESTORED_FOUNDERS_SECONDS)
 
 
 class FaultInjector:

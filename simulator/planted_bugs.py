@@ -143,6 +143,11 @@ def plant_rebooted_disk_trusted() -> None:
         return marker and check_marker(voter_state, marker)
 
 
+def plant_copy_counted_as_reboot() -> None:
+    """A file-level copy passes as the directory that stayed in place."""
+    _wrap_function(voter, "is_unrecorded_copy")(lambda *arguments: False)
+
+
 def plant_accepted_entry_ignored() -> None:
     """A successor proposes a new entry although a promise reports an accepted one."""
 
@@ -226,6 +231,7 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "wiped_voter_trusted": plant_wiped_voter_trusted,
     "rolled_back_disk_trusted": plant_rolled_back_disk_trusted,
     "rebooted_disk_trusted": plant_rebooted_disk_trusted,
+    "copy_counted_as_reboot": plant_copy_counted_as_reboot,
     "accepted_entry_ignored": plant_accepted_entry_ignored,
     "statistics_counted": plant_statistics_counted,
     "earlier_sums_forgotten": plant_earlier_sums_forgotten,

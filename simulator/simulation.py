@@ -9,7 +9,7 @@ import sys
 import traceback
 from collections.abc import Awaitable, Callable
 
-from simulator.faults import FaultInjector
+from simulator.faults import FaultInjector, restore_founders
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.operators import confirm_disks, run_planned_change
 from simulator.progress import ProgressChecker
@@ -76,12 +76,15 @@ async def _run_study(study: Study, scenario: Scenario) -> None:
 
 async def _run_schedule(study: Study) -> None:
     simulator = get_current_process()
+    backups = {site: site.disk.copy_files() for site in study.active_sites}
     changes = [study.loop.start_task(simulator, run_planned_change(study, item)) for item in study.schedule.changes]
     study.loop.start_task(simulator, confirm_disks(study))
     await asyncio.gather(*(FaultInjector(study, fault).run_fault() for fault in study.schedule.faults))
     logger.info("all faults have ended")
     study.is_healed = True
     await ProgressChecker(study).check_progress(changes)
+    if study.checker.history.membership_rounds:
+        await restore_founders(study, backups)
 
 
 def _configure_logging(loop: VirtualLoop, should_log: bool) -> None:

@@ -27,6 +27,7 @@ class Configuration:
     clones: bool = False
     confirmations: bool = False
     skips: bool = False
+    complete_ballots: bool = False
     rollbacks: bool = False
     decisions: bool = False
     unmasking: bool = False
@@ -52,7 +53,8 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration] = {
     "wipes": Configuration(3, 3, 3, copies=True, wipes=True, skips=True, unmasking=True),
     "wipes_4": Configuration(4, 4, 2, copies=True, wipes=True, skips=True),
     "copies_4": Configuration(4, 4, 2, copies=True, skips=True),
-    "clones_2": Configuration(2, 2, 3, copies=True, restores=True, clones=True, skips=True),
+    "clones_2": Configuration(2, 2, 3, copies=True, restores=True, clones=True, skips=True, complete_ballots=True),
+    "clones_skips_2": Configuration(2, 2, 2, copies=True, restores=True, clones=True, skips=True),
     "clones": Configuration(3, 3, 2, copies=True, clones=True, skips=True, unmasking=True),
     "clones_confirmed": Configuration(3, 3, 2, copies=True, clones=True, confirmations=True),
     "replace_two": Configuration(5, 3, 2, round2_ballots=1, next_members=3, unmasking=True),

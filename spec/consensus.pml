@@ -77,13 +77,21 @@ inline start_ballot(all_member, new_rank) {
         (HAS(self.disk.naming_ballots, b) || !RULE(NAMED_INCARNATION)) : \
         (IS_TRUSTED || !RULE(TRUSTED_PROMISES_ONLY))))
 
-/* The proposer skips a vote whose model it cannot obtain, which may be any vote. */
-#define IS_SKIP_DISCOUNTED (this.is_all_member -> RULE(LOST_MODEL_IS_LOST_STATE) : RULE(SKIP_LEAVES_HALF))
-#define CAN_SKIP_VOTE (CAN_PROMISE && self.disk.accepted[r] != 0)
+/*
+ * The proposer skips a vote whose model it cannot obtain, which may be any vote. An all-member ballot that meets a
+ * skipped vote or a replaced disk is incomplete, and then discounts every untrusted disk. It guesses at its start
+ * whether it will be, so that the others need not remember their disks.
+ */
+#define MAY_BE_INCOMPLETE ((SKIPS || WIPES || BACKUPS || OUTDATED) && !COMPLETE_BALLOTS)
+#define IS_COMPLETE (this.is_all_member && !this.is_incomplete)
 #define IS_REPLACED (self.disk.is_replaced && !IS_TRUSTED && RULE(REFUSE_MAJORITY_WIPED))
-#define IS_DISK_DISCOUNTED (this.is_all_member && (RULE(REPLACED_DISK_NEEDS_TRUSTED_HALF) -> !IS_TRUSTED : IS_REPLACED))
-/* Without these faults every all-member ballot is complete, so it need not remember its untrusted disks. */
-#define MAY_BE_INCOMPLETE (SKIPS || WIPES || BACKUPS || OUTDATED)
+#define IS_DISK_DISCOUNTED (this.is_incomplete && (RULE(REPLACED_DISK_NEEDS_TRUSTED_HALF) -> !IS_TRUSTED : IS_REPLACED))
+#define IS_SKIP_DISCOUNTED (this.is_all_member -> RULE(LOST_MODEL_IS_LOST_STATE) : RULE(SKIP_LEAVES_HALF))
+/* With more than half of the members discounted, the ballot can never finish phase 1. */
+#define MAY_DISCOUNT (!PRUNE || !this.is_all_member || 2 * (COUNT(IS_DISCOUNTED) + 1) <= COUNT(IS_PHASE1_VOTER))
+#define CAN_REPORT_VOTE (CAN_PROMISE && (IS_COMPLETE -> !IS_REPLACED : (!IS_DISK_DISCOUNTED || MAY_DISCOUNT)))
+#define CAN_SKIP_VOTE (CAN_PROMISE && self.disk.accepted[r] != 0 && !IS_COMPLETE && \
+    (!IS_SKIP_DISCOUNTED || MAY_DISCOUNT))
 
 inline send_promise(is_skipped) {
     printf("step: peer %d promises ballot %d and reports accepted ballot %d (skipped %d)\n",
@@ -91,15 +99,14 @@ inline send_promise(is_skipped) {
     store_promise();
     ADD(self.counted_ballots, b);
     if
-    :: !this.is_all_member || MAY_BE_INCOMPLETE ->
+    :: !IS_COMPLETE ->
         this.reported_ballots = this.reported_ballots | self.disk.all_member_ballots;
         self.confirmed_ballots = self.confirmed_ballots | ((self.disk.is_confirmed && b > 1) << b)
     :: else
     fi;
     REMOVE(self.disk.naming_ballots, b);
     self.discounted_ballots = self.discounted_ballots |
-        ((MAY_BE_INCOMPLETE && IS_DISK_DISCOUNTED || is_skipped && IS_SKIP_DISCOUNTED) << b);
-    this.is_incomplete = this.is_all_member && (this.is_incomplete || IS_REPLACED || is_skipped && IS_SKIP_DISCOUNTED);
+        ((IS_DISK_DISCOUNTED || is_skipped && IS_SKIP_DISCOUNTED) << b);
     if
     :: !is_skipped && RANK(self.disk.accepted[r]) > RANK(this.highest) &&
        (RULE(REPROPOSE_HIGHEST) || this.highest == 0) ->
@@ -114,7 +121,7 @@ inline send_promise(is_skipped) {
     (COUNT(HAS_PROMISED) == COUNT(IS_PHASE1_VOTER)) : \
     (2 * COUNT(IS_COUNTED) + !RULE(SKIP_NEEDS_MAJORITY) + 2 * !RULE(PHASE1_MAJORITY) > COUNT(IS_PHASE1_VOTER)))
 /* Half of the members, rounded up, intersect every majority. Disks that were only rebooted count if all others do. */
-#define HAS_PHASE1_QUORUM (HAS_ENOUGH_PROMISES && (this.is_all_member && !this.is_incomplete || \
+#define HAS_PHASE1_QUORUM (HAS_ENOUGH_PROMISES && (IS_COMPLETE || \
     2 * (COUNT(IS_INTACT) + !RULE(PHASE1_MAJORITY)) >= COUNT(IS_PHASE1_VOTER)))
 #define CAN_PROPOSE (this.in_phase1 && HAS(self.proposing_ballots, b) && HAS_PHASE1_QUORUM)
 

@@ -87,7 +87,7 @@ typedef Ballot {
     byte parent;               /* the entry of the previous round */
     byte is_all_member;
     byte in_phase1;
-    byte is_incomplete;        /* a promise of an all-member ballot came from a replaced disk, or was skipped */
+    byte is_incomplete;        /* an all-member ballot that accepts replaced disks and skipped votes */
     byte reported_ballots;     /* all-member ballots in the counted promises; only with CLONES */
     byte highest;              /* highest accepted ballot in the counted promises */
     byte entry                 /* 0 until the accept request is sent */
@@ -169,7 +169,8 @@ end:
     do
     :: STEP(CAN_START(false, b), start_ballot(false, b))
     :: STEP(CAN_START(true, b), start_ballot(true, b))
-    :: STEP(CAN_PROMISE, send_promise(false))
+    :: STEP(MAY_BE_INCOMPLETE && CAN_START(true, b), start_ballot(true, b); this.is_incomplete = true)
+    :: STEP(CAN_REPORT_VOTE, send_promise(false))
     :: STEP(CAN_PROPOSE, propose_entry(false))
     :: STEP(CAN_ACCEPT, accept_entry())
     :: STEP(b == 1 && CAN_RESTART, crash_peer())

@@ -21,6 +21,7 @@ BROKEN_INVARIANTS = {
     "wiped_voter_trusted": "lost_vote",
     "rolled_back_disk_trusted": "lost_vote",
     "rebooted_disk_trusted": "lost_vote",
+    "copy_counted_as_reboot": "agreement",
     "accepted_entry_ignored": "agreement",
     "statistics_counted": "contributions",
     "earlier_sums_forgotten": "contributions",
