@@ -26,4 +26,4 @@ These were read as quotations in other projects; no network file system was avai
 
 Only writers of `data/` are refused, so a backup on a share can still be verified and exported, and the keys and `peer.toml` may stay there. Two hosts that share those but have their own `data/` are a copied directory, which the incarnations handle.
 
-The list names network types instead of allowing local ones, because an unknown local file system must keep working. `9p` and `virtiofs` are not on it: container sandboxes and virtual machines present local disks that way.
+The list names network types instead of allowing local ones, because an unknown local file system must keep working. [Shares of a virtual machine](bug-host-share-accepted-as-data-directory.md) are on it too.

@@ -42,7 +42,7 @@ def test_init_needs_no_readable_parent_directory(tmp_path):
     assert (site_path / "data" / "ledger.sqlite3").exists()
 
 
-@pytest.mark.parametrize("file_system_type", ["nfs4", "fuse.sshfs"])
+@pytest.mark.parametrize("file_system_type", ["nfs4", "fuse.sshfs", "virtiofs", "9p", "vboxsf"])
 def test_init_refuses_a_network_file_system(tmp_path, file_system_type):
     result = run_with_mount(tmp_path, file_system_type, "init", tmp_path / "site", "--name", "a", "--outbound-only")
     assert result.returncode == 1 and f"network file system {tmp_path} ({file_system_type})" in result.stderr

@@ -119,15 +119,21 @@ class SlowMemberHandler:
         groups = {members.get_group_index(key) for key in site_keys if key in self._collector.mergeable}
         is_idle = not (draft.plan.updates or table.announced or table.submitting)
         if (is_idle and draft.now >= self._next_weights_at) or not groups <= owners.group_counts.keys():
-            keys = {*table.candidates} - find_slow_machines(self._state, self._detector.online, self._update_bytes)
-            if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
-                keys.discard(self._detector.key)
-            weights = compute_owner_weights(members, keys or table.candidates, self._detector.online, self._has_address)
+            weights = compute_owner_weights(members, self._select_owners(), self._detector.online, self._has_address)
             owners = Owners(members, weights)
             if members.group_count > 1 and weights != draft.owners.weights:
                 # Members return one by one after a mass failure, and each plan is sent to all of them.
                 self._next_weights_at = draft.now + self._detector.heartbeat_seconds
         draft.set_owners(owners)
+
+    def _select_owners(self) -> set[Key]:
+        """Leave out slow machines and a busy leader, unless their group has no other candidate."""
+        members, candidates = self._members, self._table.candidates
+        keys = {*candidates} - find_slow_machines(self._state, self._detector.online, self._update_bytes)
+        if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
+            keys.discard(self._detector.key)
+        owned_groups = set(map(members.get_group_index, keys))
+        return keys | {key for key in candidates if members.get_group_index(key) not in owned_groups}
 
     def _handle_bottlenecks(self, reports: list[MergeProgress]) -> None:
         """A bottleneck is expected to need as long again as it has lagged, unless its own estimate is longer."""

@@ -1,4 +1,4 @@
-"""Refuses a data directory on a network file system. See journal/network-file-systems.md."""
+"""Refuses a data directory on a network file system or a host's share. See journal/network-file-systems.md."""
 
 from pathlib import Path
 
@@ -12,6 +12,22 @@ _NETWORK_TYPES = frozenset(
     | {"ceph", "ceph-fuse", "glusterfs", "lustre", "gpfs", "beegfs", "wekafs", "panfs", "gfs2", "ocfs2", "juicefs"}
     | {"s3fs", "gcsfuse", "rclone", "blobfuse", "blobfuse2"}
 )
+# Directories that a virtual machine shares with its host, which has other locks and another page cache.
+_HOST_SHARE_TYPES = frozenset(
+    {
+        "9p",
+        "virtiofs",
+        "vboxsf",
+        "vmhgfs",
+        "vmhgfs-fuse",
+        "prl_fs",
+        "prl_fsd",
+        "drvfs",
+        "grpcfuse",
+        "osxfs",
+        "fakeowner",
+    }
+)
 
 
 def check_local_file_system(path: Path) -> None:
@@ -20,7 +36,11 @@ def check_local_file_system(path: Path) -> None:
     # Of two mounts on one directory, the later one is visible.
     types = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
     mount_path = next((parent for parent in (resolved_path, *resolved_path.parents) if parent in types), None)
-    if mount_path is not None and types[mount_path].removeprefix("fuse.") in _NETWORK_TYPES:
+    if mount_path is None:
+        return
+    type_name = types[mount_path].removeprefix("fuse.")
+    # Sandboxes present their private root file system with the same types.
+    if type_name in _NETWORK_TYPES or (type_name in _HOST_SHARE_TYPES and mount_path != Path("/")):
         raise SwarmLedgerError(
             f"{path} is on the network file system {mount_path} ({types[mount_path]}), where SQLite's locks and "
             "write-ahead log are unsafe; put the site directory on a local disk or a block volume, or make "
