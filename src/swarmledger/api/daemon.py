@@ -12,6 +12,7 @@ import uvloop
 from swarmledger.api.log_format import configure_logging
 from swarmledger.api.process_tuning import start_periodic_collection, tune_process
 from swarmledger.api.server import serve_api
+from swarmledger.api.stored_seeds import store_seeds
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.peer.peer import Peer, PeerConfig
 from swarmledger.runtime.tasks import run_until_first
@@ -67,7 +68,7 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
         site.config.name,
         site.read_private_key(),
         site.config.address,
-        tuple(site.config.seeds),
+        (*site.config.seeds, *site.read_stored_seeds()),
         is_restored,
         site.config.require_secure_aggregation,
         site.config.require_min_updates or 1,
@@ -83,7 +84,9 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
             logger.info(
                 "%s started at round %d; API on %s", config.name, peer.history.state.round, site.config.api_listen
             )
-            await run_until_first(peer.wait_for_failure(), _watch_data_directory(site, disk, inodes))
+            await run_until_first(
+                peer.wait_for_failure(), _watch_data_directory(site, disk, inodes), store_seeds(peer, site)
+            )
 
 
 async def _watch_data_directory(site: Site, disk: LocalDisk, inodes: list[int]) -> None:

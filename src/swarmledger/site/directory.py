@@ -21,6 +21,7 @@ from swarmledger.files import (
     read_token,
     read_toml,
     sync_files,
+    write_file,
 )
 from swarmledger.ledger.genesis import Genesis, parse_genesis, parse_member
 from swarmledger.ledger.members import Member, normalize_name, split_address
@@ -36,6 +37,7 @@ READ_TOKEN_NAME = "read.token"
 GENESIS_NAME = "genesis.json"
 DATA_NAME = "data"
 _LOCK_NAME = "peer.lock"
+_SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
 
 
@@ -78,6 +80,17 @@ class Site:
     def read_read_token(self) -> str:
         return read_token(self.path / READ_TOKEN_NAME)
 
+    def read_stored_seeds(self) -> list[str]:
+        path = self.path / _SEEDS_NAME
+        seeds = read_text(path).split() if path.exists() else []
+        with attribute_errors(path):
+            for address in seeds:
+                split_address(address)
+        return seeds
+
+    def write_stored_seeds(self, seeds: list[str]) -> None:
+        write_file(self.path / _SEEDS_NAME, "".join(f"{address}\n" for address in seeds).encode(), overwrite=True)
+
     def check_addresses(self) -> None:
         """Refuse a malformed address in peer.toml, except for the forms with which release 0.1 could run a site.
 
@@ -98,7 +111,7 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        names = *_FILE_NAMES, DATA_NAME
+        names = *_FILE_NAMES, DATA_NAME, _SEEDS_NAME
         real_path = Path(os.path.realpath(path))
         if any(real_path.is_relative_to(os.path.realpath(self.path / name)) for name in (*names, _LOCK_NAME)):
             raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.path}")

@@ -1,0 +1,13 @@
+# A wiped outbound-only site never found the members
+
+Found by a model acting as tester of the manual's caveats.
+
+**Symptom.** After the founders with an address had left, an outbound-only site that lost `data/` stayed at round 0.
+
+**Cause.** Nobody dials such a site, and it knew the later members' addresses only from `data/`.
+
+**Fix.** It keeps up to eight current addresses in `seeds.txt` in the site directory, and dials them like `seeds`. Only a ledger that has caught up replaces them.
+
+**Remaining.** A site that is restored from its key alone, or that was away while all of those members left, cannot know any address. It needs `join --seed`.
+
+**Test.** `tests/faults/test_stored_seeds.py`
