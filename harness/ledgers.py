@@ -90,7 +90,8 @@ class _LedgerBuilder:
         return list(map(CommittedEntry, entries, self._pool.map(sign_votes, entry_hashes, chunksize=4)))
 
     def _create_entry(self, updates: tuple[UpdateHeader, ...], model_hash: bytes, changes: Sequence[Change]) -> Entry:
-        state, proposals = self.state, tuple(Proposal(change, 0) for change in changes)
+        state = self.state
+        proposals = tuple(Proposal(change, state.configuration.get_generation(change)) for change in changes)
         next_members = apply_changes(state.configuration, proposals, ()).members
         return Entry(
             format_version=LEDGER_FORMAT_VERSION,

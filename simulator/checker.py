@@ -113,7 +113,9 @@ class Checker:
                 self._record_directive(site, seen_directive)
             if voter.state is not seen_vote:
                 previous_vote, seen_vote = seen_vote, voter.state
-                if seen_vote.sequence != previous_vote.sequence:
+                # A stored approval or score raises only the sequence.
+                is_increment = msgspec.structs.replace(previous_vote, sequence=seen_vote.sequence) == seen_vote
+                if seen_vote.sequence != previous_vote.sequence and not is_increment:
                     self._check_vote(site, seen_vote)
                 elif seen_vote.incarnation != previous_vote.incarnation:
                     self.counters["rollbacks detected while running"] += 1

@@ -121,7 +121,7 @@ async def apply_change(
     requests: dict[Site, tuple[Peer, asyncio.Task[None]]] = {}
 
     async def approve_change(site: Site, peer: Peer) -> None:
-        if peer.history.state.configuration.get_generation(change):
+        if peer.history.state.configuration.find_applied_generation(change) is not None:
             return
         study.checker.approvers[hash_value(change)].add(site.key)
         try:
@@ -131,7 +131,7 @@ async def apply_change(
             if not isinstance(error, RequestError) and not is_injected_error(error):
                 raise
 
-    while not (study.checker.state.configuration.get_generation(change) or is_abandoned()):
+    while study.checker.state.configuration.find_applied_generation(change) is None and not is_abandoned():
         for site in [only_approver] if only_approver else study.members:
             is_due = acknowledged.get(site) != site.damage_count and (study.is_healed or site not in absent_sites)
             is_running = site in requests and requests[site][0] is site.peer and not requests[site][1].done()

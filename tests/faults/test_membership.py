@@ -47,15 +47,17 @@ def test_concurrent_requests_all_take_effect_within_three_rounds(create_study):
     assert joiners[0].get_status()["training"] == {"learning_rate": 0.5}
 
 
-def test_request_in_a_minority_waits_until_the_partition_ends(create_study):
+def test_request_in_a_minority_is_refused_until_the_partition_ends(create_study):
     cluster = create_study(3, has_proxy=True)
     cluster.proxy.partition([0], [1, 2])
     cluster[0].wait_for_state("no_quorum")
-    proposal_id = cluster.propose_change(cluster[:1], "remove", member=cluster[0].name)
+    removal = {"type": "remove", "member": cluster[0].name}
+    assert get_refusal(lambda: cluster[0].request("POST", "/v1/proposals", removal)) == (503, "no_quorum")
     cluster.wait_for_more_rounds(4, cluster[1:])
     assert not any(entry["changes"] for entry in check_invariants(cluster))
     assert all(len(peer.get_status()["members"]) == 3 for peer in cluster)
     cluster.proxy.heal()
+    proposal_id = cluster.propose_change(cluster[:1], "remove", member=cluster[0].name)
     assert cluster[0].name not in cluster.wait_for_change(proposal_id, cluster[1])["next_members"]
     cluster[0].wait_for_state("removed")
     check_invariants(cluster)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.protocol.messages import ProposalSyncRequest
@@ -13,6 +14,11 @@ from tests.simulator.scenarios import (
     wait_until,
 )
 from tests.simulator.test_catch_up import intercept_requests
+
+
+async def assert_refused(request):
+    with pytest.raises(RequestError, match="has not read them from enough members"):
+        await request
 
 
 @pytest.mark.parametrize("is_withdrawal", [False, True], ids=["approval", "withdrawal"])
@@ -37,12 +43,17 @@ def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal
         intercept_requests(study, site, fail_pulls)
         await restore_with_earlier_clock(study, site, backup)
         await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
-        if is_withdrawal:
-            await study.loop.start_task(site.process, withdraw_approval(site.peer, first_id))
-            expected_ids = {second_id}
-        else:
-            expected_ids = {first_id, second_id, await approve_change(SetSettings({"min_updates": 3}))}
+
+        async def change_approvals():
+            if is_withdrawal:
+                await study.loop.start_task(site.process, withdraw_approval(site.peer, first_id))
+                return {second_id}
+            return {first_id, second_id, await approve_change(SetSettings({"training.epochs": 3}))}
+
+        await study.loop.start_task(site.process, assert_refused(propose_change(site.peer, SetLifecycle("finish"))))
+        assert not site.peer.replica.voter.is_trusted
         is_healed = True
+        expected_ids = await change_approvals()
         await wait_for_more_rounds(study, 6)
         for member in study.sites:
             record = member.peer.gossip.pending.approval_records[site.key]

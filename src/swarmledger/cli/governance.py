@@ -25,6 +25,7 @@ _EXPLANATION_BY_STATE = {
     "approved": "It takes effect at a round boundary; `swarmledger proposal list` shows any reason for a delay.",
     "applied": "The ledger has recorded it.",
     "withdrawn": "No member approves it.",
+    "superseded": "An entry has changed its subject, so it is never applied.",
 }
 
 _member_argument = click.argument("member_path", metavar="MEMBER_JSON", type=INPUT_FILE)
@@ -186,7 +187,7 @@ def approve_proposal(site_directory: Path, proposal_id: str, as_json: bool) -> N
 @click.argument("proposal_id")
 @json_option
 def withdraw_approval(site_directory: Path, proposal_id: str, as_json: bool) -> None:
-    """Withdraw this site's approval. A leader that has already used it may still commit the change."""
+    """Withdraw this site's approval. The command fails if the change is applied first."""
     _print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json)
 
 
@@ -215,7 +216,11 @@ def _print_proposal(response: dict[str, Any], as_json: bool) -> None:
             f"Round {applied_round} went back to this model. "
             f"To undo the rounds after it as well, pass --round {applied_round}."
         )
-    print_result(response, as_json, f"Proposal {proposal_id} is {state}.", explanation)
+    withdrawals = [
+        f"This site no longer approves the contradicting proposal {other_id[:_ID_PREFIX_LENGTH]}."
+        for other_id in response.get("withdrawn_proposal_ids", ())
+    ]
+    print_result(response, as_json, f"Proposal {proposal_id} is {state}.", explanation, *withdrawals)
 
 
 def _format_proposal_row(proposal: dict[str, Any]) -> list[object]:

@@ -1,11 +1,12 @@
 """Changes to a study, the proposals that carry them, and the approvals that they need.
 
-A proposal names how often the identical change was applied before. Its ID therefore never recurs after it is
-applied, and its approvals cannot be replayed.
+A change has *subjects*: settings, member keys, member names, the lifecycle or the model. A proposal's generation is the
+sum of its subjects' counters, and an applied change raises those. So an entry ends every other proposal that shares a
+subject with one of its own, the ID of that proposal never recurs, and its approvals cannot be replayed.
 """
 
 import dataclasses
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, Record, hash_value
@@ -54,8 +55,14 @@ Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle |
 
 
 class Proposal(Record, frozen=True):
+    """`is_deliberate` marks a change that is in effect already, or that admits a former member.
+
+    Without it, such a proposal is a leftover of format 3. One that is in effect serves to end a contradicting one.
+    """
+
     change: Change
     generation: int
+    is_deliberate: bool = False
 
 
 class SignedApprovals(SignedRecord, frozen=True):
@@ -73,7 +80,11 @@ class SignedApprovals(SignedRecord, frozen=True):
 
 @dataclasses.dataclass(frozen=True)
 class Configuration:
-    """Everything that proposals change. `generations` counts the applications of each change, by its hash."""
+    """Everything that proposals change.
+
+    `generations` has the counter of each subject, the last applied generation of each change plus 1, and the counters
+    of `ledger/format_3_proposals.py`. Its keys are hashes.
+    """
 
     settings: StudySettings
     members: MemberSet
@@ -82,7 +93,40 @@ class Configuration:
     generations: Mapping[bytes, int]
 
     def get_generation(self, change: Change) -> int:
-        return self.generations.get(hash_value(change), 0)
+        counter_names = (change, *_iterate_counter_names(change, is_raised=False))
+        return sum(self.generations.get(hash_value(name), 0) for name in counter_names)
+
+    def find_applied_generation(self, change: Change) -> int | None:
+        """Return the generation of the last applied proposal of exactly `change`."""
+        count = self.generations.get(hash_value(("applied", change))) or self.generations.get(hash_value(change))
+        return count - 1 if count else None
+
+
+def count_common_subjects(applied: Change, other: Change) -> int:
+    """Return by how much the application of `applied` raises the generation of `other`."""
+    raised_names = set(_iterate_counter_names(applied, is_raised=True))
+    return sum(name in raised_names for name in _iterate_counter_names(other, is_raised=False))
+
+
+def _iterate_counter_names(change: Change, *, is_raised: bool) -> Iterator[tuple[str, str | bytes]]:
+    """Yield the counters that `change` raises, or else those that its generation sums.
+
+    A setting has one counter for itself and one for the keys in it. So a table shares a subject with each of its keys,
+    and two keys of one table share none.
+    """
+    if isinstance(change, SetSettings):
+        for dotted_key in sorted(change.values):
+            yield "setting", dotted_key
+            if not is_raised:
+                yield "setting_table", dotted_key
+            while dotted_key := dotted_key.rpartition(".")[0]:
+                yield "setting_table" if is_raised else "setting", dotted_key
+    if isinstance(change, RemoveMember | ReplaceMember):
+        yield from (("member_key", change.key), ("member_name", change.name))
+    if isinstance(change, JoinChange):
+        yield from (("member_key", change.member.key), ("member_name", change.member.name))
+    if isinstance(change, SetLifecycle | Revert):
+        yield "study", "model" if isinstance(change, Revert) else "lifecycle"
 
 
 def compute_proposal_id(study_id: bytes, proposal: Proposal) -> bytes:
@@ -116,39 +160,63 @@ def is_approved(change: Change, approvers: set[Key], members: MemberSet) -> bool
 
 
 def apply_proposal(
-    configuration: Configuration, proposal: Proposal, format_version: int = LEDGER_FORMAT_VERSION
+    configuration: Configuration, proposal: Proposal, entry_base: Configuration | None = None
 ) -> Configuration:
-    """Return the configuration after `proposal`, or raise LedgerError with the reason why it does not apply."""
-    change = proposal.change
-    if proposal.generation != configuration.get_generation(change):
+    """Return the configuration after `proposal`, or raise LedgerError with the reason why it does not apply.
+
+    `entry_base` is the configuration before the entry's first proposal. The proposals of one entry do not end each
+    other, so that two overlapping changes of settings both take effect.
+    """
+    change, base = proposal.change, entry_base or configuration
+    is_repeated = configuration.find_applied_generation(change) == proposal.generation
+    if is_repeated or proposal.generation != base.get_generation(change):
         raise LedgerError(f"proposal generation {proposal.generation} is not the current one")
+    next_configuration = apply_change(configuration, change)
+    if not proposal.is_deliberate:
+        check_difference(base, change)
+    generations = {**configuration.generations, hash_value(("applied", change)): proposal.generation + 1}
+    for counter_hash in map(hash_value, dict.fromkeys(_iterate_counter_names(change, is_raised=True))):
+        generations[counter_hash] = generations.get(counter_hash, 0) + 1
+    return dataclasses.replace(next_configuration, generations=generations)
+
+
+def apply_change(
+    configuration: Configuration, change: Change, format_version: int = LEDGER_FORMAT_VERSION
+) -> Configuration:
+    """Return the configuration after `change`, with the same `generations`."""
     if configuration.is_finished:
         raise LedgerError("the study is finished")
-    generations = {**configuration.generations, hash_value(change): proposal.generation + 1}
     if isinstance(change, Revert):
-        return dataclasses.replace(configuration, generations=generations)
+        return configuration
     if isinstance(change, SetLifecycle):
-        return dataclasses.replace(_apply_lifecycle(configuration, change.action), generations=generations)
+        return _apply_lifecycle(configuration, change.action)
     settings, members = configuration.settings, list(configuration.members)
     if isinstance(change, SetSettings):
         settings = update_settings(settings, change.values, format_version)
-        if settings == configuration.settings:
-            raise LedgerError("the settings already have these values")
     else:
         apply_membership_change(members, change)
-    member_set = create_member_set(members, settings)
-    return dataclasses.replace(configuration, settings=settings, members=member_set, generations=generations)
+    return dataclasses.replace(configuration, settings=settings, members=create_member_set(members, settings))
+
+
+def check_difference(configuration: Configuration, change: Change, format_version: int = LEDGER_FORMAT_VERSION) -> None:
+    """Refuse settings, a pause or a resume that `configuration` has already."""
+    if isinstance(change, SetSettings):
+        if update_settings(configuration.settings, change.values, format_version) == configuration.settings:
+            raise LedgerError("the settings already have these values")
+    elif change == SetLifecycle("pause" if configuration.is_paused else "resume"):
+        raise LedgerError("the study is already paused" if configuration.is_paused else "the study is not paused")
 
 
 def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change) -> bool:
     """Return whether `configuration` and the newest model already are what `change` asks for."""
+    members = configuration.members
     match change:
         case AddMember(member):
-            return member.key in configuration.members
-        case RemoveMember(_, key):
-            return key not in configuration.members
+            return member.key in members and members.get_member(member.key).name == member.name
+        case RemoveMember(name, key):
+            return key not in members and members.find_by_name(name) is None
         case ReplaceMember(_, key, member):
-            return key not in configuration.members and member.key in configuration.members
+            return key not in members and is_in_effect(configuration, model_hash, AddMember(member))
         case SetSettings(values):
             return update_settings(configuration.settings, values) == configuration.settings
         case Revert():
@@ -178,8 +246,6 @@ def _apply_lifecycle(configuration: Configuration, action: str) -> Configuration
         raise LedgerError(f"unknown action {action!r}: expected one of {', '.join(LIFECYCLE_ACTIONS)}")
     if action == "finish":
         return dataclasses.replace(configuration, is_finished=True)
-    if configuration.is_paused == (action == "pause"):
-        raise LedgerError("the study is already paused" if configuration.is_paused else "the study is not paused")
     return dataclasses.replace(configuration, is_paused=action == "pause")
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from swarmledger.ledger import format_2
+from swarmledger.ledger import format_2, format_3_proposals
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     DECODE_ERRORS,
@@ -265,8 +265,12 @@ def apply_changes(
     claims: Iterable[IncarnationClaim],
     format_version: int = LEDGER_FORMAT_VERSION,
 ) -> Configuration:
+    entry_base = configuration
     for proposal in proposals:
-        configuration = apply_proposal(configuration, proposal, format_version)
+        if format_version >= 4:
+            configuration = apply_proposal(configuration, proposal, entry_base)
+        else:
+            configuration = format_3_proposals.apply_proposal(configuration, proposal, format_version)
     incarnations: dict[Key, bytes] = {}
     for claim in claims:
         if not is_claim_applicable(configuration.members, claim) or claim.signer in incarnations:

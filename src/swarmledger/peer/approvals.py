@@ -1,11 +1,16 @@
-"""An operator's requests to propose, approve and withdraw changes, and to confirm the disk."""
+"""An operator's requests to propose, approve and withdraw changes, and to confirm the disk.
 
+A site's request replaces its approvals of contradicting proposals. Each answer follows `publish_approvals`.
+"""
+
+from collections.abc import Collection
 from typing import Any
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import (
     Change,
+    MembershipChange,
     Proposal,
     Revert,
     SetSettings,
@@ -18,10 +23,13 @@ from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_change
+from swarmledger.peer.approval_publication import publish_approvals
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import read_entry, require_history, require_recovery
+from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum, require_recovery
 from swarmledger.peer.view import PeerView
-from swarmledger.protocol.changes import select_changes
+from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
+from swarmledger.protocol.conflicts import is_contradiction
+from swarmledger.protocol.proposals import create_proposal
 
 MAX_PENDING_PROPOSALS = 256
 
@@ -52,62 +60,96 @@ async def propose_revert(peer: Peer, round_number: int) -> dict[str, Any]:
     await require_history(peer, round_number)
     source = (await read_entry(peer, round_number)).entry if round_number else history.genesis
     change = Revert(round_number, source.model_hash, source.manifest_hash)
-    proposal_id = compute_proposal_id(history.state.study_id, Proposal(change, 0))
-    if applied_round := history.applied_proposal_rounds.get(proposal_id):
-        return {**_describe_state(peer, proposal_id), "applied_round": applied_round}
-    if round_number not in history.retained.model_hashes:
-        raise RequestError("invalid_proposal", _describe_pruned_target(round_number))
     return await propose_change(peer, change)
 
 
-async def propose_change(peer: Peer, change: Change) -> dict[str, str]:
-    """Approve `change`. A change that is already in effect succeeds, so that every site can run one command."""
-    _check_may_approve(peer)
-    state = peer.history.state
-    proposal = Proposal(change, state.configuration.get_generation(change))
-    try:
-        if proposal.generation and is_in_effect(state.configuration, state.model_hash, change):
-            applied_id = compute_proposal_id(state.study_id, Proposal(change, proposal.generation - 1))
-            return {"proposal_id": applied_id.hex(), "state": "applied"}
-        if state.is_finished:
-            raise LedgerError(f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`")
-        if isinstance(change, Revert) and change.model_hash == state.model_hash:
-            raise LedgerError(f"the study already has the model of round {change.round}")
-        configuration = apply_proposal(state.configuration, proposal)
-        if isinstance(change, SetSettings):
-            check_proposal_placement(change.values, configuration.settings)
-    except LedgerError as error:
-        raise RequestError("invalid_proposal", str(error)) from error
-    proposal_id, pending = compute_proposal_id(state.study_id, proposal), peer.gossip.pending.proposals
-    if proposal_id not in pending and len(pending) >= MAX_PENDING_PROPOSALS:
-        raise RequestError("too_many_requests", f"{len(pending)} proposals are pending; approve or withdraw some first")
-    await peer.gossip.change_approvals(approve=[proposal])
-    return _describe_state(peer, proposal_id)
+async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
+    """Approve `change`. A change that is already in effect succeeds, so that every site can run one command.
 
-
-async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, str]:
-    proposal_id = await _find_proposal_id(peer, id_prefix)
-    if (proposal := peer.gossip.pending.proposals.get(proposal_id)) is not None:
+    If an entry ends the proposal before the answer, the request applies to the state after that entry.
+    """
+    history, replaced = peer.history, dict[bytes, Proposal]()
+    while True:
+        if isinstance(change, Revert) and (applied_id := _find_applied_id(peer, change)):
+            await require_history(peer, change.round)
+            return {**_describe_state(peer, applied_id), "applied_round": history.applied_proposal_rounds[applied_id]}
         _check_may_approve(peer)
-        await peer.gossip.change_approvals(approve=[proposal])
-    return _describe_state(peer, proposal_id)
+        proposal = create_proposal(history, change)
+        proposal_id = compute_proposal_id(history.state.study_id, proposal)
+        if _needs_proposal(peer, proposal_id, proposal):
+            replaced |= await _change_approvals(peer, approve=[proposal])
+            if proposal_id in history.applied_proposal_rounds:
+                return _describe_state(peer, proposal_id, replaced)
+            if not _has_ended(peer, proposal):
+                _check_target(peer, change)
+                return _describe_state(peer, proposal_id, replaced)
+            continue
+        if not history.state.is_finished:
+            replaced |= await _change_approvals(peer, confirm=[change])
+        if create_proposal(history, change) == proposal and not _needs_proposal(peer, proposal_id, proposal):
+            applied_id = _find_applied_id(peer, change)
+            if not (proposal.generation or replaced):
+                # No entry has changed its subjects, so the request repeats nothing.
+                _check_proposal(peer, Proposal(change, 0))
+            return {**_describe_state(peer, applied_id or proposal_id, replaced), "state": "applied"}
+
+
+async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
+    proposal_id, replaced = await _find_proposal_id(peer, id_prefix), dict[bytes, Proposal]()
+    if proposal_id in peer.history.applied_proposal_rounds:
+        return _describe_state(peer, proposal_id)
+    _check_may_approve(peer)
+    proposal = (peer.gossip.pending.ended | peer.gossip.pending.proposals)[proposal_id]
+    if not _has_ended(peer, proposal):
+        if proposal_id not in peer.gossip.pending.proposals:
+            raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
+        replaced = await _change_approvals(peer, approve=[proposal])
+    if proposal_id not in peer.history.applied_proposal_rounds:
+        _check_unfinished(peer)
+        if _has_ended(peer, proposal):
+            raise RequestError(
+                "invalid_proposal",
+                f"proposal {proposal_id.hex()} is superseded, because an entry has changed its subject; "
+                "`swarmledger proposal list` shows the pending ones",
+            )
+        _check_target(peer, proposal.change)
+    return _describe_state(peer, proposal_id, replaced)
 
 
 async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
+    """Skip the proposals that contradict each other, unless this site has chosen one of them."""
     _check_may_approve(peer)
     await peer.gossip.synchronize_records()
-    proposals = peer.gossip.pending.proposals
-    if proposals:
-        await peer.gossip.change_approvals(approve=list(proposals.values()))
-    return {"proposal_ids": [proposal_id.hex() for proposal_id in proposals]}
+    history, pending = peer.history, peer.gossip.pending
+    proposals = {} if history.state.is_finished else dict(pending.proposals)
+    selected = [
+        proposal
+        for proposal_id, proposal in proposals.items()
+        if peer.key in pending.approvers[proposal_id] or not _find_contradiction(peer, proposal.change, proposals)
+    ]
+    if selected:
+        await _change_approvals(peer, approve=selected)
+    approved_ids = pending.select_approved_by(peer.key).keys() | history.applied_proposal_rounds.keys()
+    return {
+        "proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id in approved_ids],
+        "skipped_proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id not in approved_ids],
+    }
 
 
-async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, str]:
-    proposal_id = await _find_proposal_id(peer, id_prefix)
-    if round_number := peer.history.applied_proposal_rounds.get(proposal_id):
+async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
+    history = peer.history
+    try:
+        proposal_id = await _find_proposal_id(peer, id_prefix)
+    except RequestError:
+        # A withdrawal before this peer's restart may have reached no majority, which then still has the proposal.
+        if peer.key in history.state.members and not history.state.is_finished:
+            await _change_approvals(peer)
+        raise
+    if proposal_id not in history.applied_proposal_rounds:
+        _check_may_approve(peer)
+        await _change_approvals(peer, withdraw=[proposal_id])
+    if round_number := history.applied_proposal_rounds.get(proposal_id):
         raise RequestError("invalid_proposal", f"proposal {proposal_id.hex()} was applied in round {round_number}")
-    _check_may_approve(peer)
-    await peer.gossip.change_approvals(withdraw=[proposal_id])
     return _describe_state(peer, proposal_id)
 
 
@@ -126,14 +168,13 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     # With several groups, only the leader gets enough heartbeats to know why a change waits.
     has_all_reports = members.group_count == 1 or view.leader == view.key
     statuses = {key: observation.status for key, observation in view.online.items()}
-    reasons = select_changes(view.state, pending, statuses).deferral_reasons if has_all_reports else {}
+    reasons = select_changes(view.history, pending, statuses).deferral_reasons if has_all_reports else {}
     descriptions = []
     for proposal_id, proposal in pending.proposals.items():
         approvers, is_approved = pending.approvers[proposal_id], proposal_id in pending.approved
         required_count = count_required_approvals(change := proposal.change, members)
-        if isinstance(change, Revert) and change.round not in view.history.retained.model_hashes:
-            if change.round >= view.history.first_round:
-                reasons[proposal_id] = _describe_pruned_target(change.round)
+        if isinstance(change, Revert) and is_target_pruned(view.history, change.round):
+            reasons[proposal_id] = describe_pruned_target(change.round)
         descriptions.append(
             {
                 "proposal_id": proposal_id.hex(),
@@ -149,20 +190,94 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     return descriptions
 
 
-def _describe_pruned_target(round_number: int) -> str:
-    return f"the retention policy has pruned the model of round {round_number}; `swarmledger inspect` lists the others"
+async def _change_approvals(
+    peer: Peer, approve: Collection[Proposal] = (), withdraw: Collection[bytes] = (), confirm: Collection[Change] = ()
+) -> dict[bytes, Proposal]:
+    """Return the contradicting proposals whose approvals this has withdrawn."""
+    known = peer.gossip.pending.ended | peer.gossip.pending.proposals
+    withdrawn_changes = [known[proposal_id].change for proposal_id in withdraw if proposal_id in known]
+    if not peer.history.state.is_finished:
+        require_quorum(peer)
+    replaced = await peer.own_records.sign_approvals(approve, withdraw, confirm)
+    await publish_approvals(peer, approve, [*confirm, *withdrawn_changes, *(item.change for item in replaced.values())])
+    return replaced
+
+
+def _needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
+    """Refuse an invalid change. One that is in effect needs a proposal only to end a contradicting, approved one."""
+    state, pending, change = peer.history.state, peer.gossip.pending, proposal.change
+    try:
+        is_redundant = not isinstance(change, Revert) and is_in_effect(state.configuration, state.model_hash, change)
+    except LedgerError as error:
+        raise RequestError("invalid_proposal", str(error)) from error
+    if is_redundant:
+        other_id = _find_contradiction(peer, change, pending.approved)
+        if state.is_finished or not (other_id or proposal_id in pending.proposals):
+            return False
+        if other_id and isinstance(change, MembershipChange):
+            raise RequestError(
+                "invalid_proposal",
+                f"the approved proposal {other_id.hex()} is about to change this member; withdraw its approvals with "
+                "`swarmledger proposal withdraw`",
+            )
+    _check_proposal(peer, proposal)
+    if proposal_id not in pending.proposals and (count := len(pending.proposals)) >= MAX_PENDING_PROPOSALS:
+        raise RequestError("too_many_requests", f"{count} proposals are pending; approve or withdraw some first")
+    return True
+
+
+def _check_proposal(peer: Peer, proposal: Proposal) -> None:
+    state, change = peer.history.state, proposal.change
+    _check_target(peer, change)
+    _check_unfinished(peer)
+    try:
+        if isinstance(change, Revert) and change.model_hash == state.model_hash:
+            raise LedgerError(f"the study already has the model of round {change.round}")
+        configuration = apply_proposal(state.configuration, proposal)
+        if isinstance(change, SetSettings):
+            check_proposal_placement(change.values, configuration.settings)
+    except LedgerError as error:
+        raise RequestError("invalid_proposal", str(error)) from error
+
+
+def _check_target(peer: Peer, change: Change) -> None:
+    if isinstance(change, Revert) and is_target_pruned(peer.history, change.round):
+        raise RequestError("invalid_proposal", describe_pruned_target(change.round))
+
+
+def _check_unfinished(peer: Peer) -> None:
+    if (state := peer.history.state).is_finished:
+        message = f"the study finished with round {state.round}; see `swarmledger genesis --continue-from`"
+        raise RequestError("invalid_proposal", message)
+
+
+def _has_ended(peer: Peer, proposal: Proposal) -> bool:
+    state = peer.history.state
+    return state.is_finished or proposal.generation < state.configuration.get_generation(proposal.change)
+
+
+def _find_contradiction(peer: Peer, change: Change, proposals: dict[bytes, Proposal]) -> bytes | None:
+    settings = peer.history.state.settings
+    return next((key for key, other in proposals.items() if is_contradiction(settings, change, other.change)), None)
+
+
+def _find_applied_id(peer: Peer, change: Change) -> bytes | None:
+    """Return the ID of the last applied proposal of exactly `change`."""
+    history = peer.history
+    if (generation := history.state.configuration.find_applied_generation(change)) is None:
+        return None
+    ids = [compute_proposal_id(history.state.study_id, Proposal(change, generation, flag)) for flag in (False, True)]
+    return next((item for item in ids if item in history.applied_proposal_rounds), ids[0])
 
 
 def _check_may_approve(peer: Peer) -> None:
-    """A peer in a minority may approve, which takes effect when the partition ends."""
-    if peer.key not in peer.history.state.members:
-        raise RequestError("not_member", f"{peer.config.name!r} is not a member, so it cannot approve proposals")
+    require_membership(peer)
     require_recovery(peer)
 
 
 async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:
     def find_matches() -> list[bytes]:
-        known_ids = {*peer.gossip.pending.proposals, *peer.history.applied_proposal_rounds}
+        known_ids = {*peer.gossip.pending.proposals, *peer.gossip.pending.ended, *peer.history.applied_proposal_rounds}
         return [proposal_id for proposal_id in known_ids if proposal_id.hex().startswith(id_prefix.strip().lower())]
 
     # The proposal may still be on its way from the site that made it.
@@ -176,11 +291,16 @@ async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:
     return matches[0]
 
 
-def _describe_state(peer: Peer, proposal_id: bytes) -> dict[str, str]:
-    if proposal_id in peer.history.applied_proposal_rounds:
+def _describe_state(peer: Peer, proposal_id: bytes, replaced_ids: Collection[bytes] = ()) -> dict[str, Any]:
+    pending, applied_rounds = peer.gossip.pending, peer.history.applied_proposal_rounds
+    if proposal_id in applied_rounds:
         state = "applied"
-    elif proposal_id in peer.gossip.pending.approved:
+    elif proposal_id in pending.approved:
         state = "approved"
+    elif proposal_id in pending.ended and _has_ended(peer, pending.ended[proposal_id]):
+        state = "superseded"
     else:
-        state = "pending" if proposal_id in peer.gossip.pending.proposals else "withdrawn"
-    return {"proposal_id": proposal_id.hex(), "state": state}
+        state = "pending" if proposal_id in pending.proposals else "withdrawn"
+    withdrawn_ids = [item.hex() for item in replaced_ids if item not in applied_rounds]
+    withdrawals = {"withdrawn_proposal_ids": withdrawn_ids} if withdrawn_ids else {}
+    return {"proposal_id": proposal_id.hex(), "state": state, **withdrawals}

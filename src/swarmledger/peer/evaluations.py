@@ -1,6 +1,7 @@
 """This site's evaluations of committed models, and the scores that the peer knows of."""
 
 import asyncio
+import functools
 from typing import Any
 
 from swarmledger.errors import RequestError
@@ -10,7 +11,7 @@ from swarmledger.ledger.reports import index_reports
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import get_round, require_history, require_recovery
+from swarmledger.peer.queries import get_round, require_history, require_membership, require_recovery
 
 MAX_PENDING_EVALUATIONS = 256
 """How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
@@ -24,23 +25,19 @@ def create_scoreboard(peer: Peer) -> Scoreboard:
 async def submit_evaluation(
     peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]
 ) -> dict[str, Any]:
-    """Return all of this site's evaluated metrics of the model, once a majority of the replicas has `metrics`."""
+    """Return all of this site's evaluated metrics of the model, once a majority of the members has `metrics`."""
     try:
         check_update_fields(sample_count, None, metrics=metrics)
     except LedgerError as error:
         raise RequestError("invalid_evaluation", str(error)) from error
     if not metrics:
         raise RequestError("invalid_evaluation", "metrics must have at least one value")
+    require_membership(peer)
+    require_recovery(peer)
     await require_scores(peer, round_number)
     key, name = peer.key, peer.config.name
-    if key not in peer.history.state.members:
-        raise RequestError("not_member", f"{name!r} is not a member, so it cannot report an evaluation")
-    require_recovery(peer)
-    earlier_sequence = await _fetch_earlier_sequence(peer)
-    _check_limits(peer, round_number, metrics)
     # A client that disconnects must not interrupt a write between the disk and the peer's memory.
-    if not await asyncio.shield(peer.gossip.add_evaluation(round_number, sample_count, metrics, earlier_sequence)):
-        raise RequestError("no_quorum", "the evaluation is not yet on a majority of the members; repeat the request")
+    await asyncio.shield(_store_evaluation(peer, round_number, sample_count, metrics))
     reports = create_scoreboard(peer).list_site_reports(key, round_number)
     scores = index_reports(report for report in reports if report.is_evaluation)
     return describe_site_scores(name, scores)
@@ -52,14 +49,11 @@ async def require_scores(peer: Peer, round_number: int) -> None:
     await require_history(peer, peer.history.scoreboard.origin_rounds[round_number])
 
 
-async def _fetch_earlier_sequence(peer: Peer) -> int:
-    """A new record's sequence number must exceed those that a lost disk had signed, even if the clock was set back."""
-    if (report := await peer.gossip.read_earlier_evaluations()) is None:
-        raise RequestError("no_quorum", "too few members report this site's earlier evaluations; repeat the request")
-    timeout_seconds = peer.replica.detector.timeout_seconds
-    if not await peer.stepper.wait_until(lambda: peer.history.state.round >= report.round, timeout_seconds):
-        raise RequestError("recovering", f"this peer has not caught up with round {report.round}")
-    return report.sequence
+async def _store_evaluation(peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> None:
+    quorum, check_limits = peer.gossip.quorum, functools.partial(_check_limits, peer, round_number, metrics)
+    records = await peer.own_records.sign_evaluation(round_number, sample_count, metrics, check_limits)
+    if not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
+        raise RequestError("no_quorum", "the evaluation is not yet on a majority of the members; repeat the request")
 
 
 def _check_limits(peer: Peer, round_number: int, metrics: dict[str, float]) -> None:

@@ -49,6 +49,7 @@ class Gateway:
         serve_request: Callable[[Key, Request], Awaitable[object]],
         on_leaver_notice: Callable[[ModelCopyCount | None], None],
         request_tick: Callable[[], None],
+        may_serve_learners: Callable[[], bool],
     ) -> None:
         self._replica = replica
         self._history = replica.history
@@ -56,6 +57,7 @@ class Gateway:
         self._serve_request = serve_request
         self._on_leaver_notice = on_leaver_notice
         self._request_tick = request_tick
+        self._may_serve_learners = may_serve_learners
         self._get_time = context.tasks.loop.time
 
     def is_authorized(self, key: Key) -> bool:
@@ -90,7 +92,7 @@ class Gateway:
             raise RpcError(f"malformed request: {error}") from error
         if not self._is_permitted(source, request):
             raise RpcError(f"this key is not permitted to make a {type(request).__name__}")
-        if isinstance(request, ModelChunkRequest) and not self._replica.is_participant(source):
+        if isinstance(request, ModelChunkRequest) and not self._may_read_all(source):
             # A delta against a later model would reveal that model.
             request = msgspec.structs.replace(request, merge_id=b"", base_hash=b"")
         reply = await self._refuse_on_error(functools.partial(self._serve_request, source, request))
@@ -98,13 +100,16 @@ class Gateway:
             return BulkReply(functools.partial(self._refuse_on_error, reply.produce))
         return reply
 
+    def _may_read_all(self, key: Key) -> bool:
+        return key in self._history.state.members or (self._replica.is_participant(key) and self._may_serve_learners())
+
     def _is_permitted(self, source: Key, request: Request) -> bool:
         members = self._history.state.members
         if self._replica.replication.fork is not None and not isinstance(request, EntriesRequest):
             return False
         if source in members:
             return not isinstance(request, ForwardedRequest) or request.caller in members
-        if self._replica.is_participant(source):
+        if self._may_read_all(source):
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:
             return False

@@ -24,6 +24,7 @@ from swarmledger.peer.driver import Driver
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.gossip import Gossip
+from swarmledger.peer.own_records import OwnRecords
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.messages import (
@@ -34,7 +35,7 @@ from swarmledger.protocol.messages import (
     ProposalSyncRequest,
     ReplicaRequest,
     Request,
-    SequenceRequest,
+    StoreRequest,
     TrainerState,
 )
 from swarmledger.protocol.pings import LinkActivity
@@ -128,6 +129,7 @@ class Peer:
             self._serve_request,
             lambda count: self.model_replicas.handle_leaver_notice(count),
             self.stepper.request_tick,
+            lambda: self.gossip.may_serve_learners,
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
@@ -137,7 +139,10 @@ class Peer:
         )
         self.router: Router = Router(self.links, self.dialer.request_link)
         self.rpc = rpc = Rpc(self.router, gateway, tasks.start_task, first_call_id=runtime.random.getrandbits(48))
-        self.gossip: Gossip = Gossip(signer, config.address, stored, replica, rpc, context, self._handle_approvals)
+        self.gossip: Gossip = Gossip(
+            stored, replica, rpc, context, self.stepper, self.dialer.request_link, self._handle_approvals
+        )
+        self.own_records = OwnRecords(signer, config.address, self.gossip, replica, context, self.stepper)
 
         self.store: ModelStore = ModelStore(ModelFiles(disk, self.layout), history, context)
         self.driver = Driver(
@@ -231,13 +236,17 @@ class Peer:
             has_tried_every_address=lambda: self.dialer.has_tried_every_address,
             has_model_file=lambda model_hash: model_hash in self.store.held,
             holds_model=lambda model: self.store.holds_model(model),
-            may_claim_incarnation=lambda incarnation: self.model_replicas.may_claim_incarnation(incarnation),
+            may_claim_incarnation=self._may_claim_incarnation,
             get_layout=lambda: self.layout,
             get_update_bytes=lambda: self.data.session.update_bytes,
             get_wall_time=self.runtime.get_wall_time,
             create_token=self.runtime.create_token,
             choose_random_key=self.runtime.random.choice,
         )
+
+    def _may_claim_incarnation(self, incarnation: bytes) -> bool:
+        has_records = self.gossip.has_records or self.key not in self.history.state.members
+        return self.model_replicas.may_claim_incarnation(incarnation) and has_records
 
     def _run_step(self, lag_seconds: float | None) -> StepResult:
         """The replica decides, the data path follows its directive, and the heartbeat reports both.
@@ -305,6 +314,7 @@ class Peer:
             self.dialer.next_dial_at,
             self.rpc.get_deadline(timeout_seconds),
             self.gossip.get_deadline(),
+            self.own_records.get_deadline(),
             self._disk_watchdog.get_deadline(),
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
         )
@@ -340,7 +350,8 @@ class Peer:
     def _start_background_jobs(self) -> None:
         state, detector, quorum = self.history.state, self.replica.detector, self.replica.quorum
         self._maintained_round = state.round
-        self.gossip.start_jobs(quorum.is_recovered)
+        self.gossip.start_jobs()
+        self.own_records.start_job()
         is_busy = self.data.is_busy or detector.lag_seconds > detector.tick_seconds
         self.maintenance.start_jobs(self.model_replicas.lost_hashes, is_current=quorum.is_current, is_busy=is_busy)
         self.entry_backfill.start_job()
@@ -393,6 +404,8 @@ class Peer:
             merge=data.session.describe_progress(),
             model_download_seconds=data.catch_up.download_seconds,
             disk_delay_seconds=self._disk_watchdog.delay_seconds,
+            approval_digest=self.gossip.pending.approval_digest,
+            has_records=self.gossip.has_records,
         )
 
     async def _serve_request(self, source: Key, request: Request) -> object:
@@ -401,8 +414,9 @@ class Peer:
         match request:
             case ProposalSyncRequest():
                 return self.gossip.pending.select_missing_records(request)
-            case SequenceRequest():
-                return self.gossip.create_sequence_report(source)
+            case StoreRequest():
+                await self.gossip.store_marked_records(request.records)
+                return self.gossip.create_report(source)
             case ProposalRecords():
                 await self.gossip.store_records(request)
                 return True

@@ -1,11 +1,12 @@
 """Which approved proposals and incarnation claims the next entry may carry, and why the others must wait."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
 from swarmledger.ledger.governance import (
+    Change,
     Configuration,
     JoinChange,
     MembershipChange,
@@ -13,6 +14,7 @@ from swarmledger.ledger.governance import (
     RemoveMember,
     Revert,
     SetLifecycle,
+    SetSettings,
     SignedApprovals,
     apply_proposal,
     count_required_approvals,
@@ -22,6 +24,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
+from swarmledger.protocol.conflicts import is_contradiction
 from swarmledger.protocol.messages import Status
 from swarmledger.protocol.proposals import PendingProposals
 
@@ -39,7 +42,7 @@ class ChangeSet(NamedTuple):
 
 
 def select_changes(
-    state: StudyState,
+    history: History,
     pending: PendingProposals,
     online: Mapping[Key, Status],
     *,
@@ -47,18 +50,31 @@ def select_changes(
     revert: Revert | None = None,
 ) -> ChangeSet:
     """`revert` is the one whose model the entry has. Other reverts wait."""
-    configuration, selected, reasons = state.configuration, {}, {}
-    for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(item[1])):
+    state, selected, reasons = history.state, {}, {}
+    configuration, waiting_ids = state.configuration, list[bytes]()
+    for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
-            next_configuration = apply_proposal(configuration, proposal)
+            next_configuration = apply_proposal(configuration, proposal, state.configuration)
+            if isinstance(proposal.change, Revert) and is_target_pruned(history, proposal.change.round):
+                raise LedgerError(describe_pruned_target(proposal.change.round))
+        except LedgerError as error:
+            reasons[proposal_id] = str(error)
+            continue
+        try:
+            if other_id := next(_iterate_contradicting_ids(state, pending, proposal), None):
+                raise LedgerError(f"it contradicts the approved proposal {other_id.hex()}; withdraw one of the two")
+            if waiting_ids and is_final_change(state, proposal.change):
+                raise LedgerError(f"the approved proposal {waiting_ids[0].hex()} must be applied or withdrawn first")
             if isinstance(proposal.change, Revert) and proposal.change != revert:
                 raise LedgerError(f"no online member has verified the model of round {proposal.change.round} yet")
             if isinstance(proposal.change, MembershipChange):
                 if not allows_membership:
                     raise LedgerError("a majority of the next members has not stored the model")
                 _check_readiness(state, proposal.change, next_configuration.members, online)
+                _check_reachability(pending, next_configuration.members, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
+            waiting_ids.append(proposal_id)
         else:
             configuration, selected[proposal_id] = next_configuration, proposal
     claims = select_claims(state.study_id, configuration.members, online)
@@ -66,12 +82,30 @@ def select_changes(
 
 
 def select_revert(history: History, pending: PendingProposals) -> Revert | None:
-    """Return an approved revert whose model is retained."""
-    changes = (proposal.change for proposal in pending.approved.values())
-    retained = history.retained.model_hashes
-    return next(
-        (item for item in changes if isinstance(item, Revert) and retained.get(item.round) == item.model_hash), None
-    )
+    """Return an approved revert whose model is retained, and which `select_changes` accepts."""
+    state = history.state
+    for proposal in pending.approved.values():
+        if isinstance(change := proposal.change, Revert):
+            is_retained = history.retained.model_hashes.get(change.round) == change.model_hash
+            is_current = proposal.generation == state.configuration.get_generation(change)
+            if is_retained and is_current and not any(_iterate_contradicting_ids(state, pending, proposal)):
+                return change
+    return None
+
+
+def is_target_pruned(history: History, round_number: int) -> bool:
+    is_known = history.first_round <= round_number <= history.state.round
+    return is_known and round_number not in history.retained.model_hashes
+
+
+def describe_pruned_target(round_number: int) -> str:
+    return f"the retention policy has pruned the model of round {round_number}; `swarmledger inspect` lists the others"
+
+
+def is_final_change(state: StudyState, change: Change) -> bool:
+    """Return whether the study ends with the open round if its entry applies `change`."""
+    max_rounds = change.values.get("max_rounds") if isinstance(change, SetSettings) else None
+    return change == SetLifecycle("finish") or (isinstance(max_rounds, int) and max_rounds <= state.round + 1)
 
 
 def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Status]) -> tuple[IncarnationClaim, ...]:
@@ -121,15 +155,34 @@ def _check_readiness(
         raise LedgerError("a majority of the next members does not have all entries yet")
 
 
+def _check_reachability(pending: PendingProposals, members: MemberSet, online: Mapping[Key, Status]) -> None:
+    """Only members relay, so outbound-only sites need a member that accepts connections."""
+    if len(members) > 1 and not any(key in members and pending.has_address(key) for key in online):
+        raise LedgerError("no online next member has an address, so the next members could not reach each other")
+
+
+def _iterate_contradicting_ids(state: StudyState, pending: PendingProposals, proposal: Proposal) -> Iterator[bytes]:
+    """Two contradicting proposals both have a majority only if it was signed under format 3, in an unknown order.
+
+    A member's own removal needs no majority, so it does not delay a majority's change.
+    """
+    for other_id, other in pending.approved.items():
+        if len(pending.approvers[other_id]) >= state.members.majority:
+            if is_contradiction(state.settings, proposal.change, other.change):
+                yield other_id
+
+
 def _find_claim(members: MemberSet, status: Status) -> IncarnationClaim | None:
     claim = status.incarnation_claim
     return claim if claim is not None and is_claim_applicable(members, claim) else None
 
 
-def _get_order(proposal: Proposal) -> int:
+def _get_order(state: StudyState, change: Change) -> int:
     """Joins come before removals, so that the next majority is as large as possible. Nothing follows `finish`."""
-    if isinstance(proposal.change, SetLifecycle):
-        return 4 if proposal.change.action == "finish" else 3
-    if isinstance(proposal.change, RemoveMember):
+    if is_final_change(state, change):
+        return 5 if isinstance(change, SetLifecycle) else 4
+    if isinstance(change, SetLifecycle):
+        return 3
+    if isinstance(change, RemoveMember):
         return 2
-    return 1 if isinstance(proposal.change, JoinChange) else 0
+    return 1 if isinstance(change, JoinChange) else 0

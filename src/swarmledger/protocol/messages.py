@@ -24,7 +24,7 @@ from swarmledger.ledger.entry import (
 from swarmledger.ledger.governance import Proposal, SignedApprovals
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
-from swarmledger.ledger.signing import Key
+from swarmledger.ledger.signing import Key, SignedRecord
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
 
@@ -190,6 +190,9 @@ class DataProgress(Record, frozen=True):
     """How long one model takes at the rate of the last catch-up."""
     disk_delay_seconds: float = 0.0
     """See `DiskWatchdog.delay_seconds`."""
+    approval_digest: int = 0
+    has_records: bool = True
+    """See `Gossip.has_records`."""
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):
@@ -330,29 +333,53 @@ class LatestRoundRequest(Record, frozen=True, tag=15):
     """The reply is a round after which none was committed before this request arrived."""
 
 
+class SequenceReservation(SignedRecord, frozen=True):
+    """The signer uses no sequence number above `sequence` until a majority has stored a higher reservation."""
+
+    sequence: int
+
+
 class ProposalRecords(Record, frozen=True, tag=11):
-    """Pushed after an approval or an evaluation, and the reply to a ProposalSyncRequest."""
+    """The reply to a ProposalSyncRequest, and a leaver's request to store its evaluations."""
 
     approval_records: tuple[SignedApprovals, ...]
     proposals: tuple[Proposal, ...]
     evaluations: tuple[Evaluation, ...] = ()
+    reservations: tuple[SequenceReservation, ...] = ()
 
 
 class ProposalSyncRequest(Record, frozen=True, tag=12):
     """`record_ids` are those of the records that the sender holds."""
 
     record_ids: tuple[bytes, ...]
+    is_approvals_only: bool = False
 
 
-class SequenceRequest(Record, frozen=True, tag=17):
-    """The reply is a `SequenceReport` on the caller's evaluations."""
+class StoreRequest(Record, frozen=True, tag=17):
+    """The reply is a `RecordReport` from after `records` are durable. They may be empty."""
+
+    records: ProposalRecords
 
 
-class SequenceReport(Record, frozen=True):
-    """Each evaluation that the sender has stored is in an entry up to `round`, or has at most this `sequence`."""
+class LeaderReport(Record, frozen=True):
+    """A leader that has read every acknowledged approval. `pinned_rounds` is None until it has proposed its entry."""
 
-    round: int
-    sequence: int
+    ballot: Ballot
+    has_value: bool
+    is_merging: bool
+    proposals: tuple[Proposal, ...]
+    pinned_rounds: tuple[int, ...] | None
+
+
+class RecordReport(Record, frozen=True):
+    """`caller_sequence` is the highest sequence number of the caller's reservation and approval record."""
+
+    voter: VoterReport
+    has_records: bool
+    digest: int
+    approval_digest: int
+    caller_sequence: int
+    leader: LeaderReport | None
 
 
 class RoundChunkRequest(Record, frozen=True, tag=21):
@@ -410,7 +437,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice
-ProposalRequest = ProposalRecords | ProposalSyncRequest | SequenceRequest
+ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
 DataRequest = RoundChunkRequest | SeedRequest | ModelManifestRequest | ModelChunkRequest | ProbeRequest

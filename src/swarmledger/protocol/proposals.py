@@ -1,25 +1,34 @@
-"""The signed records that wait for an entry: proposals, approvals, addresses and evaluations.
+"""The signed records that wait for an entry: proposals, approvals, addresses, evaluations and reservations.
 
 Each member signs one approval record with all that it approves. The evaluations of a finished study get no entry, and
 stay here. Peers compare `digest` in their heartbeats, and pull the records that they lack.
 """
 
 import functools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
-from swarmledger.ledger.governance import JoinChange, Proposal, SignedApprovals, compute_proposal_id, is_approved
+from swarmledger.ledger.format_3_proposals import is_leftover
+from swarmledger.ledger.governance import (
+    Change,
+    JoinChange,
+    Proposal,
+    SignedApprovals,
+    compute_proposal_id,
+    is_approved,
+)
 from swarmledger.ledger.history import History
-from swarmledger.ledger.members import Member
+from swarmledger.ledger.members import Member, MemberSet
 from swarmledger.ledger.reports import create_report, is_superseded
 from swarmledger.ledger.signing import Key
-from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest
+from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest, SequenceReservation
 
-PendingRecord = SignedApprovals | Proposal | Evaluation
+PendingRecord = SignedApprovals | Proposal | Evaluation | SequenceReservation
 
 _RECORD_ID_SIZE = 8
+_MAX_ENDED_PROPOSAL_COUNT = 1024
 
 
 class PendingProposals:
@@ -34,8 +43,13 @@ class PendingProposals:
         self.approvers: dict[bytes, set[Key]] = {}
         self.approved: dict[bytes, Proposal] = {}
         self.learners: dict[Key, Member] = {}
+        self.ended: dict[bytes, Proposal] = {}
+        """The proposals that were last applied, superseded or withdrawn by all, since this peer's start."""
+        self.reservations: dict[Key, SequenceReservation] = {}
         self.digest = 0
         """The XOR of the records' IDs."""
+        self.approval_digest = 0
+        """The same for the approval records and the proposals alone."""
         self.sequence_sum = 0
         """Grows with each newer record, so the peer with the highest one is the best source."""
         self.discarded: list[PendingRecord] = []
@@ -55,6 +69,7 @@ class PendingProposals:
     def select_new_records(self, records: Iterable[PendingRecord]) -> list[PendingRecord]:
         """Return the newest versions of `records` that are unknown, without the proposals that nobody approves."""
         approval_records: dict[Key, SignedApprovals] = {}
+        reservations: dict[Key, SequenceReservation] = {}
         evaluations: dict[bytes, Evaluation] = {}
         proposals: dict[bytes, Proposal] = {}
         state = self._history.state
@@ -64,19 +79,25 @@ class PendingProposals:
             elif isinstance(record, SignedApprovals):
                 if _supersedes(record, approval_records.get(record.signer)):
                     approval_records[record.signer] = record
+            elif isinstance(record, SequenceReservation):
+                if _supersedes(record, reservations.get(record.signer)):
+                    reservations[record.signer] = record
             else:
                 evaluations[get_evaluation_id(record)] = record
         all_approval_records = (self.approval_records | approval_records).values() if proposals else ()
         approved_ids = [key for key in proposals if any(key in item.proposal_ids for item in all_approval_records)]
-        return [*approval_records.values(), *map(proposals.__getitem__, approved_ids), *evaluations.values()]
+        approved = map(proposals.__getitem__, approved_ids)
+        return [*approval_records.values(), *approved, *evaluations.values(), *reservations.values()]
 
     def is_newer(self, record: PendingRecord) -> bool:
         state = self._history.state
         if isinstance(record, SignedApprovals):
             return record.signer in state.members and _supersedes(record, self.approval_records.get(record.signer))
+        if isinstance(record, SequenceReservation):
+            return _supersedes(record, self.reservations.get(record.signer))
         if isinstance(record, Evaluation):
             return self._has_new_metric(record, self._evaluations.get((record.round, record.signer), ()))
-        return self._is_applicable(record) and compute_proposal_id(state.study_id, record) not in self.proposals
+        return compute_proposal_id(state.study_id, record) not in self.proposals and self._is_applicable(record)
 
     def add_records(self, records: Collection[PendingRecord]) -> None:
         """Add the verified result of `select_new_records`. A commit since that call may have made a part obsolete."""
@@ -85,6 +106,11 @@ class PendingProposals:
                 self.discarded.append(record)
             elif isinstance(record, SignedApprovals):
                 self._add_approval_record(record)
+            elif isinstance(record, SequenceReservation):
+                if previous := self.reservations.get(record.signer):
+                    self._index_record(previous, -1)
+                self.reservations[record.signer] = record
+                self._index_record(record, 1)
             elif isinstance(record, Evaluation):
                 self._evaluations.setdefault((record.round, record.signer), []).append(record)
                 self._index_record(record, 1)
@@ -98,7 +124,7 @@ class PendingProposals:
                     if proposal_id in approval_record.proposal_ids
                 }
                 self._index_record(record, 1)
-        if not all(isinstance(record, Evaluation) for record in records):
+        if not all(isinstance(record, Evaluation | SequenceReservation) for record in records):
             self._count_approvals()
 
     def handle_commit(self) -> None:
@@ -115,6 +141,14 @@ class PendingProposals:
                 self.approvers[proposal_id].clear()
         self._count_approvals()
 
+    def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
+        return {proposal_id: item for proposal_id, item in self.proposals.items() if key in self.approvers[proposal_id]}
+
+    def get_last_sequence(self, key: Key) -> int:
+        """Return the highest sequence number that `key` has reserved, or has used for its approval record."""
+        records = self.reservations.get(key), self.approval_records.get(key)
+        return max((record.sequence for record in records if record is not None), default=0)
+
     def get_address(self, key: Key) -> str | None:
         """Return where a member can be dialed."""
         if approval_record := self.approval_records.get(key):
@@ -126,20 +160,30 @@ class PendingProposals:
         """Return whether a member or a learner accepts connections."""
         return (self.learners[key].address if key in self.learners else self.get_address(key)) is not None
 
-    def create_sync_request(self) -> ProposalSyncRequest:
-        return ProposalSyncRequest(tuple(self._records))
+    def create_sync_request(self, *, is_approvals_only: bool = False) -> ProposalSyncRequest:
+        return ProposalSyncRequest(tuple(self._select_records(is_approvals_only)), is_approvals_only)
 
     def select_missing_records(self, request: ProposalSyncRequest) -> ProposalRecords:
-        known_ids = set(request.record_ids)
-        records = [record for record_id, record in self._records.items() if record_id not in known_ids]
+        known_ids, selected = set(request.record_ids), self._select_records(request.is_approvals_only)
+        records = [record for record_id, record in selected.items() if record_id not in known_ids]
         return ProposalRecords(
             tuple(record for record in records if isinstance(record, SignedApprovals)),
             tuple(record for record in records if isinstance(record, Proposal)),
             tuple(record for record in records if isinstance(record, Evaluation))[:MAX_ENTRY_EVALUATION_COUNT],
+            tuple(record for record in records if isinstance(record, SequenceReservation)),
         )
 
+    def _select_records(self, is_approvals_only: bool) -> dict[bytes, PendingRecord]:
+        if not is_approvals_only:
+            return self._records
+        return {key: item for key, item in self._records.items() if isinstance(item, SignedApprovals | Proposal)}
+
     def _is_applicable(self, proposal: Proposal) -> bool:
-        return proposal.generation >= self._history.state.configuration.get_generation(proposal.change)
+        """A higher generation follows entries that this peer lacks."""
+        generation = self._history.state.configuration.get_generation(proposal.change)
+        if proposal.generation != generation:
+            return proposal.generation > generation
+        return proposal.is_deliberate or not _needs_deliberate_proposal(self._history, proposal.change)
 
     def _has_new_metric(self, evaluation: Evaluation, others: Iterable[Evaluation]) -> bool:
         is_redundant = is_superseded(create_report(evaluation), map(create_report, others))
@@ -170,7 +214,10 @@ class PendingProposals:
     def _count_approvals(self) -> None:
         for proposal_id in [key for key, approvers in self.approvers.items() if not approvers]:
             del self.approvers[proposal_id]
-            self._discard_record(self.proposals.pop(proposal_id))
+            self.ended[proposal_id] = self.proposals.pop(proposal_id)
+            self._discard_record(self.ended[proposal_id])
+        while len(self.ended) > _MAX_ENDED_PROPOSAL_COUNT:
+            del self.ended[next(iter(self.ended))]
         members, self.proposals = self._history.state.members, dict(sorted(self.proposals.items()))
         self.approved = {
             proposal_id: proposal
@@ -188,6 +235,8 @@ class PendingProposals:
         """Add `record` to the index and the summaries if `sign` is 1, and remove it if `sign` is -1."""
         record_id = self._get_record_id(record)
         self.digest ^= int.from_bytes(record_id)
+        if isinstance(record, SignedApprovals | Proposal):
+            self.approval_digest ^= int.from_bytes(record_id)
         self.sequence_sum += sign * (1 if isinstance(record, Proposal) else record.sequence)
         if sign > 0:
             self._records[record_id] = record
@@ -200,15 +249,35 @@ class PendingProposals:
         return record.signature[:_RECORD_ID_SIZE]
 
 
+def create_proposal(history: History, change: Change) -> Proposal:
+    """Return the proposal that every site creates for `change` until an entry changes one of its subjects."""
+    generation = history.state.configuration.get_generation(change)
+    return Proposal(change, generation, _needs_deliberate_proposal(history, change))
+
+
+def has_read_quorum(members: MemberSet, has_records: Mapping[Key, bool]) -> bool:
+    """Return whether the members of `has_records` together hold every record that a majority has stored.
+
+    The value is False for a disk that may have lost records. Fewer than a majority have lost any.
+    """
+    return len(has_records) == len(members) or sum(has_records.values()) > len(members) - members.majority
+
+
 def list_records(records: ProposalRecords) -> list[PendingRecord]:
-    return [*records.approval_records, *records.proposals, *records.evaluations]
+    return [*records.approval_records, *records.proposals, *records.evaluations, *records.reservations]
 
 
 def get_evaluation_id(evaluation: Evaluation) -> bytes:
     return evaluation.signature[:_RECORD_ID_SIZE]
 
 
-def _supersedes(record: SignedApprovals, other: SignedApprovals | None) -> bool:
+def _needs_deliberate_proposal(history: History, change: Change) -> bool:
+    return is_leftover(history.state.configuration, history.state.model_hash, history.departures, change)
+
+
+def _supersedes(
+    record: SignedApprovals | SequenceReservation, other: SignedApprovals | SequenceReservation | None
+) -> bool:
     return other is None or (record.sequence, record.signature) > (other.sequence, other.signature)
 
 

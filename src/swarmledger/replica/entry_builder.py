@@ -18,6 +18,7 @@ from swarmledger.protocol.changes import (
 )
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.proposals import has_read_quorum
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 
@@ -39,6 +40,11 @@ class EntryBuilder:
         self.planner = planner
         self.required_model: ModelId | None = None
         """The model that the next members must store, or the target of a revert, which the members must verify."""
+        self.has_all_approvals = False
+        """Whether this peer has each approval record that a majority stored before the ballot's promises."""
+        self.approval_sources: list[Key] = []
+        """Until then, the members that have promised the ballot and hold other approval records."""
+        self._compared_members: dict[Key, bool] = {}
         self._history = history
         self._table = table
         self._detector = table.detector
@@ -51,6 +57,8 @@ class EntryBuilder:
 
     def build_value(self, is_all_member: bool, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
+        if not self.has_all_approvals:
+            self._compare_approvals()
         is_merging = self.planner.plan.updates or state.masked_list
         revert = None if is_merging else select_revert(self._history, self._environment.get_pending())
         if revert is not None and self._is_revert_possible(revert, now):
@@ -61,6 +69,11 @@ class EntryBuilder:
             if self.planner.plan.masked_list and not state.masked_list:
                 return Decision(*state.position, state.head_hash, masked_list=self.planner.plan.masked_list)
         return entry or self._build_decision(is_all_member, now)
+
+    def record_approval_source(self, key: Key) -> None:
+        """This peer has pulled the approval records of `key`, one of `approval_sources`."""
+        self._compared_members[key] = key in (online := self._detector.online) and online[key].progress.has_records
+        self.approval_sources = [source for source in self.approval_sources if source != key]
 
     def is_model_available(self, model_hash: bytes) -> bool:
         """Return whether an online member holds the model, and a majority holds it or has space for it."""
@@ -87,6 +100,23 @@ class EntryBuilder:
             lambda key: get_host(key) != own_host and is_dialable_voter(key),
             is_dialable_voter,
         )
+
+    def _compare_approvals(self) -> None:
+        """A heartbeat with a promise has a digest from after that promise. Equal digests need no pull."""
+        members, online, self.approval_sources = self._history.state.members, self._detector.online, []
+        own_voter, digest = online[self._detector.key].status.voter, self._environment.get_pending().approval_digest
+        for key, seen in online.items():
+            has_promised = (seen.status.voter.position, seen.status.voter.promised) == (
+                own_voter.position,
+                own_voter.promised,
+            )
+            if has_promised and key in members and not self._compared_members.get(key):
+                if seen.progress.approval_digest == digest or key == self._detector.key:
+                    self._compared_members[key] = seen.progress.has_records
+                elif key not in self._compared_members:
+                    self.approval_sources.append(key)
+        if has_read_quorum(members, self._compared_members):
+            self.has_all_approvals, self.approval_sources = True, []
 
     def _build_decision(self, is_all_member: bool, now: float) -> Decision | None:
         """Wait one tick, so that claims share a decision, and a merge that is about to end carries them instead.
@@ -143,9 +173,11 @@ class EntryBuilder:
 
     def _build_entry(self, model: ModelId, revert: Revert | None, now: float) -> Entry | None:
         """Return None while the next members are storing `model`: a majority now can be a minority of those."""
+        if not self.has_all_approvals:
+            return None
         state, pending, online = self._history.state, self._environment.get_pending(), self._detector.online
         statuses = {key: seen.status for key, seen in online.items()}
-        changes = select_changes(state, pending, statuses, revert=revert)
+        changes = select_changes(self._history, pending, statuses, revert=revert)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
@@ -153,7 +185,7 @@ class EntryBuilder:
             wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
             if now - self._handover_started_at < wait_seconds:
                 return None
-            changes = select_changes(state, pending, statuses, allows_membership=False, revert=revert)
+            changes = select_changes(self._history, pending, statuses, allows_membership=False, revert=revert)
         return self._create_entry(model, changes, is_revert=revert is not None)
 
     def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry:

@@ -3,6 +3,8 @@
 import logging
 from collections.abc import Container, Sequence
 
+from msgspec.structs import replace
+
 from swarmledger.consensus.acceptor import VoterState, accept_value, is_trusted_voter, promise_ballot
 from swarmledger.consensus.proposer import Acceptance, VoterReport
 from swarmledger.consensus.recovery import (
@@ -51,6 +53,7 @@ class Voter:
         self._environment = environment
         self._actions = actions
         self.is_confirming = False
+        self._min_sequence = 0
         self._proposed_value: Entry | Decision | None = None
         self._valid_value: Entry | Decision | None = None
         self._claim: IncarnationClaim | None = None
@@ -126,6 +129,11 @@ class Voter:
         """Take the operator's statement that this disk was not rolled back, or raise if it is known to be false."""
         self.is_confirming = self._confirm_disk() != self.state
 
+    def request_sequence_increment(self) -> int:
+        """Return a sequence that only a write after this call reaches. The marker then covers all earlier writes."""
+        self._min_sequence = max(self._min_sequence, self.state.sequence + 1) + 1
+        return self._min_sequence
+
     def validate_proposal(self, directive: Directive | None) -> None:
         state, value = self._history.state, directive.value if directive else None
         if value is not None and value.position == state.position and value is not self._proposed_value:
@@ -146,8 +154,12 @@ class Voter:
         self.is_confirming = self.is_confirming and self.may_hold_votes
         if self.is_confirming:
             return self._confirm_disk()
-        if directive is None:
-            return None
+        vote = None if directive is None else self._find_vote(directive)
+        is_increment_due = vote is None and self.state.sequence < self._min_sequence
+        return replace(self.state, sequence=self._min_sequence) if is_increment_due else vote
+
+    def _find_vote(self, directive: Directive) -> VoterState | None:
+        state, key = self._history.state, self._signer.key
         value = directive.value if directive.value is self._valid_value else None
         if value is None or (
             isinstance(value, Entry)
@@ -158,10 +170,10 @@ class Voter:
 
     def record_stored_state(self, state: VoterState) -> None:
         previous, self.state = self.state, state
-        if state.sequence != previous.sequence:
-            log_phase(state.round, "voted" if state.accepted_ballot == state.promised else "promised")
-        else:
+        if state.sequence == previous.sequence:
             self.is_confirming = False
+        elif state != replace(previous, sequence=state.sequence):
+            log_phase(state.round, "voted" if state.accepted_ballot == state.promised else "promised")
         if (state.position, state.accepted_ballot) != (previous.position, previous.accepted_ballot):
             self._acceptance = self._sign_acceptance()
         if state.incarnation != previous.incarnation and self.distrust_cause is not None:

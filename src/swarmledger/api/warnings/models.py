@@ -8,6 +8,15 @@ from swarmledger.text import format_list
 
 
 def check_replicas(view: PeerView) -> Iterator[Alert]:
+    # In a running study, such a disk does not vote, which has its own warning.
+    keys = [key for key, seen in view.get_online_members().items() if not seen.progress.has_records]
+    if view.state.is_finished and (names := view.list_names(keys)):
+        yield Alert(
+            "under_replicated",
+            f"the disks of {format_list(names)} may lack scores that no entry has recorded; erase no disk, and keep "
+            "every peer running until they are copied",
+            names,
+        )
     lost_hashes = view.lost_hashes
     if rounds := sorted(number for number, value in view.missing_models.items() if value in lost_hashes):
         yield Alert(

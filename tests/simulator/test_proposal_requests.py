@@ -1,0 +1,307 @@
+"""The ledger follows the sites' last requests, and each answer to a request is true."""
+
+import asyncio
+
+import pytest
+
+from simulator.operators import apply_change
+from swarmledger.errors import RequestError
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.governance import AddMember, RemoveMember, Revert, SetLifecycle, SetSettings
+from swarmledger.peer import approvals
+from swarmledger.peer.view import create_view, get_peer_state
+from swarmledger.protocol.messages import ProposalSyncRequest, StoreRequest
+from swarmledger.transport.rpc import RpcError
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    isolate_site,
+    restore_with_earlier_clock,
+    wait_for_more_rounds,
+    wait_for_next_leader,
+    wait_for_phase,
+    wait_until,
+)
+from tests.simulator.test_catch_up import intercept_requests
+
+FINISH, PAUSE, RESUME = map(SetLifecycle, ("finish", "pause", "resume"))
+
+
+async def send_request(study, site, function, *arguments):
+    """Return the response, or the code of the refusal."""
+
+    async def run_request():
+        try:
+            return await function(site.peer, *arguments)
+        except RequestError as error:
+            return {"state": error.code}
+
+    return await study.loop.start_task(site.process, run_request())
+
+
+async def propose_at_sites(study, sites, change):
+    study.checker.approvers[hash_value(change)].update(site.key for site in sites)
+    return [await send_request(study, site, approvals.propose_change, change) for site in sites]
+
+
+def list_states(responses):
+    return [response["state"] for response in responses]
+
+
+def set_rate(value):
+    return SetSettings({"training.rate": value})
+
+
+def create_revert(study, round_number):
+    state = study.checker.states[round_number]
+    return Revert(round_number, state.model_hash, state.manifest_hash)
+
+
+async def open_round(study):
+    """Return when every site has just committed a round. `apply_change` then asks every site."""
+    study.is_healed = True
+    await wait_for_more_rounds(study, 2)
+    await asyncio.sleep(0.2)
+
+
+def test_correction_within_one_round_holds_whatever_the_ids():
+    async def run_scenario(study):
+        for index in range(6):
+            await open_round(study)
+            mistake_id = (await propose_at_sites(study, study.sites, set_rate(100 + index)))[0]["proposal_id"]
+            responses = await propose_at_sites(study, study.sites, set_rate(index))
+            assert list_states(responses) == ["pending", "approved", "approved"]
+            assert responses[0]["withdrawn_proposal_ids"] == [mistake_id]
+            await wait_for_more_rounds(study, 1)
+            assert study.checker.state.settings.training == {"rate": index}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize(("mistake", "correction"), [(set_rate(10), set_rate(1)), (PAUSE, RESUME)])
+@pytest.mark.parametrize("is_mistake_applied", [False, True])
+def test_majority_restores_the_value_in_effect(mistake, correction, is_mistake_applied):
+    async def run_scenario(study):
+        await open_round(study)
+        for change in (mistake, correction):
+            await apply_change(study, change)
+        await open_round(study)
+        await propose_at_sites(study, study.sites, mistake)
+        assert list_states(await propose_at_sites(study, study.sites[:1], correction)) == ["pending"]
+        if is_mistake_applied:
+            await wait_for_more_rounds(study, 1)
+            await asyncio.sleep(1)
+        assert list_states(await propose_at_sites(study, study.sites[1:2], correction)) in (["approved"], ["applied"])
+        await wait_for_more_rounds(study, 3)
+        state = study.checker.state
+        assert state.is_training and state.settings.training.get("rate", 1) == 1
+        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
+        assert list_states(await propose_at_sites(study, study.sites[2:], correction)) == ["applied"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+def test_request_during_the_vote_on_a_mistake_gets_the_true_answer(is_withdrawal):
+    async def run_scenario(study):
+        await open_round(study)
+        sites = study.sites[:2]
+        mistake_id = (await propose_at_sites(study, sites, set_rate(10)))[0]["proposal_id"]
+        await wait_for_phase(study, "proposed")
+        for site in study.sites:
+            site.peer.store.holds_model = lambda model, end=study.loop.now + 1: study.loop.now > end
+        if is_withdrawal:
+            response = await send_request(study, sites[0], approvals.withdraw_approval, mistake_id)
+            assert response["state"] == "invalid_proposal"
+        else:
+            responses = await asyncio.gather(*(propose_at_sites(study, [site], set_rate(1)) for site in sites))
+            assert {response["state"] for (response,) in responses} <= {"pending", "approved"}
+        for site in study.sites:
+            del site.peer.store.holds_model
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.state.settings.training == {"rate": 10 if is_withdrawal else 1}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_redundant_proposal_ends_and_cannot_be_approved():
+    async def run_scenario(study):
+        await open_round(study)
+        first, *others = study.sites
+        redundant_id = (await propose_at_sites(study, [first], set_rate(1)))[0]["proposal_id"]
+        await propose_at_sites(study, others, SetSettings({"training.rate": 1, "training.epochs": 2}))
+        await open_round(study)
+        response = await send_request(study, others[0], approvals.approve_proposal, redundant_id)
+        assert response["state"] == "invalid_proposal"
+        assert (await send_request(study, first, approvals.withdraw_approval, redundant_id))["state"] == "superseded"
+        await apply_change(study, set_rate(2))
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.state.settings.training == {"rate": 2, "epochs": 2}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_isolated_site_acknowledges_nothing():
+    async def run_scenario(study):
+        await open_round(study)
+        site = study.sites[0]
+        await apply_change(study, set_rate(1))
+        await open_round(study)
+        finish_id = (await propose_at_sites(study, [site], FINISH))[0]["proposal_id"]
+        isolate_site(study, site)
+        for _ in range(2):
+            responses = await asyncio.gather(
+                send_request(study, site, approvals.withdraw_approval, finish_id),
+                send_request(study, site, approvals.propose_change, set_rate(1)),
+                send_request(study, site, approvals.propose_change, SetSettings({"training.epochs": 2})),
+            )
+            assert list_states(responses) == ["no_quorum"] * 3
+        assert get_peer_state(site.peer) == "no_quorum"
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_leader_that_missed_a_withdrawal_and_a_revert_reads_them_before_its_entry():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 4)
+        leader = await wait_for_next_leader(study)
+        await asyncio.sleep(0.2)
+        successor = study.sites[(study.sites.index(leader) + 1) % 3]
+        (site,) = (item for item in study.sites if item not in (leader, successor))
+        finish_id = (await propose_at_sites(study, [site, leader], FINISH))[0]["proposal_id"]
+        # The next leader gets no push, and pulls only what its ballot needs.
+        successor.peer.gossip._choose_sync_source = lambda skipped_digests: None
+
+        async def fail_pushes(destination, request):
+            if destination == successor.key and isinstance(request, StoreRequest):
+                raise RpcError("the link failed")
+
+        intercept_requests(study, site, fail_pushes)
+        target = create_revert(study, study.checker.state.round - 1)
+        assert (await send_request(study, site, approvals.withdraw_approval, finish_id))["state"] == "pending"
+        assert list_states(await propose_at_sites(study, [site], target)) == ["pending"]
+        await wait_for_more_rounds(study, 3)
+        assert not study.checker.state.is_finished and target.model_hash in study.checker.history.retained
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_last": 2})
+
+
+def test_revert_during_the_vote_that_prunes_its_model_is_refused():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 4)
+        leader = await wait_for_phase(study, "proposed")
+        site = next(item for item in study.sites if item is not leader)
+        target = create_revert(study, study.checker.state.round - 1)
+        for item in study.sites:
+            item.peer.store.holds_model = lambda model, end=study.loop.now + 1: study.loop.now > end
+        assert list_states(await propose_at_sites(study, [site], target)) == ["invalid_proposal"]
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_last": 2})
+
+
+def test_finish_follows_a_revert_that_was_approved_during_a_merge():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        revert = create_revert(study, 1)
+        leader = await wait_for_next_leader(study)
+        await wait_until(study, lambda: leader.peer.replica.election.leadership, "the ballot")
+        builder = leader.peer.replica.election.leadership.builder
+        builder._build_entry = lambda *arguments: None
+        await wait_until(study, lambda: builder.planner.plan.updates, "the sealed list")
+        for change in (revert, FINISH):
+            assert list_states(await propose_at_sites(study, study.sites[:2], change)) == ["pending", "approved"]
+        del builder._build_entry
+        await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
+        assert study.checker.state.model_hash == revert.model_hash
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_unacknowledged_record_of_a_lost_disk_does_not_override_a_withdrawal():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others, holder = study.sites
+        backup = site.disk.copy_files()
+        finish_id = (await propose_at_sites(study, [site], FINISH))[0]["proposal_id"]
+        paths = [(first.host, second.host) for first in (site, holder) for second in others]
+        study.fabric.block_paths(paths := paths + [path[::-1] for path in paths])
+        requests = (propose_at_sites(study, [site], SetSettings({f"training.key_{index}": 1})) for index in range(3))
+        assert [list_states(items) for items in await asyncio.gather(*requests)] == [["no_quorum"]] * 3
+        holder.stop_process(loses_power=False)
+        await restore_with_earlier_clock(study, site, backup)
+        study.fabric.unblock_paths(paths)
+        await wait_until(study, lambda: site.peer.replica.voter.is_trusted, "the recovery")
+        assert (await send_request(study, site, approvals.withdraw_approval, finish_id))["state"] == "withdrawn"
+        site.stop_process(loses_power=False)
+        for item in (site, holder):
+            study.start_site(item)
+        await wait_for_more_rounds(study, 4)
+        assert not any(item.peer.gossip.pending.proposals for item in study.sites)
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+def test_approving_all_lists_only_what_the_site_has_approved():
+    async def run_scenario(study):
+        await open_round(study)
+        site, first, second, *_ = study.sites
+        contradicting_ids = [
+            (await propose_at_sites(study, [item], set_rate(rate)))[0]["proposal_id"]
+            for rate, item in enumerate((first, second))
+        ]
+        pause_id = (await propose_at_sites(study, [first], PAUSE))[0]["proposal_id"]
+
+        async def propose_meanwhile(_, request):
+            if isinstance(request, StoreRequest) and not late_requests:
+                late_requests.append(propose_at_sites(study, [second], SetSettings({"training.epochs": 2})))
+                await late_requests[0]
+
+        late_requests = []
+        intercept_requests(study, site, propose_meanwhile)
+        response = await send_request(study, site, approvals.approve_all_proposals)
+        assert response == {"proposal_ids": [pause_id], "skipped_proposal_ids": sorted(contradicting_ids)}
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+def test_last_member_with_an_address_stays_until_another_has_one():
+    async def run_scenario(study):
+        await open_round(study)
+        site, joiner = study.sites[0], study.sites[3]
+        await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
+        await wait_for_more_rounds(study, 3)
+        (description,) = approvals.list_proposals(create_view(site.peer))
+        assert "could not reach each other" in description["deferral_reason"]
+        study.active_sites.append(joiner)
+        study.start_site(joiner)
+        await apply_change(study, AddMember(joiner.member))
+        await wait_for_more_rounds(study, 4)
+        assert site.key not in study.checker.state.members
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1, outbound_only_indices=(1, 2))
+
+
+def test_returning_member_serves_nothing_to_a_withdrawn_joiner():
+    async def run_scenario(study):
+        await open_round(study)
+        *approvers, returning, joiner = study.sites
+        proposal_id = (await propose_at_sites(study, approvers, AddMember(joiner.member)))[0]["proposal_id"]
+        returning.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 2)
+        for site in approvers:
+            await send_request(study, site, approvals.withdraw_approval, proposal_id)
+        await wait_for_more_rounds(study, 2)
+
+        async def delay_pulls(_, request):
+            if isinstance(request, ProposalSyncRequest):
+                await asyncio.sleep(10)
+
+        intercept_requests(study, returning, delay_pulls)
+        study.active_sites.append(joiner)
+        for site in (returning, joiner):
+            study.start_site(site)
+        await wait_until(study, lambda: returning.peer and returning.peer.replica.quorum.is_current, "the catch-up")
+        assert joiner.key in returning.peer.gossip.pending.learners
+        await wait_for_more_rounds(study, 4)
+        assert joiner.peer.history.state.round == 0
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1)

@@ -1,0 +1,129 @@
+"""An acknowledged score is on a majority of all members, and stays there while disks are lost and replaced."""
+
+import asyncio
+
+import pytest
+
+from simulator.disk import SimulatedDisk
+from simulator.operators import apply_change
+from swarmledger.api.warnings import find_warnings
+from swarmledger.ledger.entry import MAX_METRIC_COUNT
+from swarmledger.ledger.governance import SetLifecycle
+from swarmledger.peer import gossip, record_quorum
+from swarmledger.peer.evaluations import create_scoreboard, submit_evaluation
+from swarmledger.peer.view import create_view, get_peer_state
+from swarmledger.protocol import proposals
+from swarmledger.protocol.messages import ProposalSyncRequest
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_catch_up import intercept_requests
+from tests.simulator.test_evaluations import report_score
+from tests.simulator.test_proposal_requests import send_request
+
+
+async def stop_rounds(study, action):
+    await wait_for_more_rounds(study, 2)
+    await apply_change(study, SetLifecycle(action))
+    await asyncio.sleep(2)
+
+
+def restart_with_disk(study, site, disk):
+    site.stop_process(loses_power=False)
+    study.checker.damaged[site] = study.checker.state.round + 1
+    site.disk = disk
+    study.start_site(site)
+
+
+def get_score(peer, site):
+    return create_scoreboard(peer).get_values(1, "auc").get(site.key, (0, None))[1]
+
+
+@pytest.mark.slow
+def test_majority_of_a_group_does_not_acknowledge_a_score():
+    async def run_scenario(study):
+        await stop_rounds(study, "pause")
+        site, members = study.sites[0], study.checker.state.members
+        group = members.get_group(members.get_group_index(site.key))
+        others = [item for item in study.sites if item.key not in group]
+        # The first calls then go to a bare majority, as in a study of hundreds of members.
+        record_quorum.DEFAULT_MAX_GROUP_SIZE = 0
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.1})
+        assert sum(get_score(item.peer, site) == 0.1 for item in study.sites) >= members.majority
+        for item in others:
+            item.stop_process(loses_power=False)
+        assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "no_quorum"}
+
+    assert_scenario_passes(run_scenario, 66, parameter_count=100, round_interval_seconds=10.0)
+
+
+def test_rollback_that_loses_only_a_score_is_detected():
+    async def run_scenario(study):
+        await stop_rounds(study, "pause")
+        site, holder, other = study.sites
+        other.stop_process(loses_power=False)
+        await asyncio.sleep(20)
+        snapshot = site.disk.create_snapshot()
+        await study.loop.start_task(site.process, report_score(site, 0.1))
+        holder.stop_process(loses_power=False)
+        snapshot.marker = site.disk.marker
+        site.hardware.clock_offset_seconds -= 7200
+        restart_with_disk(study, site, snapshot)
+        study.start_site(other)
+        await asyncio.sleep(1)
+        correction = study.loop.start_task(site.process, report_score(site, 0.9))
+        await asyncio.sleep(20)
+        study.start_site(holder)
+        await correction
+        await asyncio.sleep(20)
+        assert [get_score(item.peer, site) for item in study.sites] == [0.9] * 3
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_new_disk_of_a_finished_study_warns_until_it_has_every_score():
+    async def run_scenario(study):
+        await stop_rounds(study, "finish")
+        proposals.MAX_ENTRY_EVALUATION_COUNT = gossip.MAX_ENTRY_EVALUATION_COUNT = 2
+        for index in range(9):
+            await send_request(study, study.sites[0], submit_evaluation, 1, 40, {f"metric_{index}": 0.5})
+
+        async def delay_pulls(_, request):
+            if isinstance(request, ProposalSyncRequest):
+                await asyncio.sleep(3)
+
+        def is_replaced(site):
+            is_finished = site.peer and get_peer_state(site.peer) == "finished"
+            return is_finished and not any(find_warnings(create_view(item.peer)) for item in study.sites)
+
+        for site in study.sites:
+            intercept_requests(study, site, delay_pulls)
+            restart_with_disk(study, site, SimulatedDisk(site.generator))
+            await wait_until(study, lambda site=site: is_replaced(site), "the end of the warnings")
+            assert len(site.peer.gossip.pending.evaluations) == 9
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_site_whose_disk_was_replaced_earlier_reports_with_a_bare_majority():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site, _, offline_site = study.sites
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_for_more_rounds(study, 4)
+        for item in (site, offline_site):
+            item.stop_process(loses_power=False)
+        study.start_site(site)
+        await wait_for_more_rounds(study, 2)
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_concurrent_evaluations_respect_the_metric_limit():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        tables = [{f"{prefix}_{index}": 0.5 for index in range(MAX_METRIC_COUNT - 2)} for prefix in "abc"]
+        requests = (send_request(study, study.sites[0], submit_evaluation, 1, 40, metrics) for metrics in tables)
+        states = [response.get("state") for response in await asyncio.gather(*requests)]
+        assert states == [None, "invalid_evaluation", "invalid_evaluation"]
+
+    assert_scenario_passes(run_scenario, 3)
