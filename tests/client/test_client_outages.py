@@ -129,3 +129,19 @@ def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
 def test_process_exits_with_an_open_first_task(peer):
     assert run_trainer(peer, "tasks = client.iter_tasks()\ntask = next(tasks)").returncode == 0
     wait_for_trainer_state(peer, "lost")
+
+
+@pytest.mark.xfail(strict=True, reason="a child that native code forks keeps the trainer's lease")
+def test_child_of_a_native_fork_does_not_keep_the_lease(peer):
+    script = """
+import ctypes, os, sys
+from swarmledger import Client
+tasks = Client(sys.argv[1]).iter_tasks()
+next(tasks)
+if ctypes.PyDLL(None).fork() == 0:
+    os.read(0, 1)
+os._exit(0)
+"""
+    with subprocess.Popen([sys.executable, "-c", script, peer.path], stdin=subprocess.PIPE) as trainer:
+        trainer.wait()
+        wait_until(lambda: peer.get_status()["trainer"] == "lost", timeout_seconds=3)

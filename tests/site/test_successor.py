@@ -12,7 +12,7 @@ def check_tables(*tables, member_count=12, successor_member_count=12):
     founded, latest, successor = (
         Study(count, **{"min_updates": None} | table).state for count, table in zip(counts, tables, strict=True)
     )
-    check_successor_settings(founded.settings, latest, successor)
+    check_successor_settings([founded.settings], latest, successor)
 
 
 @pytest.mark.parametrize(
@@ -41,3 +41,9 @@ def test_smaller_masked_sums_are_refused():
     table = {"secure_aggregation": True, "min_updates": 6}
     with pytest.raises(SwarmLedgerError, match="a group's sum from 6 to 3"):
         check_tables(table, table, table | {"max_group_size": 8})
+
+
+def test_value_that_a_second_change_replaced_is_refused():
+    founded, first, latest = (Study(retention={"keep_last": count}).state for count in (2, 6, 1000))
+    with pytest.raises(SwarmLedgerError, match="keep_last from 1000 to 6"):
+        check_successor_settings([founded.settings, first.settings], latest, first)

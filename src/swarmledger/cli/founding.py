@@ -220,7 +220,9 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
                 "unknown. Continue from another site, or check study.toml and pass --allow-setting-changes"
             )
     if not allow_setting_changes:
-        check_successor_settings(reader.genesis.settings, latest, create_initial_state(genesis))
+        reader.check_history(0)
+        earlier = map(reader.history.get_settings, reader.history.settings_rounds)
+        check_successor_settings(earlier, latest, create_initial_state(genesis))
     return changes
 
 

@@ -1,6 +1,7 @@
 """Compares a successor's study.toml with the settings that the members of its predecessor last agreed on."""
 
 import json
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -31,13 +32,15 @@ def list_setting_changes(old: StudySettings, new: StudySettings) -> list[Setting
     return [change for change in changes if change.predecessor_value != change.value]
 
 
-def check_successor_settings(founded: StudySettings, latest: StudyState, successor: StudyState) -> None:
-    """Refuse to undo a `study set` by reusing the `founded` settings, and to protect the sites' updates less.
+def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:
+    """Refuse to undo a `study set` with a value of the `earlier` settings, and to protect the sites' updates less.
 
     The counts in effect also depend on the members, of which a successor usually has fewer.
     """
-    refused_keys = {change.key for change in list_setting_changes(founded, latest.settings)}
-    refused_keys -= {change.key for change in list_setting_changes(founded, successor.settings)}
+    refused_keys = set()
+    for settings in earlier:
+        replaced_keys = {change.key for change in list_setting_changes(settings, latest.settings)}
+        refused_keys |= replaced_keys - {change.key for change in list_setting_changes(settings, successor.settings)}
     if latest.settings.secure_aggregation:
         refused_keys.add("secure_aggregation")
     changes = {change.key: change for change in list_setting_changes(latest.settings, successor.settings)}
