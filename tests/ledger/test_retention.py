@@ -135,3 +135,14 @@ def test_pinned_model_stays_until_its_revert_makes_it_the_newest():
     study.commit_entry(study.create_revert(1))
     assert list(study.history.retained.model_hashes) == [1, 4]
     assert commit_round(study) == [5]
+
+
+def test_history_can_start_before_any_entry_of_format_1():
+    """An audit describes its model's entry that way."""
+    study = Study(1, retention={"keep_last": 2})
+    study.history = History(replace(study.genesis, format_version=1))
+    for _ in range(4):
+        entry, history = replace(study.create_entry([study.create_update(0)]), format_version=1), History(study.genesis)
+        history.start_at_state(study.state, {})
+        assert history.append_entry(entry) == []
+        study.history.append_entry(entry)

@@ -37,7 +37,7 @@ class RetainedModels:
         """The retained rounds of each model. The models are in the order of their last rounds."""
         self._checkpoint_hash = model_hash if round_number else b""
         """The model of a checkpoint is never dropped, because `keep_every` may select an earlier round of it."""
-        self._format_1 = Format1Retention()
+        self._format_1 = Format1Retention(retained_rounds={round_number}, candidates={round_number})
         self._format_3 = Format3BestModels(scoreboard)
         self._policy: Retention | None = None
         self._candidates: dict[bytes, None] = {}
