@@ -19,6 +19,7 @@ from swarmledger.peer.peer import Peer
 RANKED_METRIC = "accuracy"
 _METRICS = (RANKED_METRIC, "dice", "loss", "recall")
 _MAX_LAG_ROUNDS = 3
+_MAX_SLOW_LAG_ROUNDS = 7
 
 
 @dataclasses.dataclass
@@ -47,7 +48,8 @@ class Evaluations:
         while True:
             state = peer.history.state
             await asyncio.sleep(generator.uniform(0.1, 1) * min(state.settings.round_interval_seconds, 60))
-            round_number = max(0, state.round - generator.randint(0, _MAX_LAG_ROUNDS))
+            lag_rounds = generator.randint(0, _MAX_SLOW_LAG_ROUNDS if site.is_slow_evaluator else _MAX_LAG_ROUNDS)
+            round_number = max(0, state.round - lag_rounds)
             await asyncio.gather(
                 *(self._send_request(site, peer, round_number) for _ in range(generator.randint(1, 3)))
             )
@@ -64,7 +66,9 @@ class Evaluations:
         for request in requests:
             is_known = request.round <= peer.history.state.round
             items = describe_evaluations(peer.history, scoreboard, request.round) if is_known else []
-            item = next((item for item in items if item["member"] == request.site.name), None)
+            item, *duplicates = [item for item in items if item["member"] == request.site.member.name] or [{}]
+            if duplicates:
+                yield f"{peer.config.name} lists {request.site.member.name} twice for round {request.round}"
             for name in request.metrics:
                 count = item and item.get("sample_counts", {}).get(name, item["sample_count"])
                 actual = item and (item["metrics"].get(name), count)
@@ -72,14 +76,21 @@ class Evaluations:
                     yield f"{peer.config.name} serves {actual} as {name} of {request.site.name}, round {request.round}"
 
     def _list_allowed_results(self, request: _Request, name: str) -> list[tuple[float, int]]:
-        """A request overrides those that were acknowledged before it started, unless the site's disk was lost since."""
+        """A request overrides those that were acknowledged before it started, unless the site's disk was lost since.
+
+        The requests of a key that has replaced the site's override all of its own.
+        """
         states = self._checker.states
         return [
             (other.metrics[name], other.sample_count)
             for other in self._requests
-            if other.site is request.site and name in other.metrics
+            if name in other.metrics
             if states[other.round].model_hash == states[request.round].model_hash
-            if other.acknowledged_at > request.started_at or other.damage_count != request.damage_count
+            if (
+                other.acknowledged_at > request.started_at or other.damage_count != request.damage_count
+                if other.site is request.site
+                else other.site.member.name == request.site.name
+            )
         ]
 
     async def _send_request(self, site: Site, peer: Peer, round_number: int) -> None:

@@ -54,6 +54,8 @@ class PlannedChange:
     site_index: int | None = None
     joiner_index: int | None = None
     values: dict[str, Any] | None = None
+    keeps_name: bool = False
+    """Whether the joiner is the leaver's site with a new key."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -82,6 +84,8 @@ class Schedule:
     checkpoint_round_count: int | None = None
     """A value of CHECKPOINT_ROUND_COUNT that a short study reaches. A reply then has only one entry."""
     has_evaluators: bool = False
+    slow_evaluator_indices: tuple[int, ...] = ()
+    """The sites whose updates have no score, and whose evaluators lag by more than the timeouts of `keep_best`."""
     idle_round_count: int = 0
     """In how many of the first rounds some trainers change no weight."""
     repeating_round_count: int = 0
@@ -164,7 +168,21 @@ def _add_evaluators(schedule: Schedule) -> Schedule:
         return schedule
     keep_best = {"metric": "accuracy", "count": generator.choice((1, 1, 2)), "mode": generator.choice(("max", "min"))}
     retention = schedule.settings["retention"] or {"keep_last": generator.choice((1, 1, 2)), "keep_best": keep_best}
-    return dataclasses.replace(schedule, settings=schedule.settings | {"retention": retention}, has_evaluators=True)
+    changes = [
+        dataclasses.replace(change, keeps_name=change.kind.startswith("replace") and generator.random() < 0.7)
+        for change in schedule.changes
+    ]
+    if "keep_best" in retention and generator.random() < 0.5:
+        values = generator.choice(({"retention.keep_best.count": 3}, {"retention.keep_best.metric": "dice"}))
+        start_seconds = generator.uniform(2, 5) * min(schedule.settings["round_interval_seconds"], 3)
+        changes.append(PlannedChange("set", start_seconds, values=values))
+    return dataclasses.replace(
+        schedule,
+        settings=schedule.settings | {"retention": retention},
+        changes=tuple(changes),
+        has_evaluators=True,
+        slow_evaluator_indices=tuple(index for index in range(schedule.site_count) if generator.random() < 0.2),
+    )
 
 
 def _add_weak_contributions(schedule: Schedule) -> Schedule:

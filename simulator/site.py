@@ -37,6 +37,7 @@ class Site:
         self.seeds: tuple[str, ...] = ()
         self.is_restored = False
         """Whether the next start passes --restored."""
+        self.is_slow_evaluator = False
         self.is_retired = False
         """Whether the machine is gone permanently."""
         self.damage_count = self.reboot_count = 0
@@ -78,7 +79,7 @@ class Site:
     async def _run_peer(self, process: Process, genesis: Genesis, on_start: Callable[["Site", Peer], None]) -> None:
         """Restart after the failures that the product documents. Any other exception fails the simulation."""
         loop = self._fabric.loop
-        config = PeerConfig(self.name, self.private_key, self.host.address, self.seeds, self.is_restored)
+        config = PeerConfig(self.member.name, self.private_key, self.host.address, self.seeds, self.is_restored)
         runtime = SimulatedRuntime(loop, self.hardware, self.generator)
         try:
             peer = Peer(config, genesis, runtime, self.disk, SimulatedNetwork(self._fabric, self.host, process))

@@ -6,6 +6,7 @@ import logging
 import random
 from collections.abc import Callable
 
+import msgspec
 import safetensors.numpy
 
 from simulator.checker import Checker
@@ -148,7 +149,12 @@ class Study:
         schedule = self.schedule
         address = None if index in schedule.outbound_only_indices else f"site-{index}.invalid:7400"
         hardware = Hardware(schedule.job_seconds, schedule.is_compute_inline)
-        return Site(f"site-{index}", address, self.fabric, hardware, schedule.latency_seconds, schedule.seed)
+        site = Site(f"site-{index}", address, self.fabric, hardware, schedule.latency_seconds, schedule.seed)
+        site.is_slow_evaluator = index in schedule.slow_evaluator_indices
+        for change in schedule.changes:
+            if change.keeps_name and change.joiner_index == index:
+                site.member = msgspec.structs.replace(site.member, name=f"site-{change.site_index}")
+        return site
 
     def _create_genesis(self, model: Tensors, content: bytes) -> Genesis:
         tensors = tuple((name, "I64" if name == "steps" else "F32", values.shape) for name, values in model.items())

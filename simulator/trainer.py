@@ -63,12 +63,8 @@ class Trainer:
         await asyncio.sleep(self._draw_training_seconds())
         generator = self._generator
         tensors, sample_count = self._train_update(base_round, base_model_hash, base)
-        request = UpdateRequest(
-            base_round + 1,
-            base_model_hash,
-            sample_count,
-            base_model_metrics={"accuracy": generator.random()},
-        )
+        scores = {} if self._site.is_slow_evaluator else {"accuracy": generator.random()}
+        request = UpdateRequest(base_round + 1, base_model_hash, sample_count, base_model_metrics=scores)
         update_hash = await self._submit_update(request, tensors)
         while (outcome := await get_update_outcome(self._peer, request.round))["state"] == "pending":
             with contextlib.suppress(RequestError):
