@@ -6,10 +6,10 @@ from swarmledger import tuning
 from swarmledger.runtime.threads import COMPUTE_THREAD_COUNT, ThreadRuntime
 
 
-def test_only_small_jobs_run_on_the_event_loop():
+def test_only_jobs_without_file_data_run_on_the_event_loop():
     with contextlib.closing(ThreadRuntime()) as runtime:
-        assert asyncio.run(runtime.run_compute(tuning.INLINE_WORK_BYTES, threading.get_ident)) == threading.get_ident()
-        thread_id = asyncio.run(runtime.run_compute(tuning.INLINE_WORK_BYTES + 1, threading.get_ident))
+        assert asyncio.run(runtime.run_compute(0, threading.get_ident)) == threading.get_ident()
+        thread_id = asyncio.run(runtime.run_compute(1, threading.get_ident))
         assert thread_id != threading.get_ident()
 
 

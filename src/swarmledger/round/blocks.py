@@ -55,7 +55,7 @@ class StreamSource(BlockSource):
     async def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
         async for block in read_blocks(self._body, self._block_bytes):
             self._blocks.append(block)
-            yield self._runtime.run_compute(sum(map(len, block)), process_block)
+            yield self._runtime.run_compute(max(1, sum(map(len, block))), process_block)
 
     def take_block(self) -> Block:
         return self._blocks.popleft()

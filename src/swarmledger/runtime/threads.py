@@ -50,6 +50,8 @@ class Runtime(Protocol):
     async def run_compute(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
         """Run a few milliseconds of work on about `byte_count` bytes of chunks.
 
+        With 0 the job may run on the event loop, and must touch no file: a write to a frozen volume blocks its thread.
+
         Jobs start in order but run concurrently, so they may overtake each other. A job may complete even if the caller
         is cancelled. It must never wait for another job, because the simulator runs each one atomically.
         """
@@ -72,7 +74,7 @@ class ThreadRuntime:
         return await self._run_in_pool(self._blocking_pool, function)
 
     async def run_compute(self, byte_count: int, function: Callable[[], ResultT]) -> ResultT:
-        if byte_count <= tuning.INLINE_WORK_BYTES:
+        if not byte_count:
             return function()
         return await self._run_in_pool(self._compute_pool, function)
 
