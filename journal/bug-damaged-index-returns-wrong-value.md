@@ -8,6 +8,8 @@ Found by a model acting as tester of the data path and disks.
 
 **Fix.** The start and `verify` use `integrity_check`. Each read also compares the index entries in its range, and the two next to it, with their rows. A search ends between two adjacent entries, so its result is right if both are intact. That covers damage after the start, and the offline commands, which run no full check. A checksum over the name was not chosen: it would leave existing rows unprotected, and would miss an entry that the search no longer finds.
 
+After damage at run time the peer also discards its snapshot, so that the restart replays every entry, and finds or rebuilds what is missing.
+
 **Cost.** Two queries per read instead of one.
 
 **Test.** `tests/storage/test_damaged_index.py` flips a bit in every used byte of the index.

@@ -289,15 +289,21 @@ class Checker:
             raise Violation("membership", f"entry {entry.round} applies a change with {len(approvers)} approvals")
 
     def _check_durability(self, entry: Entry, next_keys: set[bytes]) -> None:
-        def count_holders(keys: set[bytes], needs_entry: bool) -> int:
+        def count_holders(keys: set[bytes], needs_entry: bool, needs_model: bool) -> int:
             return sum(
                 site in self.damaged
-                or (holds_model(site.disk, entry.model_hash) and (not needs_entry or _holds_entry(site.disk, entry)))
+                or (
+                    (not needs_model or holds_model(site.disk, entry.model_hash))
+                    and (not needs_entry or _holds_entry(site.disk, entry))
+                )
                 for site in map(self._sites.__getitem__, keys)
             )
 
-        for keys, needs_entry, subject in ((self.member_keys[-1], True, "members"), (next_keys, False, "next members")):
-            if 2 * (count := count_holders(keys, needs_entry)) <= len(keys):
+        # After a change of the retention policy alone, different majorities may hold the entry and the kept model.
+        is_split = not entry.needs_stored_model and next_keys == self.member_keys[-1]
+        checks = (self.member_keys[-1], True, not is_split, "members"), (next_keys, False, True, "next members")
+        for keys, needs_entry, needs_model, subject in checks:
+            if 2 * (count := count_holders(keys, needs_entry, needs_model)) <= len(keys):
                 raise Violation("durability", f"round {entry.round} is durable on {count} of {len(keys)} {subject}")
 
     def _record_directive(self, site: Site, directive: Directive) -> None:

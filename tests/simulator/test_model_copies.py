@@ -10,7 +10,7 @@ from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.backfill import Backfill
-from swarmledger.archive.model_copies import ModelCopyTracker
+from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
@@ -68,7 +68,7 @@ def test_rolling_disk_replacement_keeps_every_model_on_a_majority(member_count, 
 
 
 def test_rolling_disk_replacement_fails_if_the_claim_does_not_wait(monkeypatch):
-    monkeypatch.setattr(ModelCopyTracker, "may_claim_incarnation", lambda *arguments: True)
+    monkeypatch.setattr(ModelHandover, "may_claim_incarnation", lambda *arguments: True)
     with pytest.raises(AssertionError, match="is on 1 disks"):
         run_rolling_replacement(3, 64)
 

@@ -80,3 +80,23 @@ def test_unreadable_base_model_does_not_block_the_catch_up(monkeypatch):
         await wait_until(study, lambda: site.peer.store.newest_round >= last_round, "the catch-up", 12)
 
     assert_scenario_passes(run_scenario, 3)
+
+
+async def read_first_entries(peer):
+    peer.tasks.start_task(peer.driver.read_entries(1, 2))
+
+
+def test_missing_entry_before_the_snapshot_causes_no_restart_loop():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        site = study.sites[0]
+        assert study.record_damage(site)
+        study.checker.record_lost_votes(site)
+        with (peer := site.peer).database._connection as connection:
+            connection.execute("DELETE FROM entries WHERE round = 1")
+        study.loop.start_task(site.process, read_first_entries(peer))
+        await wait_until(study, lambda: site.peer not in (None, peer), "a restart")
+        await assert_complete_history(study, site)
+        assert site.peer.database.read_entries(1, 1)
+
+    assert_scenario_passes(run_scenario, 3, checkpoint_round_count=2)

@@ -11,7 +11,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from swarmledger import tuning
-from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, trainer
+from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, status_check, trainer
 from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
 from swarmledger.api.dashboard_scores import ScoreCache
 from swarmledger.api.handling import PEER, create_json_response
@@ -88,6 +88,7 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
         *governance.READ_ROUTES,
     ]
     full_routes = [
+        *status_check.FULL_ROUTES,
         *rounds.FULL_ROUTES,
         *evaluations.FULL_ROUTES,
         *trainer.FULL_ROUTES,

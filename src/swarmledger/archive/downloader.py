@@ -117,14 +117,14 @@ class Downloader:
     async def backfill_model(
         self, round_number: int, target: ModelId, get_holders: Callable[[], Sequence[Key]]
     ) -> None:
-        """Fetch a committed model at the lowest priority. Return when the download has ended or stalled."""
+        """Fetch a committed model at the lowest priority. Return when the download has ended, stalled or no holder."""
         own_download = None
         timeout_seconds = self._services.context.get_timeout_seconds()
         if (download := self._running.get(target.model_hash.hex())) is None:
             download = own_download = self.start_model_download(round_number, target, Priority.BACKFILL, get_holders)
             download.mark_committed()
         try:
-            while download.is_running and download.idle_seconds <= timeout_seconds:
+            while download.is_running and download.idle_seconds <= timeout_seconds and get_holders():
                 await asyncio.wait([download.ended], timeout=timeout_seconds / 2)
         finally:
             if own_download is not None:

@@ -1,4 +1,4 @@
-"""This peer's view of where the retained models are, and the decisions that follow from it.
+"""This peer's view of where the retained models are. It directs the backfill, the warnings and the surveys.
 
 A peer that gets heartbeats from a majority counts the replicas itself. With several groups that is only the leader,
 and the other members use the count in its heartbeats, or in those of a neighbor that got it.
@@ -15,6 +15,7 @@ from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import ModelCopyCount
 from swarmledger.protocol.model_copy_count import (
     ModelCopyState,
+    classify_missing_rounds,
     count_replicas,
     count_reports,
     decode_rounds,
@@ -26,10 +27,7 @@ _MAX_HOP_COUNT = 2
 
 
 class ModelCopyTracker:
-    """A disk may be erased, by a leaver or for the next replacement, only when no obtainable model depends on it.
-
-    `get_online` returns the latest heartbeat of each online peer, this one included.
-    """
+    """`get_online` returns the latest heartbeat of each online peer, this one included."""
 
     def __init__(
         self,
@@ -50,21 +48,12 @@ class ModelCopyTracker:
         self._get_online = get_online
         self._reported = history.state.round, list(store.missing), history.first_round
         self._counted_inputs: object = None
-        self._recovery = b"", 0
-        self._released_round: int | None = None
-
-    @property
-    def is_released(self) -> bool:
-        """Whether this peer has left, and a majority of the later members holds every model that it holds."""
-        departure = self._history.departures.get(self._key)
-        return departure is not None and departure.round == self._released_round
 
     def update_count(self, report_version: int) -> None:
         """`report_version` changes with the result of `get_online`, except for the times in it."""
         state, missing, online = self._history.state, self._store.missing, self._get_online()
-        if self._reported != (reported := (state.round, list(missing), self._history.first_round)):
-            self._reported, self.missing_rounds = reported, encode_missing_rounds(*reported)
-        if self._counted_inputs == (inputs := (report_version, state.position, reported)):
+        self._update_report()
+        if self._counted_inputs == (inputs := (report_version, state.position, self._reported)):
             return
         self._counted_inputs = inputs
         self.count = self._select_count(online)
@@ -79,40 +68,14 @@ class ModelCopyTracker:
             or (model_hash in self.lost_hashes and replica_state != ModelCopyState.REPLICATED)
         )
 
-    def handle_leaver_notice(self, count: ModelCopyCount | None) -> None:
-        history = self._history
-        if count is None or not history.is_complete or (departure := history.departures.get(self._key)) is None:
-            return
-        states = decode_rounds(count.states, departure.round)
-        held_rounds = [number for number, value in history.retained.model_hashes.items() if value in self._store.held]
-        if len(states) > departure.round and all(
-            states[number] == ModelCopyState.REPLICATED for number in held_rounds if number <= departure.round
-        ):
-            self._released_round = departure.round
+    def classify_missing_rounds(self, last_round: int) -> tuple[list[int], bool]:
+        """Return the replicated rounds that this peer lacks, and whether it lacks another obtainable one."""
+        self._update_report()
+        return classify_missing_rounds(self.missing_rounds, self.count, last_round)
 
-    def may_claim_incarnation(self, incarnation: bytes) -> bool:
-        """Return whether each model that the former disk may have held is here, on a majority, or unobtainable.
-
-        Call it only after this peer has caught up with a majority. The former disk voted in no round after the one
-        that is open at the first call. The rounds that a checkpoint has skipped must all be on a majority.
-        """
-        state = self._history.state
-        if self._recovery[0] != incarnation:
-            self._recovery = incarnation, state.round + 1
-        # An older count may include the former disk.
-        is_count_current = self.count is not None and incarnation in self.count.recovering_incarnations
-        if self._key not in state.members:
-            return True
-        if first_round := self._history.first_round:
-            states = decode_rounds(self.count.states if self.count else b"", state.round)[:first_round]
-            if not is_count_current or (states == ModelCopyState.REPLICATED).sum() < first_round:
-                return False
-        return all(
-            is_count_current
-            and self.get_state(number) not in (ModelCopyState.UNCONFIRMED, ModelCopyState.UNDER_REPLICATED)
-            for number in self._store.missing
-            if number <= self._recovery[1]
-        )
+    def list_held_rounds(self, last_round: int) -> list[int]:
+        """A pruned round counts as held, because of its entry."""
+        return [number for number in range(last_round + 1) if number not in self._store.missing]
 
     def get_state(self, round_number: int) -> int:
         states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
@@ -140,6 +103,11 @@ class ModelCopyTracker:
             and not flags[round_number]
             and key != self._key
         ]
+
+    def _update_report(self) -> None:
+        history = self._history
+        if self._reported != (reported := (history.state.round, list(self._store.missing), history.first_round)):
+            self._reported, self.missing_rounds = reported, encode_missing_rounds(*reported)
 
     def _select_count(self, online: Mapping[Key, Observation]) -> ModelCopyCount | None:
         """Prefer the most complete count: a new or former leader hears only some of the members."""

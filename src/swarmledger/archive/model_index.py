@@ -115,9 +115,18 @@ class ModelIndex:
         }
         return list(filter(self._is_prunable, self._prunable))
 
+    def withdraw_model(self, model_hash: bytes) -> bool:
+        """Stop counting a full file as a copy, unless it is in use. `restore_models` takes it back if it stays."""
+        if is_withdrawn := self._is_unused(model_hash) and model_hash not in self._pending:
+            self._invalidate_model(model_hash)
+        return is_withdrawn
+
     def _is_prunable(self, model_hash: bytes) -> bool:
+        return self._is_unused(model_hash) and not self._history.may_retain(model_hash)
+
+    def _is_unused(self, model_hash: bytes) -> bool:
         users = self._pinned_rounds, self._lease_ends, (self._newest_hash,)
-        is_used = any(model_hash in hashes for hashes in users) or self._history.may_retain(model_hash)
+        is_used = any(model_hash in hashes for hashes in users)
         return model_hash in self.held and not is_used and not self._list_dependents(model_hash)
 
     def _schedule_writeback(self, model_hash: bytes) -> None:

@@ -206,6 +206,11 @@ class ModelStore(ModelIndex):
                     )
                     await self._remove_difference(model_hash)
 
+    async def remove_withdrawn_model(self, model_hash: bytes) -> None:
+        async with self._get_lock(model_hash.hex()):
+            if model_hash not in self.held:
+                await self._context.runtime.run_blocking(lambda: self.files.remove_model(model_hash))
+
     def _can_store_difference(self, model: StoredModel, difference: DifferenceWriter) -> bool:
         is_base_complete = difference.base_hash in self.held and difference.base_hash not in self._pending
         is_new = model.model_hash not in self.held and model.model_hash not in self._pending

@@ -1,5 +1,6 @@
 """`run`, `status`, `dashboard`, `confirm-disk` and `end-training`."""
 
+import time
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -13,6 +14,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_bytes, format_list
 
 _STATUS_FIELDS = ("name", "state", "voting", "trainer", "committed_round", "model_round", "last_merged_round", "leader")
+# A check takes up to three failure timeouts.
+_CHECK_TIMEOUT_SECONDS = 120
 
 
 @click.command("run")
@@ -28,11 +31,21 @@ def run_command(site_directory: Path, restored: bool) -> None:
 
 @click.command("status")
 @site_argument
-@click.option("--check", is_flag=True, help="Exit with code 1 if there is any warning.")
+@click.option(
+    "--check", is_flag=True, help="Exit with code 1 on any warning, or unless a majority verifies its copies."
+)
+@click.option("--no-verify", is_flag=True, help="With --check, count the copies without reading them. For monitoring.")
 @json_option
-def status_command(site_directory: Path, check: bool, as_json: bool) -> None:
-    """Show the state of a running peer."""
-    status = ApiConnection.from_site(site_directory).request_json("GET", "/v1/status")
+def status_command(site_directory: Path, check: bool, no_verify: bool, as_json: bool) -> None:
+    """Show the state of a running peer.
+
+    With --check, the members read every entry and retained model, and the command waits for that. Run it before you
+    erase a disk.
+    """
+    if no_verify and not check:
+        raise click.UsageError("--no-verify needs --check")
+    connection = ApiConnection.from_site(site_directory)
+    status = _check_peer(connection, no_verify) if check else connection.request_json("GET", "/v1/status")
     if as_json:
         print_json(status)
     else:
@@ -83,6 +96,16 @@ def end_training_command(site_directory: Path, as_json: bool) -> None:
     """
     result = ApiConnection.from_site(site_directory).request_json("POST", "/v1/trainer/end")
     print_result(result, as_json, "The rounds no longer wait for this site, until a trainer starts here.")
+
+
+def _check_peer(connection: ApiConnection, no_verify: bool) -> Any:
+    """Each request accepts the copies that were read since the first one."""
+    started_at = time.monotonic()
+    while True:
+        query = "" if no_verify else f"?max_age_seconds={time.monotonic() - started_at:.3f}"
+        status = connection.request_json("POST", f"/v1/status/check{query}", timeout_seconds=_CHECK_TIMEOUT_SECONDS)
+        if not status.pop("is_verifying"):
+            return status
 
 
 def _confirm_stopped_peer(site_directory: Path) -> None:

@@ -8,7 +8,7 @@ import math
 from collections.abc import Container, Iterable, Mapping
 
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
-from swarmledger.ledger.governance import MembershipChange, Proposal, SignedApprovals
+from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
 from swarmledger.ledger.signing import Key, SignedRecord, Signer, verify_record, verify_value
@@ -162,6 +162,17 @@ class Entry(Record, frozen=True):
     @property
     def changes_members(self) -> bool:
         return any(isinstance(proposal.change, MembershipChange) for proposal in self.proposals)
+
+    @property
+    def needs_stored_model(self) -> bool:
+        """Whether a voter must hold the model. A full disk must vote for the retention policy that makes room for it.
+
+        Such an entry keeps the members and the model, so a majority of its members has stored that model before.
+        """
+        changes = [proposal.change for proposal in self.proposals]
+        names = [name for change in changes if isinstance(change, SetSettings) for name in change.values]
+        keeps_model = not self.updates and not any(isinstance(change, Revert) for change in changes)
+        return self.changes_members or not keeps_model or not any(name.startswith("retention") for name in names)
 
 
 class Ballot(Record, frozen=True, order=True):

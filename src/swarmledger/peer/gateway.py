@@ -22,10 +22,9 @@ from swarmledger.protocol.messages import (
     REQUEST_DECODER,
     EntriesRequest,
     ForwardedRequest,
-    LeaverNotice,
     ModelChunkRequest,
-    ModelCopyCount,
     ModelManifestRequest,
+    ModelSurveyRequest,
     ProposalRecords,
     ProposalSyncRequest,
     Request,
@@ -47,7 +46,6 @@ class Gateway:
         replica: Replica,
         context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
-        on_leaver_notice: Callable[[ModelCopyCount | None], None],
         request_tick: Callable[[], None],
         may_serve_learners: Callable[[], bool],
     ) -> None:
@@ -55,7 +53,6 @@ class Gateway:
         self._history = replica.history
         self._context = context
         self._serve_request = serve_request
-        self._on_leaver_notice = on_leaver_notice
         self._request_tick = request_tick
         self._may_serve_learners = may_serve_learners
         self._get_time = context.tasks.loop.time
@@ -78,8 +75,6 @@ class Gateway:
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
         message = MESSAGE_DECODER.decode(body)
-        if isinstance(message, LeaverNotice) and source in self._history.state.members:
-            self._on_leaver_notice(message.replica_count)
         if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()
         elif self._replica.detector.next_review_at <= now:
@@ -109,6 +104,8 @@ class Gateway:
             return False
         if source in members:
             return not isinstance(request, ForwardedRequest) or request.caller in members
+        if isinstance(request, ModelSurveyRequest):
+            return self.is_authorized(source)
         if self._may_read_all(source):
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:

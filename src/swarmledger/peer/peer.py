@@ -10,8 +10,12 @@ from collections.abc import AsyncIterator
 
 from swarmledger import tuning
 from swarmledger.archive.backfill import Backfill
+from swarmledger.archive.copy_survey import CopySurvey
+from swarmledger.archive.copy_verifier import CopyVerifier
+from swarmledger.archive.eviction import ModelEviction
 from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.archive.model_copies import ModelCopyTracker
+from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
@@ -31,6 +35,8 @@ from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
     ForwardedRequest,
+    ModelCopiesRequest,
+    ModelSurveyRequest,
     ProposalRecords,
     ProposalSyncRequest,
     ReplicaRequest,
@@ -46,7 +52,9 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, Tasks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.data_directory import open_data_directory
+from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import Disk, is_disk_full
+from swarmledger.storage.history import discard_snapshot
 from swarmledger.storage.models import ModelFiles, create_layout
 from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.links import Links
@@ -127,7 +135,6 @@ class Peer:
             replica,
             context,
             self._serve_request,
-            lambda count: self.model_replicas.handle_leaver_notice(count),
             self.stepper.request_tick,
             lambda: self.gossip.may_serve_learners,
         )
@@ -169,12 +176,19 @@ class Peer:
         self.model_replicas: ModelCopyTracker = ModelCopyTracker(
             signer.key, history, self.store, lambda: detector.online, self.maintenance.stored_lost_hashes
         )
+        verifier = CopyVerifier(history, stored.database, self.store, context)
+        self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
+        self.model_handover: ModelHandover = ModelHandover(
+            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.gossip.pending, context
+        )
+        self._eviction = ModelEviction(history, stored.database, self.store, self.copy_survey, context)
         self.backfill = Backfill(
             history,
             stored.database,
             self.store,
             self.model_replicas,
             self.data.downloader.backfill_model,
+            lambda: self.data.is_space_reserved,
             context,
         )
         self.entry_backfill = EntryBackfill(
@@ -200,7 +214,11 @@ class Peer:
 
     async def wait_for_failure(self) -> None:
         """Raise the error that stops the peer."""
-        await self.tasks.failure
+        try:
+            await self.tasks.failure
+        except CorruptDatabaseError:
+            await self.runtime.run_blocking(lambda: discard_snapshot(self.database))
+            raise
 
     @contextlib.asynccontextmanager
     async def run(self) -> AsyncIterator[None]:
@@ -246,7 +264,7 @@ class Peer:
 
     def _may_claim_incarnation(self, incarnation: bytes) -> bool:
         has_records = self.gossip.has_records or self.key not in self.history.state.members
-        return self.model_replicas.may_claim_incarnation(incarnation) and has_records
+        return self.model_handover.may_claim_incarnation(incarnation) and has_records
 
     def _run_step(self, lag_seconds: float | None) -> StepResult:
         """The replica decides, the data path follows its directive, and the heartbeat reports both.
@@ -317,6 +335,7 @@ class Peer:
             self.own_records.get_deadline(),
             self._disk_watchdog.get_deadline(),
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
+            -math.inf if self.model_handover.is_leaving else math.inf,
         )
 
     def _maintain_links(self) -> None:
@@ -355,7 +374,10 @@ class Peer:
         is_busy = self.data.is_busy or detector.lag_seconds > detector.tick_seconds
         self.maintenance.start_jobs(self.model_replicas.lost_hashes, is_current=quorum.is_current, is_busy=is_busy)
         self.entry_backfill.start_job()
-        if quorum.is_current and self.key in state.members and self.history.is_complete:
+        self.model_handover.start_job()
+        if not self.maintenance.can_store_model and self.key in state.members:
+            self._eviction.start_job()
+        if quorum.is_current and self.replica.is_participant(self.key) and self.history.is_complete:
             self.backfill.start_downloads(detector.heartbeat_seconds)
 
     def find_unmet_requirement(self) -> str | None:
@@ -388,6 +410,9 @@ class Peer:
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             is_disk_stalled=self._disk_watchdog.is_stalled,
+            awaits_model_copies=self.model_handover.is_awaiting_copies(
+                replica.quorum.gained_at if replica.quorum.is_recovered else None
+            ),
         )
 
     def _create_progress(self) -> DataProgress:
@@ -420,6 +445,12 @@ class Peer:
             case ProposalRecords():
                 await self.gossip.store_records(request)
                 return True
+            case ModelCopiesRequest():
+                return await self.copy_survey.serve_copies(request)
+            case ModelSurveyRequest():
+                departure = None if self.replica.is_participant(source) else self.history.departures.get(source)
+                last_round = departure.round if departure else self.history.state.round
+                return await self.copy_survey.serve_survey(source, request, last_round)
             case ForwardedRequest() if request.destination != self.key:
                 return await self.data.client.forward_request(request)
             case ForwardedRequest():

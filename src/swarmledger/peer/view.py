@@ -47,6 +47,7 @@ class PeerView:
     is_voting: bool
     has_quorum: bool
     quorum_margin: int
+    thin_quorum_since: float | None
     leader: Key | None
     directive: Directive | None
     submitters: Collection[Key]
@@ -124,6 +125,7 @@ def create_view(peer: Peer) -> PeerView:
         is_voting=replica.voter.is_trusted and quorum.is_recovered and fork is None,
         has_quorum=quorum.has_quorum,
         quorum_margin=quorum.margin,
+        thin_quorum_since=quorum.thin_since,
         leader=replica.election.expected_leader if has_leader else None,
         directive=replica.election.directive,
         submitters=replica.table.submitters,
@@ -162,7 +164,7 @@ def get_peer_state(peer: Peer) -> str:
     if peer.key not in state.members:
         if peer.key not in peer.history.departures or peer.key in peer.gossip.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
-        return "removed" if peer.model_replicas.is_released and peer.gossip.handover.is_complete else "leaving"
+        return "removed" if peer.model_handover.is_released and peer.gossip.handover.is_complete else "leaving"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
     if not quorum.is_recovered:

@@ -148,11 +148,17 @@ def _check_readiness(
             raise LedgerError(f"{change.member.name!r} is not online")
         if not status.is_recovered or status.model_round < state.round:
             raise LedgerError(f"{change.member.name!r} is catching up")
+        if status.awaits_model_copies:
+            raise LedgerError(f"{change.member.name!r} waits until a majority holds verified copies of older models")
     if not has_voting_majority(members, online):
         raise LedgerError("a majority of the next members is not online")
     # A member's status may precede the last commit.
     if sum(key in members and status.has_entries(state.round - 1) for key, status in online.items()) < members.majority:
         raise LedgerError("a majority of the next members does not have all entries yet")
+    # An online leaver hands its models over afterwards, so the removal of a stolen key that is in use never waits.
+    if isinstance(change, RemoveMember) and change.key not in online:
+        if sum(key in members and not status.awaits_model_copies for key, status in online.items()) < members.majority:
+            raise LedgerError("a majority of the next members does not have all retained models yet")
 
 
 def _check_reachability(pending: PendingProposals, members: MemberSet, online: Mapping[Key, Status]) -> None:

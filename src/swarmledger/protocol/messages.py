@@ -87,6 +87,8 @@ class DataStatus(Record, frozen=True):
     stored_plan_id: bytes | None = None
     is_disk_stalled: bool = False
     trainer_state: TrainerState = TrainerState.TRAINING
+    awaits_model_copies: bool = False
+    """Whether the peer lacks an older model that too few members hold. See `archive/model_handover.py`."""
 
 
 class LeaderFailure(Record, frozen=True):
@@ -136,13 +138,11 @@ def get_head_prefix(state: StudyState) -> bytes:
 class ModelCopyCount(Record, frozen=True):
     """Each round's model state (`protocol/model_copy_count.py`), from the heartbeats of `member_count` members.
 
-    `recovering_incarnations` are the unrecorded data directories among them that lack a model. `hop_count` is 0 at
-    the peer that counted.
+    `hop_count` is 0 at the peer that counted.
     """
 
     states: bytes
     member_count: int
-    recovering_incarnations: tuple[bytes, ...]
     hop_count: int = 0
 
 
@@ -284,7 +284,6 @@ class LeaverNotice(Record, frozen=True, tag=3):
     """What a former member gets instead of heartbeats."""
 
     committed_round: int
-    replica_count: ModelCopyCount | None
 
 
 class ForkNotice(Record, frozen=True, tag=5):
@@ -382,6 +381,32 @@ class RecordReport(Record, frozen=True):
     leader: LeaderReport | None
 
 
+class ModelCopiesRequest(Record, frozen=True, tag=40):
+    """Asks a member which of `rounds` it holds, with an entry and a model that it read at most this long ago.
+
+    `rounds` is a result of `encode_round_set`.
+    """
+
+    rounds: bytes
+    max_age_seconds: float
+    membership_hash: bytes
+
+
+class ModelSurveyRequest(Record, frozen=True, tag=41):
+    """Asks a member which of `rounds` a majority holds in that way, and at least `min_copy_count` members."""
+
+    rounds: bytes
+    max_age_seconds: float
+    min_copy_count: int
+
+
+class ModelCopiesReply(Record, frozen=True):
+    """While `is_verifying`, a later request may confirm further rounds."""
+
+    rounds: bytes
+    is_verifying: bool
+
+
 class RoundChunkRequest(Record, frozen=True, tag=21):
     """Asks for chunks of the receiver's update or partial sum in the open round. The reply waits until they exist."""
 
@@ -453,7 +478,7 @@ class ForwardedRequest(Record, frozen=True, tag=27):
 
 RoundRequest = EntriesRequest | CheckpointRequest | RoundReportRequest | LatestRoundRequest
 ReplicaRequest = RoundRequest | AcceptedValueRequest
-Request = ReplicaRequest | ProposalRequest | DataRequest | ForwardedRequest
+Request = ReplicaRequest | ProposalRequest | DataRequest | ForwardedRequest | ModelCopiesRequest | ModelSurveyRequest
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

@@ -8,7 +8,7 @@ import collections
 import enum
 import functools
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,6 +54,28 @@ def decode_rounds(encoded: bytes, last_round: int) -> NDArray[np.uint8]:
         return np.zeros(0, np.uint8)
 
 
+def encode_round_set(rounds: Collection[int]) -> bytes:
+    flags = np.zeros(max(rounds, default=-1) + 1, np.uint8)
+    flags[list(rounds)] = 1
+    return zlib.compress(flags.tobytes())
+
+
+def decode_round_set(encoded: bytes, last_round: int) -> list[int]:
+    rounds: list[int] = decode_rounds(encoded, last_round).nonzero()[0].tolist()
+    return rounds
+
+
+def classify_missing_rounds(report: bytes, count: ModelCopyCount | None, last_round: int) -> tuple[list[int], bool]:
+    """Return the replicated rounds that `report` lacks, and whether it lacks another that a peer may yet supply."""
+    flags = decode_rounds(report, last_round)
+    known_states = decode_rounds(count.states if count else b"", last_round)[: len(flags)]
+    states = np.full(len(flags), ModelCopyState.UNCONFIRMED)
+    states[: len(known_states)] = known_states
+    is_needed = (flags == _UNKNOWN) | ((flags == _MISSING) & (states < ModelCopyState.UNAVAILABLE))
+    is_replicated = states == ModelCopyState.REPLICATED
+    return (is_needed & is_replicated).nonzero()[0].tolist(), bool((is_needed & ~is_replicated).any())
+
+
 def count_reports(reports: Iterable[Observation], last_round: int) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
     """Return for each round how many of `reports` hold its model, and how many lack it."""
     held_counts, missing_counts = np.zeros((2, last_round + 1), np.int32)
@@ -80,12 +102,6 @@ def count_replicas(state: StudyState, online: Mapping[Key, Observation]) -> Mode
             ModelCopyState.UNAVAILABLE
         )
         states[has_no_source & (missing_counts == len(members))] = ModelCopyState.LOST
-    recovering_incarnations = tuple(
-        incarnation
-        for key, report in reports.items()
-        if not state.is_trusted(key, incarnation := report.status.voter.incarnation)
-        and decode_rounds(report.progress.missing_rounds, state.round).any()
-    )
     round_count = np.flatnonzero(held_counts + missing_counts >= members.majority).max(initial=-1) + 1
     encoded_states = zlib.compress(states[:round_count].astype(np.uint8).tobytes())
-    return ModelCopyCount(encoded_states, len(reports), recovering_incarnations)
+    return ModelCopyCount(encoded_states, len(reports))

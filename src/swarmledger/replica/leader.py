@@ -138,7 +138,7 @@ class Leader:
             chunk_count = sum(seen.progress.processed_chunk_count for seen in current)
             self._check_progress("the proposal does not reach a majority", chunk_count, now)
             merged_hashes = [result.model.model_hash for seen in current if (result := seen.status.merge_result)]
-            if isinstance(value, Entry) and value.model_hash not in merged_hashes:
+            if isinstance(value, Entry) and value.needs_stored_model and value.model_hash not in merged_hashes:
                 if not self.builder.is_model_available(value.model_hash):
                     self.resignation_reason = "no online member holds the proposed model"
         return None

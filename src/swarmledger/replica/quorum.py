@@ -14,6 +14,8 @@ from swarmledger.protocol.status_table import StatusTable
 
 logger = logging.getLogger(__name__)
 
+_THIN_MARGIN_FRACTION = 0.2
+
 
 class Quorum:
     """A peer votes, leads and answers clients only once `is_recovered`, which never becomes false again."""
@@ -22,6 +24,8 @@ class Quorum:
         self.is_recovered = self.has_quorum = False
         self.margin = 0
         """How many more voters may fail before rounds stall."""
+        self.thin_since: float | None = None
+        """Since when absent members have left only a small part of the full margin."""
         self.started_at = self.gained_at = now
         self._detector = detector
         self._table = table
@@ -57,6 +61,11 @@ class Quorum:
         if is_confirmed or not has_quorum:
             margins = [] if counter.has_quorum else [detector.online[key].progress.quorum_margin for key in reporters]
             self.margin = max([len(counter.trusted_keys) - state.members.majority, *margins])
+        full_margin = len(state.members) - state.members.majority
+        if self.margin == full_margin or self.margin > _THIN_MARGIN_FRACTION * full_margin:
+            self.thin_since = None
+        elif self.thin_since is None:
+            self.thin_since = now
         # Waiting for every reachable neighbor lets any of them report a vote that this disk lacks.
         waited_timeouts = (now - self.started_at) / detector.timeout_seconds
         has_waited = has_tried_every_address or waited_timeouts > 1

@@ -84,7 +84,9 @@ class Voter:
             promised=current.promised,
             acceptance=self._acceptance if current.accepted_ballot else None,
             has_promised_all_member_ballot=current.has_promised_all_member_ballot,
-            has_lost_model=entry is not None and not self._environment.has_model_file(entry.model_hash),
+            has_lost_model=entry is not None
+            and entry.needs_stored_model
+            and not self._environment.has_model_file(entry.model_hash),
             confirmed_incarnation=current.confirmed_incarnation,
             unnamed_members=current.unnamed_members,
             is_copy=is_unrecorded_copy(current, self._history.state, self._signer.key),
@@ -163,6 +165,7 @@ class Voter:
         value = directive.value if directive.value is self._valid_value else None
         if value is None or (
             isinstance(value, Entry)
+            and value.needs_stored_model
             and not self._environment.holds_model(ModelId(value.model_hash, value.manifest_hash))
         ):
             return promise_ballot(self.state, state, key, directive.prepare)
@@ -189,7 +192,9 @@ class Voter:
             return None
         value_hash = hash_value(self.state.accepted_value)
         signature = sign_vote(self._signer, ballot, value_hash)
-        return Acceptance(ballot, value_hash, entry.model_hash if entry else None, signature)
+        return Acceptance(
+            ballot, value_hash, entry.model_hash if entry and entry.needs_stored_model else None, signature
+        )
 
 
 def log_distrust(cause: DistrustCause) -> None:

@@ -15,7 +15,7 @@ from swarmledger.storage.reserve import RESERVE_BYTES
 _HORIZON_ROUND_COUNT = 1000
 _HORIZON_SECONDS = 7 * 86400
 # The open round needs space for its update and its merged model.
-_WORKING_MODEL_COUNT = 2
+WORKING_MODEL_COUNT = 2
 # The base model stays until the merged one is written, and by then the next round has reserved its file.
 _PEAK_MODEL_COUNT = 3
 # The database and its log in a young study.
@@ -64,7 +64,7 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
     def compute_required_bytes(round_count: int) -> int:
         permanent_count = round_count // policy.keep_every if policy.keep_every else 0
         added_count = round_count if policy.keeps_everything else min(round_count, unfilled_count + permanent_count)
-        return (added_count + missing_count + _WORKING_MODEL_COUNT) * model_bytes
+        return (added_count + missing_count + WORKING_MODEL_COUNT) * model_bytes
 
     round_count = bisect.bisect_right(range(1, horizon_count + 1), free_bytes, key=compute_required_bytes)
     return round_count if round_count < horizon_count else None

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -13,7 +14,7 @@ from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
-from swarmledger.storage.reserve import refill_reserve, retry_with_reserve
+from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes, refill_reserve, retry_with_reserve
 
 DATA_FORMAT_VERSION = 4
 _CHECKSUM_SIZE = 16
@@ -43,6 +44,8 @@ class Database:
         self._disk = disk
         self._lock = threading.Lock()
         self._read_only = read_only
+        self._is_starting = True
+        """Until the first `refill_reserve`, which ends a peer's start."""
         self._row_tables = ["main.named_values"]
         with self._detect_corruption(), contextlib.ExitStack() as rollback:
             self._connection = retry_with_reserve(self._disk, disk.connect_database)
@@ -141,7 +144,12 @@ class Database:
         value_rows = [(name, _encode_content(value)) for name, value in values.items() if value is not None]
         deleted_names = [(name,) for name, value in values.items() if value is None]
 
+        attempt_numbers = itertools.count()
+
         def run_transaction() -> None:
+            if next(attempt_numbers):
+                # A log that grew into the reserve would need the same space again to be copied at the next start.
+                self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
             with self._connection as connection:
                 connection.execute("BEGIN IMMEDIATE")
                 connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", entry_rows)
@@ -149,11 +157,17 @@ class Database:
                 connection.executemany("DELETE FROM named_values WHERE name = ?", deleted_names)
 
         with self._lock, self._detect_corruption():
-            retry_with_reserve(self._disk, run_transaction)
+            retry_with_reserve(self._disk, run_transaction, is_starting=self._is_starting)
 
-    def refill_reserve(self) -> None:
+    def refill_reserve(self, min_free_bytes: int = 2 * RESERVE_BYTES) -> None:
+        """By default, a nearly full disk keeps its space for models."""
         with self._lock:
-            refill_reserve(self._disk)
+            self._is_starting = False
+            refill_reserve(self._disk, min_free_bytes)
+
+    def get_reserve_bytes(self) -> int:
+        with self._lock:
+            return get_reserve_bytes(self._disk)
 
     def _iterate_sized_entries(self, first_round: int, last_round: int) -> Iterator[tuple[CommittedEntry, int]]:
         for round_number, encoded in enumerate(self.iterate_encoded_entries(first_round, last_round), first_round):

@@ -75,6 +75,12 @@ def store_snapshot(database: Database, history: History) -> None:
     history.rows.record_saved(history.state.round, history.rows.unsaved)
 
 
+def discard_snapshot(database: Database) -> None:
+    """Make the next start replay every entry, which rebuilds a missing row and finds a missing entry."""
+    with contextlib.suppress(CorruptDatabaseError, OSError, sqlite3.Error):
+        database.write({SNAPSHOT_NAME: None})
+
+
 def is_snapshot_due(history: History) -> bool:
     return history.is_complete and history.state.round >= history.rows.saved_round + tuning.CHECKPOINT_ROUND_COUNT
 

@@ -1,7 +1,8 @@
 """Files that hold bytes and inodes for the database.
 
 On a full disk an operation of the database releases part of the reserve and retries, so that the peer can still
-start, be verified, and vote for a change of the retention policy.
+start, be verified, and vote for a change of the retention policy. A running peer leaves the last file to its next
+start.
 """
 
 import contextlib
@@ -23,18 +24,26 @@ _AMBIGUOUS_CODES = (sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_SHMOPEN, sq
 ResultT = TypeVar("ResultT")
 
 
-def refill_reserve(disk: Disk) -> None:
-    """Allocate as much of the reserve as fits, unless the disk is nearly full."""
-    if disk.get_free_bytes() <= 2 * RESERVE_BYTES:
+def get_reserve_bytes(disk: Disk) -> int:
+    byte_count = 0
+    for name in _FILE_NAMES:
+        with contextlib.suppress(FileNotFoundError):
+            byte_count += disk.open_file(name).get_size()
+    return byte_count
+
+
+def refill_reserve(disk: Disk, min_free_bytes: int) -> None:
+    """Allocate as much of the reserve as fits, unless less than `min_free_bytes` is free."""
+    if disk.get_free_bytes() < min_free_bytes:
         return
     with contextlib.suppress(OSError):
-        for name in _FILE_NAMES:
+        for name in reversed(_FILE_NAMES):
             file = disk.open_file(name, create=True)
             if file.get_size() != _FILE_BYTES:
                 file.resize(_FILE_BYTES)
 
 
-def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT]) -> ResultT:
+def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT], *, is_starting: bool = True) -> ResultT:
     """Run `operation` until it succeeds, fails for another cause than space, or has used up the reserve."""
     while True:
         try:
@@ -43,7 +52,7 @@ def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT]) -> ResultT:
             sqlite_code = getattr(error, "sqlite_errorcode", None)
             if not is_disk_full(error) and sqlite_code not in _AMBIGUOUS_CODES:
                 raise
-            if not _release_step(disk):
+            if not _release_step(disk, _FILE_NAMES if is_starting else _FILE_NAMES[:-1]):
                 if sqlite_code == sqlite3.SQLITE_IOERR_WRITE:
                     _check_space(disk)
                 raise
@@ -58,8 +67,8 @@ def _check_space(disk: Disk) -> None:
             raise
 
 
-def _release_step(disk: Disk) -> bool:
-    for name in _FILE_NAMES:
+def _release_step(disk: Disk, names: tuple[str, ...]) -> bool:
+    for name in names:
         with contextlib.suppress(OSError):
             if (byte_count := disk.open_file(name).get_size() - _STEP_BYTES) > 0:
                 disk.open_file(name, create=True).resize(byte_count)

@@ -15,7 +15,6 @@ from swarmledger.text import format_duration, format_list, format_rate
 
 MAX_CLOCK_OFFSET_SECONDS = 120
 _MIN_FAILED_DIAL_COUNT = 3
-_THIN_MARGIN_FRACTION = 0.2
 _SUCCESSOR_REMEDY = "start a successor study with `swarmledger genesis --continue-from`"
 
 
@@ -33,7 +32,7 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     absent_names = view.list_names([*unreachable, *_find_untrusted(view)])
     scope = "" if members.group_count == 1 else " among this site's neighbors"
     absent_text = f" (offline or not voting{scope}: {format_list(absent_names)})" if absent_names else ""
-    is_margin_low = margin <= _THIN_MARGIN_FRACTION * (len(members) - members.majority)
+    thin_seconds = -1.0 if view.thin_quorum_since is None else view.now - view.thin_quorum_since
     if len(lost) >= members.majority:
         yield Alert(
             "lost_majority",
@@ -48,8 +47,8 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
             "outdated, add a current member's address to `seeds` in peer.toml; or if a majority is gone for good, "
             f"{_SUCCESSOR_REMEDY}",
         )
-    # A new leader reports a low margin until all have reported, so a low margin counts only with an absent member.
-    elif view.has_quorum and absent_names and is_margin_low:
+    # A new leader reports a low margin until all have reported, so without an absent neighbor it must persist.
+    elif view.has_quorum and thin_seconds >= (0 if absent_names else 2 * view.timeout_seconds):
         failure_text = "one more voter fails" if margin <= 0 else f"{margin + 1} more voters fail"
         yield Alert(
             "thin_quorum",

@@ -1,0 +1,15 @@
+# A full peer could not vote for or apply the `retention` that frees it
+
+Found by a model acting as tester of the data path and disks.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With one other site stopped, the change never committed. | Its entry keeps the newest model, which the full peer had no room for. | An entry that changes `retention`, and neither the model nor the members, is voted on without the model, like a decision. A majority of the same members stored that model in an earlier round. |
+| After about 115 rounds the full peer's ledger stopped, so it never learned of the change. | Entries used up the reserve. | Once half of the reserve is gone, the peer refills it by deleting old models that a majority of the other members has just verified. |
+| It then failed to restart. | The log had grown into the reserve, and the start needed that space again to copy it. | A write checkpoints before it takes from the reserve, and the last 1 MiB is left to the start. |
+
+Pruning by an approved but uncommitted policy was not chosen, because an approval can be withdrawn. Keeping a spare model's space does not help if another program fills the disk.
+
+**Cost.** For such an entry, the majority that holds the entry may differ from the one that holds the model. Each still survives any minority. The simulator's durability check counts them separately for these entries, as the history checker does for all. A full peer gives up copies above the majority, and downloads them again when it has room.
+
+**Tests.** `tests/simulator/test_full_disk.py`, `tests/storage/test_reserve.py`

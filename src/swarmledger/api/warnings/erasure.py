@@ -1,0 +1,62 @@
+"""The check before a disk is erased. It fails on any warning, and also on whatever this peer cannot confirm."""
+
+import asyncio
+from typing import NamedTuple
+
+from swarmledger.api.warnings import find_warnings
+from swarmledger.api.warnings.alert import Alert
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.view import PeerView, create_view
+from swarmledger.runtime.tasks import RETRY_SECONDS
+from swarmledger.text import format_list
+
+
+class CheckResult(NamedTuple):
+    """The check has passed if there are no `alerts`. While it `is_verifying`, a repetition may pass."""
+
+    alerts: list[Alert]
+    is_verifying: bool = False
+
+
+async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
+    """Wait for about one failure timeout until every round is safe, with copies read at most `max_age_seconds` ago."""
+    started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
+    rounds = set(range(peer.history.state.round + 1))
+    while not (alerts := find_warnings(view := create_view(peer))) and view.state_name != "removed":
+        is_verifying = False
+        if (alert := _check_state(view)) is None:
+            age_seconds = max_age_seconds + peer.now - started_at
+            copy_count = _count_required_copies(view)
+            safe_rounds, is_verifying = await peer.copy_survey.find_safe_rounds(rounds, age_seconds, copy_count)
+            if not (rounds := rounds - safe_rounds):
+                return CheckResult(find_warnings(create_view(peer)))
+            alert = Alert(
+                "under_replicated",
+                f"too few members have confirmed the entries and retained models of these rounds: "
+                f"{format_list(sorted(rounds))}; erase no disk, and keep every peer running until they are copied",
+            )
+        if is_verifying or peer.now > started_at + timeout_seconds:
+            return CheckResult([alert], is_verifying)
+        await asyncio.sleep(RETRY_SECONDS)
+    return CheckResult(alerts)
+
+
+def _count_required_copies(view: PeerView) -> int:
+    """A majority must remain without this disk. The replies also show a failure that the heartbeats do not show yet."""
+    members = view.state.members
+    return min(members.majority + (view.key in members), len(members))
+
+
+def _check_state(view: PeerView) -> Alert | None:
+    if view.state_name == "leaving":
+        return Alert(
+            "under_replicated",
+            f"{view.name} is still handing its models and scores over; keep its peer running until it is `removed`",
+        )
+    if view.state.is_finished:
+        return None
+    if not view.has_quorum or view.state_name == "recovering":
+        return Alert("no_quorum", f"{view.name} has not caught up with a majority yet; repeat the check")
+    if view.thin_quorum_since is not None:
+        return Alert("thin_quorum", f"thin quorum: quorum_margin is {view.quorum_margin}; postpone maintenance")
+    return None

@@ -1,0 +1,117 @@
+"""Asks the members for their copies. A round is *safe* once a majority has confirmed a verified, synced copy.
+
+Everything that permits erasing a disk uses this rule: a new disk's vote, a joiner's admission, a leaver's release and
+`status --check`. Heartbeats cannot replace it, because they may be older than the loss of a disk or of a file.
+"""
+
+import asyncio
+import collections
+import contextlib
+from collections.abc import Callable, Collection
+
+from swarmledger import tuning
+from swarmledger.archive.copy_verifier import CopyVerifier
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import ModelCopiesReply, ModelCopiesRequest, ModelSurveyRequest
+from swarmledger.protocol.model_copy_count import decode_round_set, encode_round_set
+from swarmledger.runtime.context import TaskContext
+from swarmledger.transport.rpc import Rpc, RpcError
+
+_NO_COPIES = ModelCopiesReply(encode_round_set(()), is_verifying=False)
+
+
+class CopySurvey:
+    """A non-member may not know the current members, so it lets one of them survey the others."""
+
+    def __init__(
+        self,
+        key: Key,
+        history: History,
+        verifier: CopyVerifier,
+        rpc: Rpc,
+        has_route: Callable[[Key], bool],
+        context: TaskContext,
+    ) -> None:
+        self._key = key
+        self._history = history
+        self._verifier = verifier
+        self._rpc = rpc
+        self._has_route = has_route
+        self._context = context
+        self._first_request_times: dict[tuple[Key, int], float] = {}
+
+    async def find_safe_rounds(
+        self, rounds: Collection[int], max_age_seconds: float, min_copy_count: int = 0
+    ) -> tuple[set[int], bool]:
+        """Return the safe ones of `rounds`, and whether a member is still verifying. This takes up to two timeouts.
+
+        A copy counts if it was read at most `max_age_seconds` ago. `min_copy_count` may demand more than a majority.
+        """
+        request = ModelSurveyRequest(encode_round_set(rounds), max_age_seconds, min_copy_count)
+        members, reply = self._history.state.members, _NO_COPIES
+        if self._key in members:
+            reply = await self._survey_members(request, self._history.state.round)
+        elif keys := list(filter(self._has_route, members.keys)):
+            with contextlib.suppress(RpcError, TimeoutError):
+                async with asyncio.timeout(2 * self._context.get_timeout_seconds()):
+                    reply, _ = await self._rpc.call(
+                        self._context.runtime.random.choice(keys), request, ModelCopiesReply
+                    )
+        return set(decode_round_set(reply.rounds, self._history.state.round)), reply.is_verifying
+
+    async def serve_copies(self, request: ModelCopiesRequest) -> ModelCopiesReply:
+        """A majority that agrees on `membership_hash` also shows that the caller counts the current members."""
+        state = self._history.state
+        if request.membership_hash != state.membership_hash:
+            raise RpcError("the caller has another set of members")
+        return await self._verifier.confirm_copies(
+            decode_round_set(request.rounds, state.round), request.max_age_seconds
+        )
+
+    async def serve_survey(self, source: Key, request: ModelSurveyRequest, last_round: int) -> ModelCopiesReply:
+        """`source` learns nothing after `last_round`, and cannot make the members read their copies repeatedly."""
+        members, now = self._history.state.members, self._context.get_time()
+        if self._key not in members or source in members:
+            raise RpcError("a survey is run by a member for a non-member")
+        departure = self._history.departures.get(source)
+        first_request_at = self._first_request_times.setdefault((source, departure.round if departure else 0), now)
+        max_age_seconds = max(request.max_age_seconds, now - first_request_at)
+        return await self._survey_members(
+            ModelSurveyRequest(request.rounds, max_age_seconds, request.min_copy_count), last_round
+        )
+
+    async def _survey_members(self, survey: ModelSurveyRequest, last_round: int) -> ModelCopiesReply:
+        """A call without a route dials, which a large study cannot afford for every member."""
+        state, rounds = self._history.state, decode_round_set(survey.rounds, last_round)
+        required_count = max(state.members.majority, survey.min_copy_count)
+        may_dial = len(state.members) <= tuning.MAX_PENDING_CONNECTIONS
+        keys = [key for key in state.members.keys if may_dial or key == self._key or self._has_route(key)]
+        if len(keys) < required_count:
+            return _NO_COPIES
+        request = ModelCopiesRequest(encode_round_set(rounds), survey.max_age_seconds, state.membership_hash)
+        calls = [self._context.tasks.start_task(self._request_copies(key, request)) for key in keys]
+        reply_counts, is_verifying = collections.Counter[bytes](), False
+        try:
+            with contextlib.suppress(TimeoutError):
+                for call in asyncio.as_completed(calls, timeout=self._context.get_timeout_seconds()):
+                    reply = await call
+                    reply_counts[reply.rounds] += 1
+                    is_verifying |= reply.is_verifying
+                    if reply_counts[request.rounds] >= required_count:
+                        break
+        finally:
+            for task in calls:
+                task.cancel()
+        copy_counts = collections.Counter[int]()
+        for encoded, reply_count in reply_counts.items():
+            copy_counts.update(dict.fromkeys(decode_round_set(encoded, last_round), reply_count))
+        safe_rounds = [number for number in rounds if copy_counts[number] >= required_count]
+        return ModelCopiesReply(encode_round_set(safe_rounds), is_verifying)
+
+    async def _request_copies(self, key: Key, request: ModelCopiesRequest) -> ModelCopiesReply:
+        with contextlib.suppress(RpcError):
+            if key == self._key:
+                return await self.serve_copies(request)
+            return (await self._rpc.call(key, request, ModelCopiesReply))[0]
+        return _NO_COPIES

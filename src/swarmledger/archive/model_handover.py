@@ -1,0 +1,133 @@
+"""When a new disk may vote, a joiner may be admitted, and a leaver may erase its disk. `copy_survey.py` has the rule.
+
+| Role | Waits until each of these rounds is safe |
+|---|---|
+| New disk | Those that it lacks, up to the one that was open when it caught up. Its former disk has no later vote. |
+| Joiner | The same, on a majority of the members including the approved joiners |
+| Leaver | Those that it holds, among the members after it |
+
+A new disk and a joiner do not wait for a model that nobody can supply.
+"""
+
+import dataclasses
+import math
+from collections.abc import Callable
+
+from swarmledger.archive.copy_survey import CopySurvey
+from swarmledger.archive.model_copies import ModelCopyTracker
+from swarmledger.ledger.governance import AddMember
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.runtime.context import TaskContext
+from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
+
+
+@dataclasses.dataclass
+class _Goal:
+    subject: tuple[object, ...]
+    last_round: int
+    min_verified_at: float
+    min_copy_count: int = 0
+    safe_rounds: set[int] = dataclasses.field(default_factory=set)
+
+
+class ModelHandover:
+    """A peer has one role at a time."""
+
+    def __init__(
+        self,
+        key: Key,
+        history: History,
+        replicas: ModelCopyTracker,
+        survey: CopySurvey,
+        get_pending: Callable[[], PendingProposals],
+        context: TaskContext,
+    ) -> None:
+        self._key = key
+        self._history = history
+        self._replicas = replicas
+        self._survey = survey
+        self._get_pending = get_pending
+        self._context = context
+        self._job = context.create_job()
+        self._goal = _Goal((), 0, -math.inf)
+        self._awaited_rounds: list[int] = []
+        self._released_round: int | None = None
+
+    @property
+    def is_released(self) -> bool:
+        """Whether this peer has left, and a majority of the later members has verified every copy that it holds."""
+        departure = self._history.departures.get(self._key)
+        return departure is not None and departure.round == self._released_round
+
+    @property
+    def is_leaving(self) -> bool:
+        is_participant = self._key in self._history.state.members or self._key in self._get_pending().learners
+        return self._key in self._history.departures and not is_participant and not self.is_released
+
+    def may_claim_incarnation(self, incarnation: bytes) -> bool:
+        """Call it only after this peer has caught up with a majority."""
+        state = self._history.state
+        if self._key not in state.members:
+            return True
+        self._set_goal(("disk", incarnation), self._context.get_time())
+        # A finished study records no disk, so a verification would be wasted.
+        return not state.is_finished and self._are_missing_rounds_safe()
+
+    def is_awaiting_copies(self, quorum_gained_at: float | None) -> bool:
+        """Return whether a change of members must not rely on this peer. The argument is None until it has caught up.
+
+        A member is awaiting while it lacks an obtainable model that is on no majority. The leader checks the newest.
+        """
+        state = self._history.state
+        if self._key in state.members:
+            return self._replicas.classify_missing_rounds(max(state.round - 1, 0))[1]
+        return quorum_gained_at is None or not self._may_join(quorum_gained_at)
+
+    def start_job(self) -> None:
+        """Survey the rounds that a new disk or a joiner has last waited for, or those of a leaver."""
+        rounds, self._awaited_rounds = self._awaited_rounds, []
+        if self.is_leaving and self._history.is_complete:
+            departure_round = self._history.departures[self._key].round
+            self._set_goal(("leave", departure_round), self._context.get_time())
+            held_rounds = self._replicas.list_held_rounds(departure_round)
+            if not (rounds := [number for number in held_rounds if number not in self._goal.safe_rounds]):
+                self._released_round = departure_round
+                self._context.on_change()
+        if rounds and self._job.is_idle:
+            self._job.start(self._survey_rounds(self._goal, rounds))
+            self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
+
+    def _may_join(self, quorum_gained_at: float) -> bool:
+        """An outage restarts the goal, because this peer may have missed any number of rounds.
+
+        The members read their files only if this peer may stand in for a lost disk. Any other join loses no copy.
+        """
+        pending = self._get_pending()
+        if self._key not in pending.learners:
+            return False
+        changes = [proposal.change for proposal in pending.approved.values()]
+        added_keys = {change.member.key for change in changes if isinstance(change, AddMember)}
+        needs_verification = bool(self._history.departures) or self._key not in added_keys
+        min_verified_at = self._context.get_time() if needs_verification else -math.inf
+        self._set_goal(("join", quorum_gained_at, needs_verification), min_verified_at)
+        min_copy_count = (len(self._history.state.members) + len(added_keys)) // 2 + 1
+        if min_copy_count > self._goal.min_copy_count:
+            self._goal = dataclasses.replace(self._goal, min_copy_count=min_copy_count, safe_rounds=set())
+        return self._are_missing_rounds_safe()
+
+    def _set_goal(self, subject: tuple[object, ...], min_verified_at: float) -> None:
+        if self._goal.subject != subject:
+            self._goal = _Goal(subject, self._history.state.round + 1, min_verified_at)
+
+    def _are_missing_rounds_safe(self) -> bool:
+        """A safe round must also stay replicated according to the heartbeats, which show a later loss of a disk."""
+        replicated_rounds, has_others = self._replicas.classify_missing_rounds(self._goal.last_round)
+        self._awaited_rounds = [number for number in replicated_rounds if number not in self._goal.safe_rounds]
+        return not self._awaited_rounds and not has_others
+
+    async def _survey_rounds(self, goal: _Goal, rounds: list[int]) -> None:
+        max_age_seconds = self._context.get_time() - goal.min_verified_at
+        safe_rounds, _ = await self._survey.find_safe_rounds(rounds, max_age_seconds, goal.min_copy_count)
+        goal.safe_rounds |= safe_rounds

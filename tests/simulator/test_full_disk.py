@@ -1,0 +1,60 @@
+"""A disk that is full of models still stores the ledger, and votes for the `retention` that frees it."""
+
+import asyncio
+
+from simulator.operators import apply_change
+from simulator.stored_models import holds_model
+from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+
+
+def use_up_reserve(site):
+    """Leave only the file for the next start, as a long series of entries does."""
+    for name in ("reserve", "reserve-1", "reserve-2"):
+        site.disk.remove_file(name)
+    site.disk.capacity_bytes = site.disk.get_used_bytes()
+
+
+def test_full_peer_stores_entries_in_place_of_models_that_a_majority_holds():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        use_up_reserve(site := study.sites[0])
+        await wait_for_more_rounds(study, 6)
+        assert site.peer.history.state.round >= study.checker.state.round - 1
+        assert get_reserve_bytes(site.disk) > RESERVE_BYTES / 2
+        await apply_change(study, SetSettings({"retention.keep_last": 1}))
+        last_round = study.checker.state.round
+        await wait_until(study, lambda: site.peer.store.newest_round >= last_round, "the newest model")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_full_peers_leave_every_model_on_a_majority():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        await apply_change(study, SetLifecycle("pause"))
+        await asyncio.sleep(5)
+        for site in study.sites:
+            use_up_reserve(site)
+        await asyncio.sleep(60)
+        for model_hash in study.checker.history.retained.model_hashes.values():
+            assert sum(holds_model(site.disk, model_hash) for site in study.sites) >= 2
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_full_peer_votes_for_a_retention_policy_without_the_newest_model():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        full_site, stopped_site, _ = study.sites
+        full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+        await wait_for_more_rounds(study, 3)
+        stopped_site.stop_process(loses_power=False)
+        assert not holds_model(full_site.disk, study.checker.state.model_hash)
+        study.is_healed = True
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, change.done, "the change")
+        await wait_for_more_rounds(study, 2)
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)

@@ -1,0 +1,263 @@
+"""No join, new disk, departure or passed check relies on a copy that is damaged, missing or unknown."""
+
+import asyncio
+
+import pytest
+
+from simulator.operators import apply_change
+from simulator.stored_models import holds_model
+from swarmledger.api.warnings import scores
+from swarmledger.api.warnings.erasure import check_erasure
+from swarmledger.archive.backfill import Backfill
+from swarmledger.archive.maintenance import DiskMaintenance
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetLifecycle
+from swarmledger.peer.view import get_peer_state
+from swarmledger.storage.models import get_model_name
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_checkpoints import suspend_entry_backfill
+from tests.simulator.test_model_copies import list_warning_codes, replace_disk, wait_until_voting
+
+
+@pytest.fixture(autouse=True)
+def disable_scrub(monkeypatch):
+    """In a long study, the scrub needs weeks to reach a given file."""
+    monkeypatch.setattr(DiskMaintenance, "_scrub_model", lambda maintenance: asyncio.sleep(0))
+
+
+@pytest.fixture(autouse=True)
+def ignore_random_scores(monkeypatch):
+    monkeypatch.setattr(scores, "check_score_drop", lambda history: ())
+
+
+def suspend_backfill():
+    """Return the function that resumes it."""
+    start_downloads, Backfill.start_downloads = Backfill.start_downloads, lambda *arguments: None
+    return lambda: setattr(Backfill, "start_downloads", start_downloads)
+
+
+def damage_model(study, site, round_number=1):
+    inode = site.disk.files[get_model_name(study.checker.states[round_number].model_hash)]
+    inode.data = inode.data[:-1] + bytes([inode.data[-1] ^ 1])
+    inode.synced = inode.data, inode.size
+
+
+def assert_models_are_on_a_majority(study):
+    for number, model_hash in study.checker.history.retained.model_hashes.items():
+        holder_count = sum(holds_model(site.disk, model_hash) for site in study.members if not site.is_retired)
+        assert 2 * holder_count > len(study.members), f"the model of round {number} is on {holder_count} disks"
+
+
+async def assert_waits_for_the_backfill(study, resume_backfill, is_done):
+    await asyncio.sleep(30)
+    assert not is_done()
+    resume_backfill()
+    await wait_until(study, is_done, "the end of the handover")
+    assert_models_are_on_a_majority(study)
+
+
+def start_join(study, joiner, change):
+    study.active_sites.append(joiner)
+    study.start_site(joiner)
+    return asyncio.ensure_future(apply_change(study, change))
+
+
+async def run_check(study, site):
+    result = await study.loop.start_task(site.process, check_erasure(site.peer, 0))
+    return [alert.code for alert in result.alerts]
+
+
+async def finish_study(study):
+    await apply_change(study, SetLifecycle("finish"))
+    await asyncio.sleep(5)
+
+
+def test_new_disk_does_not_count_a_damaged_copy():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (damaged, replaced, _) = suspend_backfill(), study.sites
+        damage_model(study, damaged)
+        replace_disk(study, replaced)
+        await assert_waits_for_the_backfill(study, resume_backfill, lambda: replaced.peer.replica.voter.is_trusted)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_leaver_does_not_count_a_damaged_copy():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (damaged, leaver, _) = suspend_backfill(), study.sites
+        damage_model(study, damaged)
+        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await asyncio.sleep(5)
+        assert await run_check(study, leaver) == ["under_replicated"]
+        await assert_waits_for_the_backfill(study, resume_backfill, lambda: get_peer_state(leaver.peer) == "removed")
+        assert await run_check(study, leaver) == []
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize(("is_copy_damaged", "is_removed_first"), [(False, False), (True, False), (True, True)])
+def test_new_key_waits_until_a_majority_holds_the_models(is_copy_damaged, is_removed_first):
+    async def replace_key(study, lost_site, joiner):
+        study.is_healed = True
+        study.retire_site(lost_site)
+        if is_removed_first:
+            await apply_change(study, RemoveMember(lost_site.name, lost_site.key))
+            return start_join(study, joiner, AddMember(joiner.member))
+        return start_join(study, joiner, ReplaceMember(lost_site.name, lost_site.key, joiner.member))
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (first, second, _, first_joiner, second_joiner) = suspend_backfill(), study.sites
+        if is_copy_damaged:
+            damage_model(study, first)
+        else:
+            await wait_until(study, (await replace_key(study, first, first_joiner)).done, "the first replacement")
+            await wait_for_more_rounds(study, 2)
+        admission = await replace_key(study, second, second_joiner)
+        await assert_waits_for_the_backfill(study, resume_backfill, admission.done)
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=2)
+
+
+def test_removal_of_an_offline_holder_waits_until_a_majority_holds_the_models():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (lost_site, replaced, _) = suspend_backfill(), study.sites
+        replace_disk(study, replaced)
+        await wait_until_voting(study, replaced)
+        study.is_healed = True
+        study.retire_site(lost_site)
+        await asyncio.sleep(10)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(lost_site.name, lost_site.key)))
+        await assert_waits_for_the_backfill(study, resume_backfill, removal.done)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_study_grows_only_with_a_majority_of_holders():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill = suspend_backfill()
+        admissions = [start_join(study, site, AddMember(site.member)) for site in study.sites[2:]]
+        await asyncio.sleep(30)
+        assert len(study.members) <= 3
+        await assert_waits_for_the_backfill(study, resume_backfill, lambda: all(item.done() for item in admissions))
+
+    assert_scenario_passes(run_scenario, 2, joiner_count=3)
+
+
+@pytest.mark.parametrize(("member_count", "max_group_size"), [(1, 64), (2, 64), (3, 64), (9, 3)])
+def test_check_passes_in_a_healthy_study(member_count, max_group_size):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        for _ in range(2):
+            for site in study.sites:
+                assert await run_check(study, site) == []
+            await finish_study(study)
+
+    assert_scenario_passes(run_scenario, member_count, max_group_size=max_group_size)
+
+
+def test_member_that_has_just_stopped_counts_neither_as_voting_nor_as_a_holder():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        stopped, site, _ = study.sites
+        stopped.stop_process(loses_power=False)
+        await asyncio.sleep(0.6)
+        assert stopped.key in site.peer.replica.detector.online
+        assert await run_check(study, site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_check_fails_if_the_other_copies_are_damaged():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        suspend_backfill()
+        for site in study.sites[1:]:
+            damage_model(study, site)
+        assert await run_check(study, study.sites[0]) == ["under_replicated"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_check_fails_without_the_other_members(is_finished):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        if is_finished:
+            await finish_study(study)
+        for site in study.sites:
+            site.stop_process(loses_power=False)
+        study.start_site(site)
+        await wait_until(study, lambda: site.peer, "a start")
+        assert (await run_check(study, site))[0] == ("under_replicated" if is_finished else "no_quorum")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_check_does_not_count_rounds_that_a_checkpoint_has_skipped():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        suspend_entry_backfill()
+        await finish_study(study)
+        for site in study.sites[1:]:
+            replace_disk(study, site)
+            await wait_until(study, lambda site=site: site.peer and site.peer.history.first_round, "a checkpoint")
+        await asyncio.sleep(10)
+        assert await run_check(study, study.sites[0]) == ["under_replicated"]
+
+    assert_scenario_passes(run_scenario, 3, checkpoint_round_count=2)
+
+
+def test_thin_quorum_is_reported_without_an_absent_neighbor():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await apply_change(study, SetLifecycle("pause"))
+        await asyncio.sleep(5)
+        site = study.sites[0]
+        for other in [item for item in study.sites if item.key not in site.peer.get_neighbors()][:7]:
+            other.stop_process(loses_power=False)
+        await wait_until(study, lambda: site.peer.replica.quorum.margin == 0, "the margin 0")
+        assert await run_check(study, site) == ["thin_quorum"]
+        await wait_until(study, lambda: "thin_quorum" in list_warning_codes(site), "the warning")
+
+    assert_scenario_passes(run_scenario, 16, max_group_size=4)
+
+
+def test_leaver_of_a_finished_study_is_released_without_the_next_leader():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        (leaver := study.sites[0]).stop_process(loses_power=False)
+        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await finish_study(study)
+        next_leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        next_leader.stop_process(loses_power=False)
+        await asyncio.sleep(20)
+        study.start_site(leaver)
+        await wait_until(study, lambda: leaver.peer and get_peer_state(leaver.peer) == "removed", "the release")
+
+    assert_scenario_passes(run_scenario, 17, max_group_size=4)
+
+
+def test_new_disk_votes_once_the_holders_have_verified_a_slow_archive():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 40, 300)
+        await apply_change(study, SetLifecycle("pause"))
+        suspend_backfill()
+        replaced, *holders = study.sites
+        for site in holders:
+            verify_file = site.peer.store._verify_file
+
+            async def verify_slowly(model_hash, verify_file=verify_file):
+                await asyncio.sleep(1)
+                return await verify_file(model_hash)
+
+            site.peer.store._verify_file = verify_slowly
+        replace_disk(study, replaced)
+        await asyncio.sleep(30)
+        assert not replaced.peer.replica.voter.is_trusted
+        await wait_until_voting(study, replaced)
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
