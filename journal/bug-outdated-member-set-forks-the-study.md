@@ -19,9 +19,9 @@ Found by models acting as testers of the core and of forks.
 
 | Fork | Execution that looks the same |
 |---|---|
-| Every voter of an earlier certificate is rolled back below the file system and rebooted, and the other members of that round are no newer. | A power loss of all members in that round |
+| Every voter of an earlier certificate is rolled back below the file system, or by overwriting only its database, and rebooted, and the other members of that round are no newer. | A power loss of all members in that round |
 | Of an earlier round with an even member count, exactly half run the originals of moved directories, and the other voters have lost state. | That half has run all along, and the others replace their disks. Refusing it would stop a study of two at each disk replacement. |
 | A snapshot that restores memory is resumed without `--restored`. | A pause. The marker, the clocks and the process are all inside the snapshot. |
 | `confirm-disk` is run on a restored disk, or beside a copy. | The true statement. It is refused whenever the marker, a witness or a certificate contradicts it. |
 
-**Tests.** `tests/simulator/test_outdated_ledgers.py`, `tests/storage/test_copies.py` and `tests/consensus/test_ballots.py`. In the model check, `grown`, `grown_3`, `removed` and `moved` fork without `COPY_IS_DETECTED`, and `ORIGINALS_ARE_NO_HALF` shows the second row. The old assumption that a majority of copies votes by itself was in four tests, which now run `confirm-disk`. The tester's script for the moved original ends at the refusal.
+**Tests.** `tests/simulator/test_outdated_ledgers.py`, `tests/storage/test_copies.py` and `tests/consensus/test_ballots.py`. In the model check, `grown`, `grown_3`, `removed` and `moved` fork without `COPY_IS_DETECTED`, and `ORIGINALS_ARE_NO_HALF` shows the second row. Each random schedule that changes the members ends with a restore of all founders, which catches the planted bug `copy_counted_as_reboot`. The old assumption that a majority of copies votes by itself was in several tests, which now run `confirm-disk`. The tester's script for the moved original ends at the refusal.

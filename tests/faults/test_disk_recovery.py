@@ -146,17 +146,20 @@ def test_database_is_corrupted_under_a_running_peer(create_study):
     assert list_new_incarnations(cluster) == [peer.name]
 
 
-def test_all_directories_are_copied_and_need_every_member(create_study):
+def test_all_directories_are_copied_and_need_a_confirmed_majority(create_study):
     cluster = create_study(3)
     for peer in cluster:
         peer.kill()
         peer.data_path.rename(peer.path / "original")
         copy_directory(peer.path / "original", peer.data_path)
-    cluster.start(cluster[:2])
-    cluster.assert_stall(cluster[:2])
-    cluster[2].start()
+    cluster.start()
+    for peer in cluster[:2]:
+        cluster.assert_stall(cluster.peers)
+        run_command("confirm-disk", peer.path)
     for peer in cluster:
         peer.wait_until_voting()
+    # A confirmed disk votes before it is recorded.
+    wait_until(lambda: len(list_new_incarnations(cluster)) >= len(cluster), "the records of all disks")
     cluster[0].kill()
     cluster.wait_until_merged(cluster[1:])
     assert list_new_incarnations(cluster) == [peer.name for peer in cluster]

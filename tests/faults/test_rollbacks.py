@@ -1,6 +1,7 @@
 """Snapshot rollbacks, reboots, directories that were created on another machine, and forks."""
 
 import json
+import re
 import shutil
 import time
 
@@ -15,6 +16,10 @@ from tests.support.invariants import check_invariants
 
 def list_warning_codes(peer):
     return [warning["code"] for warning in peer.request("GET", "/v1/diagnostics")["warnings"]]
+
+
+def count_recorded_disks(peer):
+    return sum(map(int, re.findall(r"records (\d+) incarnations", peer.log_path.read_text())))
 
 
 def roll_back_with_one_witness(cluster):
@@ -110,7 +115,8 @@ def test_confirmed_copies_vote_before_the_first_round_closes(create_study, tmp_p
         run_command("confirm-disk", peer.path)
     for peer in cluster:
         peer.wait_until_voting()
-    wait_until(lambda: all(row["voting"] for row in cluster[4].request("GET", "/v1/members")["members"]), "all votes")
+        # A confirmed disk votes before it is recorded.
+        wait_until(lambda peer=peer: count_recorded_disks(peer) == len(cluster), "the records of all disks")
     assert cluster.get_committed_round() == 0
     for peer in cluster:
         peer.kill()
