@@ -9,6 +9,8 @@ Found by models acting as testers of the operator's tools and of leads.
 | `verify` passed on an empty or missing database. | That read as a ledger at round 0. | A directory without a voter state fails. |
 | The commands failed on a read-only backup with `-wal` but no `-shm`. | SQLite must create the log's index. | The index is built in memory, in exclusive mode without locks. |
 | `export` refused a difference whose entry the backup had only voted for. | It found models only through committed entries. | `export --model-hash`, which the error names. |
+| With a database that lacked its last page, the commands found no entry. | SQLite refuses a file that is shorter than its header says. | After that error, the reader opens it with `writable_schema`, and uses the intact prefix. |
+| Beside a running peer, `verify` listed models as missing that had just been pruned. | It compared an earlier ledger with later files. | It drops the rounds that the newest ledger no longer retains. |
 
 `export --round` still refuses that round, so the tester's script, which expects it to work, still fails. A vote does not show that the round committed with this model, and exporting it under the round's number could be a wrong answer.
 

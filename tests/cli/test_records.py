@@ -161,6 +161,31 @@ def test_export_keeps_local_tensors(cli, entries, output_path):
     assert path.read_bytes() == b"trained"
 
 
+def test_truncated_database_keeps_its_first_entries_readable(cli, entries):
+    with closing(Database(LocalDisk(Path("site/data")))) as database:
+        database.write({"padding": bytes(20_000)})
+    path = Path("site/data/ledger.sqlite3")
+    path.write_bytes(path.read_bytes()[:-4096])
+    cli.get_output("export", "site", "--round", 3, "--output", "model")
+    assert hash_file("model") == entries[3]["model_hash"]
+    assert "corrupt" in cli.get_error("verify", "site")
+
+
+def test_model_that_is_pruned_during_verification_is_not_missing(cli, entries, monkeypatch):
+    with closing(Database(LocalDisk(Path("site/data")))) as database:
+        last_entries = database.read_entries(LAST_ROUND, LAST_ROUND)
+    with closing(sqlite3.connect("site/data/ledger.sqlite3", isolation_level=None)) as connection:
+        connection.execute("DELETE FROM entries WHERE round = ?", [LAST_ROUND])
+
+    def commit_last_round(reader, advance):
+        with closing(Database(LocalDisk(Path("site/data")))) as database:
+            database.write({}, last_entries)
+
+    assert cli.get_json("verify", "site")["missing_model_rounds"] == [LAST_ROUND - 4]
+    monkeypatch.setattr("swarmledger.cli.verification.verify_ledger", commit_last_round)
+    assert cli.get_json("verify", "site")["missing_model_rounds"] == []
+
+
 def test_export_writes_the_target_of_a_symbolic_link(cli, entries):
     Path("target").write_bytes(b"previous")
     Path("link").symlink_to("target")

@@ -10,8 +10,7 @@ from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_roun
 
 
 def use_up_reserve(site):
-    """Leave only the file for the next start, as a long series of entries does."""
-    for name in ("reserve", "reserve-1", "reserve-2"):
+    for name in ("reserve", "reserve-1", "reserve-2", "reserve-3"):
         site.disk.remove_file(name)
     site.disk.capacity_bytes = site.disk.get_used_bytes()
 

@@ -1,6 +1,7 @@
 """No join, new disk, departure or passed check relies on a copy that is damaged, missing or unknown."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -61,8 +62,8 @@ def start_join(study, joiner, change):
     return asyncio.ensure_future(apply_change(study, change))
 
 
-async def run_check(study, site):
-    result = await study.loop.start_task(site.process, check_erasure(site.peer, 0))
+async def run_check(study, site, max_age_seconds=0):
+    result = await study.loop.start_task(site.process, check_erasure(site.peer, max_age_seconds))
     return [alert.code for alert in result.alerts]
 
 
@@ -171,6 +172,17 @@ def test_member_that_has_just_stopped_counts_neither_as_voting_nor_as_a_holder()
     assert_scenario_passes(run_scenario, 3)
 
 
+def test_bare_majority_of_copies_passes_monitoring_but_permits_no_erasure():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        suspend_backfill()
+        damage_model(study, study.sites[1])
+        assert await run_check(study, study.sites[0]) == ["under_replicated"]
+        assert await run_check(study, study.sites[0], math.inf) == []
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 def test_check_fails_if_the_other_copies_are_damaged():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 8)
@@ -238,7 +250,7 @@ def test_leaver_of_a_finished_study_is_released_without_the_next_leader():
         study.start_site(leaver)
         await wait_until(study, lambda: leaver.peer and get_peer_state(leaver.peer) == "removed", "the release")
 
-    assert_scenario_passes(run_scenario, 17, max_group_size=4)
+    assert_scenario_passes(run_scenario, 24, max_group_size=8)
 
 
 def test_new_disk_votes_once_the_holders_have_verified_a_slow_archive():

@@ -95,7 +95,10 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
     if not report.valid_hashes and not report.errors:
         problems.append(f"{site.data_path} holds no model; `swarmledger run` downloads them from the other members")
     stored_rounds = reader.list_retained_rounds([*report.valid_hashes, *report.errors])
-    missing_rounds = sorted(reader.history.retained.model_hashes.keys() - stored_rounds)
+    if missing_rounds := sorted(reader.history.retained.model_hashes.keys() - stored_rounds):
+        # A running peer may have pruned models since `reader` was opened.
+        with SiteReader(site) as later_reader:
+            missing_rounds = [item for item in missing_rounds if item in later_reader.history.retained.model_hashes]
     if lost_rounds := reader.list_retained_rounds(set(reader.lost_hashes) - set(report.valid_hashes)):
         problems.append(f"no member has the retained models of these rounds: {format_list(lost_rounds)}")
     fields = {

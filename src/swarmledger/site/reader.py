@@ -62,6 +62,9 @@ class SiteReader:
                 self._database.check_integrity()
         except CorruptDatabaseError as error:
             self.database_error = str(error)
+            if self._database is None:
+                with contextlib.suppress(CorruptDatabaseError):
+                    self._database = Database(self.disk, read_only=True, may_be_truncated=True)
             self._load_intact_prefix()
         except sqlite3.Error as error:
             raise SwarmLedgerError(f"cannot read the database in {site.data_path}: {error}") from error

@@ -40,7 +40,8 @@ class CorruptDatabaseError(RestartRequiredError):
 class Database:
     """Safe to call from several threads."""
 
-    def __init__(self, disk: Disk, *, read_only: bool = False) -> None:
+    def __init__(self, disk: Disk, *, read_only: bool = False, may_be_truncated: bool = False) -> None:
+        """With `may_be_truncated`, a file that is shorter than its header says fails only where a page is missing."""
         self._disk = disk
         self._lock = threading.Lock()
         self._read_only = read_only
@@ -50,6 +51,8 @@ class Database:
         with self._detect_corruption(), contextlib.ExitStack() as rollback:
             self._connection = retry_with_reserve(self._disk, disk.connect_database)
             rollback.callback(self._connection.close)
+            if may_be_truncated:
+                self._connection.execute("PRAGMA writable_schema = ON")
             # A read-only connection creates the log and its index with its first statement.
             (version,) = retry_with_reserve(disk, lambda: self._connection.execute("PRAGMA user_version").fetchone())
             self._has_schema = version != 0

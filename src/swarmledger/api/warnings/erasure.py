@@ -1,6 +1,7 @@
 """The check before a disk is erased. It fails on any warning, and also on whatever this peer cannot confirm."""
 
 import asyncio
+import math
 from typing import NamedTuple
 
 from swarmledger.api.warnings import find_warnings
@@ -26,7 +27,8 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
         is_verifying = False
         if (alert := _check_state(view)) is None:
             age_seconds = max_age_seconds + peer.now - started_at
-            copy_count = _count_required_copies(view)
+            # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
+            copy_count = _count_required_copies(view) if max_age_seconds < math.inf else 0
             safe_rounds, is_verifying = await peer.copy_survey.find_safe_rounds(rounds, age_seconds, copy_count)
             if not (rounds := rounds - safe_rounds):
                 return CheckResult(find_warnings(create_view(peer)))
