@@ -1,6 +1,6 @@
 # The peer and the commands. Build it from the repository's root; docs/containers.md has the steps.
 
-ARG PYTHON_VERSION=3.13
+ARG PYTHON_VERSION=3.11
 
 # This image has the C compiler that the delta coder needs.
 FROM python:${PYTHON_VERSION} AS build

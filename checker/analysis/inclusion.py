@@ -6,20 +6,26 @@ any update of a round that reverts, or in which outliers or idle trainers leave 
 With secure aggregation, that minimum also applies to each group.
 """
 
-import math
 from collections import Counter, defaultdict
 from typing import Any
 
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
-from checker.analysis.updates import find_revert, get_content, get_min_updates, index_by_update_hash, list_outliers
+from checker.analysis.updates import (
+    DEFAULT_MAX_GROUP_SIZE,
+    count_groups,
+    find_revert,
+    get_content,
+    get_min_updates,
+    index_by_update_hash,
+    list_outliers,
+)
 from checker.history import Event
 from checker.workload import FIRST_OUTLIER_SEED
 
 MIN_INCLUSION = 0.9
 # Fewer timely updates than this, of a site or of the rounds without a fault, are not judged.
 MIN_UPDATE_COUNT = 7
-DEFAULT_MAX_GROUP_SIZE = 64
 
 
 def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
@@ -30,13 +36,6 @@ def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
             if submission["seed"] < FIRST_OUTLIER_SEED:
                 updates_by_round[submission["round"]].append(submission)
     return updates_by_round
-
-
-def count_groups(member_count: int, max_group_size: int) -> int:
-    """Return 1, or the smallest power of two that gives groups of at most half of `max_group_size`."""
-    if member_count <= max_group_size:
-        return 1
-    return 1 << math.ceil(math.log2(member_count / max(2, max_group_size // 2)))
 
 
 def drop_unmergeable_groups(timeline: Timeline, entry: dict[str, Any], submissions: list[Event]) -> list[Event]:

@@ -15,6 +15,7 @@ from harness.reference_ring import reproduce_model
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
+DEFAULT_MAX_GROUP_SIZE = 64
 # After repeated updates, as in docs/secure-aggregation.md.
 MAX_WEIGHT_FACTOR = 12
 
@@ -116,6 +117,21 @@ def get_min_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
     return int(max(min_updates, MIN_MASKED_UPDATE_COUNT if entry.get("secure_aggregation") else 0))
 
 
+def count_groups(member_count: int, max_group_size: int) -> int:
+    """Return 1, or the smallest power of two that gives groups of at most half of `max_group_size`."""
+    if member_count <= max_group_size:
+        return 1
+    return 1 << math.ceil(math.log2(member_count / max(2, max_group_size // 2)))
+
+
+def get_min_group_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
+    """Return k of docs/secure-aggregation.md."""
+    member_count = len(entry["members"])
+    max_group_size = timeline.studies[entry["round"]].get("max_group_size", DEFAULT_MAX_GROUP_SIZE)
+    group_count = count_groups(member_count, max_group_size)
+    return max(MIN_MASKED_UPDATE_COUNT, min(get_min_updates(timeline, entry), member_count // group_count // 2 + 2))
+
+
 def check_contributions(timeline: Timeline, report: Report) -> None:
     """The model and each group's masked sum have no contributor or enough, as in docs/secure-aggregation.md."""
     submissions = index_by_update_hash(timeline, "submit")
@@ -135,7 +151,7 @@ def check_contributions(timeline: Timeline, report: Report) -> None:
         # `check_listed_updates` reports a list that is too short.
         sums = [(merged_contents, min_updates)] if len(merged_contents) >= min_updates else []
         if entry.get("secure_aggregation"):
-            sums += [(contents, MIN_MASKED_UPDATE_COUNT) for contents in contents_by_group.values()]
+            sums += [(contents, get_min_group_updates(timeline, entry)) for contents in contents_by_group.values()]
         for contents, minimum in sums:
             if 0 < (contributor_count := contents.count("trained") or contents.count("vectors")) < minimum:
                 message = f"round {round_number} reveals a sum of {contributor_count} contributors; expected {minimum}"

@@ -357,3 +357,19 @@ def test_second_peer_and_occupied_ports_give_one_line(create_cluster):
             results[address] = run_command("run", peer.path, check=False)
     for expected_text, result in results.items():
         assert result.returncode == 1 and result.stderr.count("\n") == 1 and expected_text in result.stderr
+
+
+def test_same_values_with_another_body_or_score_are_no_repeat(create_cluster):
+    cluster = start_manual_cluster(create_cluster, 2)
+    first, second = cluster
+    reply = submit_content(first, 1, CONTENT)
+    others = [(safetensors.numpy.save(WEIGHTS, {"format": "pt"}), {}), (CONTENT, {"base_model_metrics": '{"auc":1}'})]
+
+    def list_refusals():
+        return [get_refusal(lambda item=item: submit_content(first, 1, item[0], **item[1])) for item in others]
+
+    assert list_refusals() == [(409, "conflicting_update")] * 2
+    submit_content(second, 1, CONTENT)
+    cluster.wait_for_round(1)
+    assert list_refusals() == [(409, "stale_round")] * 2
+    assert submit_content(first, 1, CONTENT) == reply

@@ -101,3 +101,14 @@ def test_history_from_a_checkpoint_links_the_same_keys():
     expected = [(study.keys[0], study.keys[6]), (study.keys[5], study.keys[6])]
     for scoreboard in (history.scoreboard, study.history.scoreboard):
         assert list(scoreboard.index.successor_keys.items()) == expected
+
+
+def test_round_that_restored_a_model_is_reverted_by_a_later_round():
+    study = Study()
+    for _ in range(2):
+        commit_round(study)
+    for target_round in (1, 2, 4):
+        study.commit_entry(study.create_revert(target_round))
+        commit_round(study)
+    reverting_rounds = [study.history.scoreboard.find_reverting_round(number) for number in range(9)]
+    assert reverting_rounds == [None, None, 3, None, None, 7, 7, None, None]

@@ -1,8 +1,13 @@
+import contextlib
 import subprocess
 
 import psutil
 import pytest
 
+from swarmledger.ledger.segment import Fork, Segment
+from swarmledger.storage.data_directory import FORK_NAME
+from swarmledger.storage.database import Database
+from swarmledger.storage.disk import LocalDisk
 from tests.operations.sites import parse_doctor_output, run_doctor, wait_for_warning, wait_until_healthy
 from tests.support.cluster import COMMAND, run_command, wait_until
 
@@ -81,3 +86,14 @@ def test_doctor_fails_on_a_stopped_trainer(create_cluster):
     (peer,) = create_cluster(1, round_interval_seconds=0.5)
     wait_for_warning(peer, "trainer_stopped")
     assert run_doctor(peer.path)[0]["trainer"]["outcome"] == "failed"
+
+
+@pytest.mark.slow
+def test_doctor_fails_on_a_forked_peer(create_cluster):
+    (peer,) = create_cluster(1, round_interval_seconds=600)
+    peer.stop()
+    with contextlib.closing(Database(LocalDisk(peer.data_path))) as database:
+        database.write({FORK_NAME: Fork((1, 0), (bytes(32), b"1" * 32), Segment())})
+    peer.start()
+    wait_for_warning(peer, "forked")
+    assert run_doctor(peer.path)[0]["forked"]["outcome"] == "failed"

@@ -26,7 +26,15 @@ _CHECK_BY_WARNING_CODE = {
     "slow_link": "link",
     "trainer_stopped": "trainer",
 }
-_FAILURE_CODES = {"no_quorum", "lost_majority", "min_updates", "not_approved", "incompatible", *_CHECK_BY_WARNING_CODE}
+_FAILURE_CODES = {
+    "forked",
+    "no_quorum",
+    "lost_majority",
+    "min_updates",
+    "not_approved",
+    "incompatible",
+    *_CHECK_BY_WARNING_CODE,
+}
 
 
 class Check(NamedTuple):

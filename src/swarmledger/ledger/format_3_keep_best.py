@@ -145,7 +145,8 @@ class Format3BestModels:
             is_reverted = not self._is_format_2 and all(map(self._scoreboard.find_reverting_round, rounds))
             if is_reverted:
                 # An upgrade prunes nothing that format 2 retained, and that format ranked reverted models too.
-                reverting_round = self._scoreboard.find_reverting_round(rounds[-1]) or 0
+                origin_round = self._scoreboard.origin_rounds[rounds[-1]]
+                reverting_round = self._scoreboard.find_reverting_round(origin_round) or 0
                 if reverting_round <= self._last_format_2_round and candidate.values:
                     undecided.add(model_hash)
             elif not self._is_format_2 and self._is_score_awaited(candidate, rounds[-1], members):

@@ -136,7 +136,10 @@ class Scoreboard:
         """Return the round that reverted the model of `round_number`, unless the newest model descends from it."""
         origin_round = self.origin_rounds[round_number]
         ranges = list_reverted_ranges(self.index.reverts)
-        return next((rounds.stop for rounds in ranges if origin_round in rounds), None)
+        if not any(origin_round in rounds for rounds in ranges):
+            return None
+        # A round that restored an undone model is undone by a later revert than that model's origin round.
+        return next(rounds.stop for rounds in ranges if round_number in rounds or origin_round in rounds)
 
     def list_site_reports(self, key: Key, round_number: int) -> list[Report]:
         """Return one site's reports on a committed round's model, the oldest first."""

@@ -10,6 +10,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields, find_masked_list
 from swarmledger.ledger.masked_sums import EarlierSum
+from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
     choose_weight_factor,
     list_earlier_sums,
@@ -55,11 +56,10 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
             reported_sample_count=None if header.sample_count == request.sample_count else request.sample_count,
         )
         merged = await _find_merged_update(peer, request.round)
-        if merged and merged.sample_count == header.sample_count and _has_update_hash(peer, merged, header.update_hash):
-            return header.update_hash
-        if (existing := own_update.header) is not None:
-            if existing.sample_count == header.sample_count and _has_same_values(peer, existing, header):
-                return peer.data.submitted_hashes[request.round]
+        existing = own_update.header
+        for signed in filter(None, (merged, existing)):
+            if _has_parameters(signed, request) and _has_update_hash(peer, signed, header.update_hash):
+                return header.update_hash
         _check_round(peer, request)
         if existing is not None:
             message = f"this site already submitted another update for round {request.round}"
@@ -153,11 +153,7 @@ async def _find_merged_update(peer: Peer, round_number: int) -> UpdateHeader | N
 async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIterator[Buffer]) -> bytes | None:
     """A repeat of a merged update must not be refused, because a refusal promises that it is never merged."""
     merged = await _find_merged_update(peer, request.round)
-    expected_fields = request.sample_count, request.base_model_hash
-    if (
-        merged is None
-        or (merged.reported_sample_count or merged.sample_count, merged.base_model_hash) != expected_fields
-    ):
+    if merged is None or not _has_parameters(merged, request):
         return None
     body_hash = await hash_body(body, peer.runtime)
     return body_hash if _has_update_hash(peer, merged, body_hash) else None
@@ -205,9 +201,11 @@ def _has_update_hash(peer: Peer, signed: UpdateHeader, update_hash: bytes) -> bo
     return signed.update_hash == peer.data.compute_listed_hash(signed.round, update_hash)
 
 
-def _has_same_values(peer: Peer, signed: UpdateHeader, unsigned: UpdateHeader) -> bool:
-    """Unlike the hash of the body, that of the manifest does not depend on the tensor order or the metadata."""
-    return signed.manifest_hash == peer.data.compute_listed_hash(signed.round, unsigned.manifest_hash)
+def _has_parameters(signed: UpdateHeader, request: UpdateRequest) -> bool:
+    """Only a request with the same body and parameters is a repeat: a 202 for another would drop its score."""
+    names = "round", "base_model_hash", "step_count", "metrics", "base_model_metrics", "evaluation_sample_count"
+    is_same_count = get_data_size(signed) == request.sample_count
+    return is_same_count and all(getattr(signed, name) == getattr(request, name) for name in names)
 
 
 async def _limit_body(body: AsyncIterator[Buffer], max_byte_count: int) -> AsyncIterator[Buffer]:
