@@ -12,6 +12,7 @@ from typing import Any
 import aiohttp
 
 from checker.client import SiteClient
+from checker.corrections import make_corrections
 from checker.disks import find_markers
 from checker.faults import FaultInjector
 from checker.history import get_time
@@ -203,6 +204,7 @@ class Agent:
             if "membership" in self.plan.scenarios:
                 await change_member(self.machine, generator, member_kind, self.start_client)
             if "settings" in self.plan.scenarios:
+                await make_corrections(self.machine, revision)
                 await change_study(self.machine, generator, study_kind, revision)
             if is_finished():
                 return

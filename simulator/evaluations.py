@@ -30,7 +30,6 @@ class _Request:
     round: int
     sample_count: int
     metrics: dict[str, float]
-    damage_count: int
     started_at: int
     acknowledged_at: float = math.inf
 
@@ -55,10 +54,6 @@ class Evaluations:
             )
 
     def list_acknowledged(self) -> list[_Request]:
-        """With several groups, only a majority of the site's group stores a request, which the faults may wipe."""
-        has_groups = any(state.members.group_count > 1 for state in self._checker.states)
-        if has_groups and any(request.site.damage_count for request in self._requests):
-            return []
         return [request for request in self._requests if request.acknowledged_at < math.inf]
 
     def find_lost_metrics(self, peer: Peer, requests: list[_Request]) -> Iterator[str]:
@@ -76,7 +71,7 @@ class Evaluations:
                     yield f"{peer.config.name} serves {actual} as {name} of {request.site.name}, round {request.round}"
 
     def _list_allowed_results(self, request: _Request, name: str) -> list[tuple[float, int]]:
-        """A request overrides those that were acknowledged before it started, unless the site's disk was lost since.
+        """A request overrides those that were acknowledged before it started.
 
         The requests of a key that has replaced the site's override all of its own.
         """
@@ -87,7 +82,7 @@ class Evaluations:
             if name in other.metrics
             if states[other.round].model_hash == states[request.round].model_hash
             if (
-                other.acknowledged_at > request.started_at or other.damage_count != request.damage_count
+                other.acknowledged_at > request.started_at
                 if other.site is request.site
                 else other.site.member.name == request.site.name
             )
@@ -96,9 +91,7 @@ class Evaluations:
     async def _send_request(self, site: Site, peer: Peer, round_number: int) -> None:
         generator = self._generator
         metrics = {name: generator.random() for name in generator.sample(_METRICS, generator.randint(1, 2))}
-        request = _Request(
-            site, round_number, generator.randint(1, 1000), metrics, site.damage_count, next(self._clock)
-        )
+        request = _Request(site, round_number, generator.randint(1, 1000), metrics, next(self._clock))
         self._requests.append(request)
         try:
             await submit_evaluation(peer, round_number, request.sample_count, metrics)

@@ -13,6 +13,7 @@ from simulator.faults import FaultInjector, restore_founders
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.operators import confirm_disks, run_planned_change
 from simulator.progress import ProgressChecker
+from simulator.requests import FIRST_REQUEST_SEED, SettingsOperators
 from simulator.retention import check_retention
 from simulator.schedule import Schedule, create_schedule
 from simulator.study import Study
@@ -79,10 +80,14 @@ async def _run_schedule(study: Study) -> None:
     backups = {site: site.disk.copy_files() for site in study.active_sites}
     changes = [study.loop.start_task(simulator, run_planned_change(study, item)) for item in study.schedule.changes]
     study.loop.start_task(simulator, confirm_disks(study))
+    operators = SettingsOperators(study)
+    if study.schedule.seed >= FIRST_REQUEST_SEED:
+        changes += [study.loop.start_task(simulator, operators.run_operator(site)) for site in study.sites]
     await asyncio.gather(*(FaultInjector(study, fault).run_fault() for fault in study.schedule.faults))
     logger.info("all faults have ended")
     study.is_healed = True
     await ProgressChecker(study).check_progress(changes)
+    await operators.check_requests()
     if study.checker.history.membership_rounds:
         await restore_founders(study, backups)
 

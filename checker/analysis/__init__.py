@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from checker.analysis import availability, durability, inclusion, ledger, scores, updates
+from checker.analysis import availability, durability, inclusion, ledger, requests, scores, updates
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.fault_actions import DISK_LOSS_KINDS
@@ -40,6 +40,7 @@ def analyze_events(
     ledger.check_agreement(timeline, report)
     ledger.check_membership(timeline, report)
     ledger.check_settings(timeline, report)
+    requests.check_requests(timeline, report)
     ledger.check_former_members(timeline, report)
     ledger.check_rotation(timeline, report)
     ledger.check_outbound_only_leaders(timeline, report)

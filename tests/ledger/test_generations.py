@@ -125,3 +125,13 @@ def test_end_of_the_study_waits_for_a_deferred_revert(final_change):
     assert not select_changes(study.history, pending, {}).proposals
     selected = select_changes(study.history, pending, {}, revert=revert).proposals
     assert [proposal.change for proposal in selected.values()] == [revert, final_change]
+
+
+def test_resume_waits_for_a_deferred_revert():
+    study = Study()
+    revert = Revert(0, study.state.model_hash, study.state.manifest_hash)
+    study.commit_entry(study.create_entry([study.create_update(0)]))
+    study.commit_change(SetLifecycle("pause"))
+    pending = create_pending(study, [study.create_proposal(change) for change in (SetLifecycle("resume"), revert)])
+    assert not select_changes(study.history, pending, {}).proposals
+    assert len(select_changes(study.history, pending, {}, revert=revert).proposals) == 2

@@ -1,14 +1,19 @@
 """The ledger follows the sites' last requests, and each answer to a request is true."""
 
 import asyncio
+import functools
 
 import pytest
 
 from simulator.operators import apply_change
+from simulator.requests import FIRST_REQUEST_SEED
+from simulator.runner import run_simulations
+from simulator.simulation import run_seed
+from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import AddMember, RemoveMember, Revert, SetLifecycle, SetSettings
-from swarmledger.peer import approvals
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert, SetLifecycle, SetSettings
+from swarmledger.peer import approvals, own_records
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.messages import ProposalSyncRequest, StoreRequest
 from swarmledger.transport.rpc import RpcError
@@ -22,6 +27,7 @@ from tests.simulator.scenarios import (
     wait_until,
 )
 from tests.simulator.test_catch_up import intercept_requests
+from tests.simulator.test_schedules import assert_seeds_pass
 
 FINISH, PAUSE, RESUME = map(SetLifecycle, ("finish", "pause", "resume"))
 
@@ -305,3 +311,99 @@ def test_returning_member_serves_nothing_to_a_withdrawn_joiner():
         assert joiner.peer.history.state.round == 0
 
     assert_scenario_passes(run_scenario, 3, joiner_count=1)
+
+
+def test_revert_replaces_the_merge_of_the_last_round():
+    async def run_scenario(study):
+        await wait_until(study, lambda: study.checker.state.round == 3, "round 3")
+        revert = create_revert(study, 1)
+        leader = next(site for site in study.sites if site.key == study.checker.state.next_leader)
+        await asyncio.sleep(0.5)
+        builder = leader.peer.replica.election.leadership.builder
+        builder._build_entry = lambda *arguments: None
+        await wait_until(study, lambda: builder.planner.plan.updates, "the sealed list")
+        assert list_states(await propose_at_sites(study, study.sites[:2], revert)) == ["pending", "approved"]
+        del builder._build_entry
+        await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
+        assert study.checker.state.model_hash == revert.model_hash
+
+    assert_scenario_passes(run_scenario, 3, max_rounds=4)
+
+
+def start_joiner(study, joiner):
+    study.active_sites.append(joiner)
+    study.start_site(joiner)
+
+
+def test_addition_waits_for_a_replacement_that_would_lose_its_majority():
+    async def run_scenario(study):
+        await open_round(study)
+        *approvers, replaced, replacement, joiner = study.sites
+        for change in (ReplaceMember(replaced.name, replaced.key, replacement.member), AddMember(joiner.member)):
+            await propose_at_sites(study, approvers, change)
+        start_joiner(study, joiner)
+        await wait_for_more_rounds(study, 4)
+        reasons = [item["deferral_reason"] for item in approvals.list_proposals(create_view(approvers[0].peer))]
+        assert any("would lose its majority" in reason for reason in reasons)
+        start_joiner(study, replacement)
+        await wait_for_more_rounds(study, 4)
+        assert set(study.members) == {*approvers, replacement, joiner}
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=2)
+
+
+def test_approver_is_warned_if_a_change_of_the_members_costs_the_majority():
+    async def run_scenario(study):
+        await open_round(study)
+        *approvers, _, absent_joiner, joiner = study.sites
+        for site in (absent_joiner, joiner):
+            await propose_at_sites(study, approvers, AddMember(site.member))
+        assert not list(check_proposals(create_view(approvers[0].peer)))
+        start_joiner(study, joiner)
+        await wait_for_more_rounds(study, 4)
+        (alert,) = check_proposals(create_view(approvers[0].peer))
+        assert "no longer has the approval of a majority" in alert.message
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=2)
+
+
+def test_site_with_too_many_proposals_can_be_removed():
+    async def run_scenario(study):
+        await open_round(study)
+        *approvers, site = study.sites
+        approvals.MAX_PENDING_PROPOSALS = 1
+        await propose_at_sites(study, [site], set_rate(1))
+        assert list_states(await propose_at_sites(study, approvers[:1], PAUSE)) == ["too_many_requests"]
+        responses = await propose_at_sites(study, approvers, RemoveMember(site.name, site.key))
+        assert list_states(responses) == ["pending", "approved"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(10), pytest.param(range(10, 50), marks=pytest.mark.slow)], ids=["few_seeds", "many_seeds"]
+)
+def test_ledger_follows_random_requests_under_faults(seeds):
+    counters = assert_seeds_pass([FIRST_REQUEST_SEED + seed for seed in seeds])
+    for name in ("corrections", "withdrawals answered withdrawn", "refused requests", "requested changes checked"):
+        assert counters[name] > 0, name
+
+
+def keep_contradicting_approvals():
+    own_records.is_contradiction = lambda *arguments: False
+
+
+def acknowledge_with_one_copy():
+    approvals.publish_approvals = lambda *arguments: asyncio.sleep(0)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("plant_bug", [keep_contradicting_approvals, acknowledge_with_one_copy])
+def test_random_requests_expose_a_planted_bug(plant_bug):
+    def run_with_bug(seed):
+        plant_bug()
+        return run_seed(seed)
+
+    seeds = range(FIRST_REQUEST_SEED, FIRST_REQUEST_SEED + 200)
+    results = (result for seed in seeds for result in run_simulations([functools.partial(run_with_bug, seed)]))
+    assert any(result.invariant in ("request", "lost_approval") for result in results)

@@ -11,6 +11,7 @@ from swarmledger.api.handling import PEER, create_json_response, get_view, read_
 from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle, SetSettings
+from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
@@ -77,6 +78,7 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
             for dotted_key, value in body.settings.items():
                 check_depth(value, dotted_key.count(".") + 1)
             check_best_mode(body.settings)
+            check_retention_keys(body.settings)
             return SetSettings(body.settings)
         case "revert":
             raise SwarmLedgerError('a proposal of type "revert" needs the field "round"')

@@ -107,9 +107,12 @@ def approve_on_cluster(
     sites = find_sites(directory, host)
     path = f"/v1/proposals/{parse_proposal_id(proposal_id) if proposal_id else 'all'}/approve"
 
+    skipped_ids = set[str]()
+
     def request_approval(site_directory: Path) -> str | None:
         try:
-            ApiConnection.from_site(site_directory).request_json("POST", path)
+            response = ApiConnection.from_site(site_directory).request_json("POST", path)
+            skipped_ids.update(response.get("skipped_proposal_ids", ()))
         except SwarmLedgerError as error:
             return str(error)
         return None
@@ -120,5 +123,7 @@ def approve_on_cluster(
     if len(failures) == len(sites):
         raise SwarmLedgerError(f"no site approved: {errors[0]}")
     lines = [f"{name}: {error}" for name, error in failures.items()]
-    result = {"approved_count": len(sites) - len(failures), "failures": failures}
+    lines += [f"Skipped proposal {item}, which is superseded or contradicts another." for item in sorted(skipped_ids)]
+    skipped = {"skipped_proposal_ids": sorted(skipped_ids)} if skipped_ids else {}
+    result = {"approved_count": len(sites) - len(failures), "failures": failures, **skipped}
     print_result(result, as_json, *lines, f"{result['approved_count']} of {len(sites)} sites approved.")

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.settings import Retention, StudySettings
+from swarmledger.ledger.settings import KeepBest, Retention, StudySettings
 
 # One added or missing letter in a name of eight or more letters.
 _MIN_TYPO_SIMILARITY = 0.93
@@ -42,6 +42,16 @@ def check_proposal_placement(values: Mapping[str, Any], settings: StudySettings)
             raise LedgerError(
                 f"{table_name}.{key} has no effect on the study: set {path}; if it is meant for the trainers, rename it"
             )
+
+
+def check_retention_keys(values: Mapping[str, Any]) -> None:
+    """Refuse an unknown dotted key in `retention`. The ledger accepts its removal as a change without effect."""
+    fields_by_table = {"retention": Retention.__struct_fields__, "retention.keep_best": KeepBest.__struct_fields__}
+    for dotted_key in values:
+        parts = dotted_key.split(".")
+        for index, key in enumerate(parts):
+            if (fields := fields_by_table.get(".".join(parts[:index]))) and key not in fields:
+                raise LedgerError(f"invalid study settings: unknown key {dotted_key}; expected {', '.join(fields)}")
 
 
 def _find_misplaced_settings(table: Mapping[str, Any], settings: Mapping[str, Any]) -> Iterator[tuple[str, str, str]]:

@@ -75,7 +75,7 @@ def _is_entry_awaited(
     changes, is_last_round = [*waiting_changes, *other_changes], state.settings.max_rounds == state.round + 1
     target_rounds = {change.round for change in waiting_changes if isinstance(change, Revert)}
     if leader.pinned_rounds is None:
-        return bool(target_rounds) and is_last_round and leader.is_merging
+        return bool(target_rounds) and is_last_round and (leader.has_value or state.masked_list is not None)
     if not target_rounds.issubset(leader.pinned_rounds) or (waiting_changes and is_last_round):
         return True
     return any(

@@ -12,6 +12,8 @@ from swarmledger.ledger.governance import (
     Change,
     MembershipChange,
     Proposal,
+    RemoveMember,
+    ReplaceMember,
     Revert,
     SetSettings,
     apply_proposal,
@@ -221,7 +223,9 @@ def _needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
                 "`swarmledger proposal withdraw`",
             )
     _check_proposal(peer, proposal)
-    if proposal_id not in pending.proposals and (count := len(pending.proposals)) >= MAX_PENDING_PROPOSALS:
+    # A site that has used up the limit must not block its own removal.
+    is_exempt = proposal_id in pending.proposals or isinstance(change, RemoveMember | ReplaceMember)
+    if not is_exempt and (count := len(pending.proposals)) >= MAX_PENDING_PROPOSALS:
         raise RequestError("too_many_requests", f"{count} proposals are pending; approve or withdraw some first")
     return True
 

@@ -123,6 +123,10 @@ class Planner:
         draft.propose_masked_list(self._build_masked_list())
         return self.plan
 
+    def discard_list(self) -> None:
+        """Give up a sealed list that no decision has fixed."""
+        self._draft.reopen_collection()
+
     def list_exclusions(self) -> Exclusions:
         """Return the index and the reason of every member whose update is not in the list."""
         listed_keys = {update.signer for update in self.plan.updates}

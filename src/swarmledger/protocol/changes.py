@@ -1,11 +1,12 @@
 """Which approved proposals and incarnation claims the next entry may carry, and why the others must wait."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
 from swarmledger.ledger.governance import (
+    AddMember,
     Change,
     Configuration,
     JoinChange,
@@ -49,7 +50,26 @@ def select_changes(
     allows_membership: bool = True,
     revert: Revert | None = None,
 ) -> ChangeSet:
-    """`revert` is the one whose model the entry has. Other reverts wait."""
+    """`revert` is the one whose model the entry has. Other reverts wait.
+
+    An addition raises the majority, so it waits if an approved change of another kind waits and would then lack one.
+    """
+    changes, waiting_ids = _select_changes(history, pending, online, allows_membership, revert, ())
+    protected_ids = [key for key in waiting_ids if not isinstance(pending.approved[key].change, AddMember)]
+    if protected_ids:
+        changes, _ = _select_changes(history, pending, online, allows_membership, revert, protected_ids)
+    return changes
+
+
+def _select_changes(
+    history: History,
+    pending: PendingProposals,
+    online: Mapping[Key, Status],
+    allows_membership: bool,
+    revert: Revert | None,
+    protected_ids: Collection[bytes],
+) -> tuple[ChangeSet, list[bytes]]:
+    """Return also the IDs of the deferred proposals that a later entry can apply."""
     state, selected, reasons = history.state, {}, {}
     configuration, waiting_ids = state.configuration, list[bytes]()
     for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
@@ -63,8 +83,9 @@ def select_changes(
         try:
             if other_id := next(_iterate_contradicting_ids(state, pending, proposal), None):
                 raise LedgerError(f"it contradicts the approved proposal {other_id.hex()}; withdraw one of the two")
-            if waiting_ids and is_final_change(state, proposal.change):
-                raise LedgerError(f"the approved proposal {waiting_ids[0].hex()} must be applied or withdrawn first")
+            _check_order(state, pending, proposal.change, waiting_ids)
+            if isinstance(proposal.change, AddMember):
+                _check_majorities(pending, next_configuration.members, protected_ids)
             if isinstance(proposal.change, Revert) and proposal.change != revert:
                 raise LedgerError(f"no online member has verified the model of round {proposal.change.round} yet")
             if isinstance(proposal.change, MembershipChange):
@@ -78,7 +99,7 @@ def select_changes(
         else:
             configuration, selected[proposal_id] = next_configuration, proposal
     claims = select_claims(state.study_id, configuration.members, online)
-    return ChangeSet(selected, claims, apply_changes(configuration, (), claims), reasons)
+    return ChangeSet(selected, claims, apply_changes(configuration, (), claims), reasons), waiting_ids
 
 
 def select_revert(history: History, pending: PendingProposals) -> Revert | None:
@@ -159,6 +180,23 @@ def _check_readiness(
     if isinstance(change, RemoveMember) and change.key not in online:
         if sum(key in members and not status.awaits_model_copies for key, status in online.items()) < members.majority:
             raise LedgerError("a majority of the next members does not have all retained models yet")
+
+
+def _check_order(state: StudyState, pending: PendingProposals, change: Change, waiting_ids: Collection[bytes]) -> None:
+    """Nothing follows the final entry, and a revert after a resume would undo the resumed rounds."""
+    for proposal_id in waiting_ids:
+        is_revert = isinstance(pending.approved[proposal_id].change, Revert)
+        if is_final_change(state, change) or (is_revert and change == SetLifecycle("resume")):
+            raise LedgerError(f"the approved proposal {proposal_id.hex()} must be applied or withdrawn first")
+
+
+def _check_majorities(pending: PendingProposals, members: MemberSet, proposal_ids: Collection[bytes]) -> None:
+    for proposal_id in proposal_ids:
+        if not is_approved(pending.approved[proposal_id].change, pending.approvers[proposal_id], members):
+            raise LedgerError(
+                f"the deferred proposal {proposal_id.hex()} would lose its majority; it must be applied, withdrawn or "
+                "approved by more members first"
+            )
 
 
 def _check_reachability(pending: PendingProposals, members: MemberSet, online: Mapping[Key, Status]) -> None:

@@ -45,6 +45,8 @@ class PendingProposals:
         self.learners: dict[Key, Member] = {}
         self.ended: dict[bytes, Proposal] = {}
         """The proposals that were last applied, superseded or withdrawn by all, since this peer's start."""
+        self.lapsed_ids: set[bytes] = set()
+        """The pending proposals that lost their majority through a change of the members, since this peer's start."""
         self.reservations: dict[Key, SequenceReservation] = {}
         self.digest = 0
         """The XOR of the records' IDs."""
@@ -139,6 +141,7 @@ class PendingProposals:
         for proposal_id, proposal in self.proposals.items():
             if not self._is_applicable(proposal):
                 self.approvers[proposal_id].clear()
+        self.lapsed_ids.update(self.approved)
         self._count_approvals()
 
     def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
@@ -224,6 +227,7 @@ class PendingProposals:
             for proposal_id, proposal in self.proposals.items()
             if is_approved(proposal.change, self.approvers[proposal_id], members)
         }
+        self.lapsed_ids &= self.proposals.keys() - self.approved.keys()
         changes = [proposal.change for proposal in self.approved.values()]
         self.learners = {change.member.key: change.member for change in changes if isinstance(change, JoinChange)}
 

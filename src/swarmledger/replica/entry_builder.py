@@ -59,9 +59,12 @@ class EntryBuilder:
         state = self._history.state
         if not self.has_all_approvals:
             self._compare_approvals()
-        is_merging = self.planner.plan.updates or state.masked_list
+        # No entry follows the last round's, so a revert replaces that round's merge.
+        is_last_round = state.settings.max_rounds == state.round + 1
+        is_merging = state.masked_list or (self.planner.plan.updates and not is_last_round)
         revert = None if is_merging else select_revert(self._history, self._environment.get_pending())
         if revert is not None and self._is_revert_possible(revert, now):
+            self.planner.discard_list()
             model = ModelId(revert.model_hash, revert.manifest_hash)
             entry = self._build_entry(model, revert, now) if self.is_model_available(model.model_hash) else None
         else:

@@ -11,7 +11,7 @@ from swarmledger.peer.view import PeerView
 from swarmledger.protocol.messages import TrainerState
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.storage.compression_advice import describe_advice
-from swarmledger.text import format_bytes, format_change, format_duration, format_rate
+from swarmledger.text import format_bytes, format_change, format_duration, format_list, format_rate
 
 DISK_REMEDY = "free disk space, or propose a retention policy with `swarmledger study set`"
 END_TRAINING_REMEDY = "if the site has finished training, run `swarmledger end-training SITE_DIR` there"
@@ -101,6 +101,13 @@ def check_link_rate(view: PeerView) -> Iterator[Alert]:
 def check_proposals(view: PeerView) -> Iterator[Alert]:
     """A batch of proposals is one warning."""
     pending = view.pending
+    if lapsed_ids := [key.hex() for key in sorted(pending.lapsed_ids) if view.key in pending.approvers[key]]:
+        yield Alert(
+            "proposal_waiting",
+            f"the members have changed, so {format_list([item[:12] for item in lapsed_ids])} no longer has the "
+            "approval of a majority; ask the sites that `swarmledger proposal list SITE_DIR` names to approve",
+            lapsed_ids,
+        )
     proposal_ids = [key for key in pending.proposals if key not in pending.approved]
     proposal_ids = [key for key in proposal_ids if view.key not in pending.approvers[key]]
     if not proposal_ids or view.key not in view.state.members:
