@@ -12,6 +12,8 @@
 
 The fixes apply when scores are read, so they also correct the output for stored ledgers. The retention of entries of formats 2 and 3, and their audit bundles, still read the signed weights by key.
 
+**A fault of the first fix.** A site's first update reweighted all of its earlier evaluations, so a tester made `log --best` name a model that had been pruned under the mean weight. It now reweights only the models of the last 20 merges, which are still open (`test_first_update_of_a_site_reweights_only_models_that_are_still_awaited` in `tests/ledger/test_keep_best.py`).
+
 **Cost.** One more integer per stored report, and one replay of the ledger at the first start.
 
 **Tests.** `tests/ledger/test_score_identity.py`.

@@ -267,3 +267,14 @@ def test_best_model_is_retained_whenever_the_scores_come_in_time(first_seed, mon
             restarted = History(study.genesis, restarted.rows)
             restarted.restore_snapshot(snapshot, entry)
     assert dropped_count > 500
+
+
+@pytest.mark.parametrize(("delay_merges", "best_round"), [(SCORE_TIMEOUT_MERGES - 2, 1), (SCORE_TIMEOUT_MERGES + 5, 0)])
+def test_first_update_of_a_site_reweights_only_models_that_are_still_awaited(delay_merges, best_round):
+    study = Study(retention={"keep_best": KEEP_BEST})
+    for round_number, aucs in enumerate([(0.9, 0.9, 0.7), (0.75, 0.75, 0.92)]):
+        evaluation = replace(study.create_evaluation(2, round_number, auc=aucs[2]), is_count_stated=False)
+        commit_round(study, *aucs[:2], evaluations=(study.signers[2].sign_record(evaluation),))
+    commit_rounds(study, delay_merges, 0.1, 0.1)
+    study.commit_entry(study.create_entry([study.create_update(2, sample_count=2000)]))
+    assert find_best_round(study) == best_round and best_round in study.history.retained.model_hashes

@@ -15,14 +15,13 @@ from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.ranking import Candidate, compute_precedence, is_outranked
 from swarmledger.ledger.reverts import list_reverted_ranges
+from swarmledger.ledger.scores import SCORE_TIMEOUT_MERGES as SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.settings import KeepBest
 from swarmledger.ledger.signing import Key
 
-SCORE_TIMEOUT_MERGES = 20
-"""How long any score or correction is awaited. That covers an outage of three hours at the default round interval."""
 MAX_SCORE_TIMEOUT_MERGES = 100
-"""The same for a missing score of a member that still reports. It bounds the disk space that one member can occupy."""
+"""How long a missing score of a member that still reports is awaited. It bounds that member's use of disk space."""
 
 
 class BestModelsState(msgspec.Struct):

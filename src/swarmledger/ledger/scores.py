@@ -33,6 +33,8 @@ from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.rows import RowStore
 from swarmledger.ledger.signing import Key
 
+SCORE_TIMEOUT_MERGES = 20
+"""How long any score or correction is awaited. That covers an outage of three hours at the default round interval."""
 # Holds the models that one entry scores.
 _DECODED_MODEL_COUNT = 16
 
@@ -64,8 +66,11 @@ class ScoreIndex(msgspec.Struct):
     """For each former key whose name another key has taken, the newest such key. The oldest former key is first."""
     data_sizes: dict[Key, int] = {}
     """The sample count of each site's newest merged update."""
-    first_data_sizes: dict[Key, int] = {}
-    """That of its first one, which weights the evaluations that preceded it."""
+    first_data_sizes: dict[Key, tuple[int, int]] = {}
+    """That of its first one, and the first origin round whose earlier evaluations it weights.
+
+    `keep_best` may have decided on the models before that round, so their weights must not change.
+    """
 
 
 class Scoreboard:
@@ -89,9 +94,9 @@ class Scoreboard:
         newest_keys = {name: key for key, name in names.items()}
         index.successor_keys = {key: newest_keys[name] for key, name in names.items() if newest_keys[name] != key}
         for key, newest_key in reversed(index.successor_keys.items()):
-            for sizes in (index.data_sizes, index.first_data_sizes):
-                if key in sizes:
-                    sizes.setdefault(newest_key, sizes[key])
+            if key in index.data_sizes:
+                index.data_sizes.setdefault(newest_key, index.data_sizes[key])
+                index.first_data_sizes.setdefault(newest_key, index.first_data_sizes[key])
 
     def get_site_key(self, key: Key) -> Key:
         return self.index.successor_keys.get(key, key)
@@ -99,7 +104,8 @@ class Scoreboard:
     def add_entry(self, entry: Entry) -> None:
         for update in entry.updates:
             size = self.index.data_sizes[update.signer] = get_data_size(update)
-            self.index.first_data_sizes.setdefault(update.signer, size)
+            if update.signer not in self.index.first_data_sizes:
+                self.index.first_data_sizes[update.signer] = size, self._find_first_awaited_round()
         self.add_reports(entry.round - 1, [update for update in entry.updates if update.base_model_metrics])
         if revert := find_revert(entry.proposals):
             self.index.reverts[entry.round] = revert.round
@@ -172,7 +178,7 @@ class Scoreboard:
         reports = {key: report for key, scores in site_scores.items() if (report := scores.get(metric))}
         if format_version <= 3:
             return {key: (report.signed_weight, report.metrics[metric]) for key, report in reports.items()}
-        return self._weigh_reports(reports, metric)
+        return self._weigh_reports(reports, metric, round_number)
 
     def get_metric_values(self, round_number: int) -> dict[str, _SiteValues]:
         """Return the result of `get_values` for each metric of a round's model."""
@@ -180,7 +186,7 @@ class Scoreboard:
         for key, scores in self.get_site_scores(round_number).items():
             for name, report in scores.items():
                 reports.setdefault(sys.intern(name), {})[key] = report
-        return {name: self._weigh_reports(items, name) for name, items in reports.items()}
+        return {name: self._weigh_reports(items, name, round_number) for name, items in reports.items()}
 
     def compute_scores(
         self, member_keys: Container[Key], first_round: int = 0, last_round: int = sys.maxsize
@@ -228,12 +234,21 @@ class Scoreboard:
         best = find_best_candidate(lambda: (Candidate(item, self.get_values(item, metric)) for item in rounds), mode)
         return None if best is None else best.origin_round
 
-    def _weigh_reports(self, reports: Mapping[Key, Report], metric: str) -> _SiteValues:
+    def _weigh_reports(self, reports: Mapping[Key, Report], metric: str, round_number: int) -> _SiteValues:
         """A site that has neither stated a count nor merged an update has the mean weight of the others."""
-        weights = {key: report.weight or self.index.first_data_sizes.get(key, 0) for key, report in reports.items()}
+        weights = {key: item.weight or self._get_first_data_size(key, round_number) for key, item in reports.items()}
         known_weights = list(filter(None, weights.values())) or [1]
         mean_weight = sum(known_weights) // len(known_weights)
         return {key: (weights[key] or mean_weight, report.metrics[metric]) for key, report in reports.items()}
+
+    def _get_first_data_size(self, key: Key, round_number: int) -> int:
+        size, first_round = self.index.first_data_sizes.get(key, (0, 0))
+        return size if self.origin_rounds[round_number] >= first_round else 0
+
+    def _find_first_awaited_round(self) -> int:
+        """Return the oldest origin round that fewer than `SCORE_TIMEOUT_MERGES` merges follow."""
+        rounds = (number for number in reversed(range(len(self.origin_rounds))) if self.origin_rounds[number] == number)
+        return min(itertools.islice(rounds, SCORE_TIMEOUT_MERGES))
 
     def _find_estimates(self, member_keys: Container[Key], first_round: int) -> dict[str, _SiteValues]:
         """Return each member's last value of each metric before `first_round`, or else its first one."""
