@@ -12,6 +12,6 @@
 
 **What cannot be kept.** A score or a correction after the wait can make any model the best. Covering all of them means keeping all models, so every bounded disk has such a timeout. A score of a new `keep_best` metric is awaited by the model's age too: counting from the change would let no stalled study free its disk.
 
-**Cost.** `keep_best` holds at least 20 models (16 GB at 800 MB each), where a fully scored study held `keep_last`. A model that a reporting member skipped stays for 100 merges. With `keep_every`, about one more model stays per multiple.
+**Cost.** `keep_best` holds at least 20 models (16 GB at 800 MB each), where a fully scored study held `keep_last`. A model that a reporting member skipped stays for 100 merges. With `keep_every`, more models stay for reverts: 0.1 per multiple with flat scores and 2 with rising ones, in 5,000 rounds of 10 sites that each miss 10%. Setting that policy on the rising ledger took 4.4 s once, and a later entry 1 ms.
 
 **Tests.** `tests/ledger/test_keep_best.py`, whose last test draws missing, late and corrected scores, reverts, members and policies. The simulator runs with timeouts of 2 and 5 merges. Two tests in `tests/faults` expected pruning before the 20 merges, and now run 20 merges longer.
