@@ -74,6 +74,7 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
     is_quantized = entry.get("compression", "lossless") != "lossless" and ndim >= 2
     clip_distance = entry["clip_distance"] if rule_name == "clipped_mean" else np.inf
     origin, group_sums = base.astype(np.float64), dict[int, Any]()
+    is_unchanged, is_negative = np.ones(base.size, bool), np.zeros(base.size, bool)
     for fields, update in zip(entry["updates"], updates, strict=True):
         value, weight = update.astype(np.float64), float(fields["sample_count"])
         distance = np.inf if fields.get("distance") is None else fields["distance"]
@@ -83,12 +84,29 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
             weight *= clip_distance / distance if distance > clip_distance else 1.0
         elif distance > clip_distance:
             value = (origin + (value - origin) * (clip_distance / distance)).clip(-limit, limit)
+        is_unchanged &= view_bits(update) == view_bits(base) if is_quantized else value == origin
+        is_negative |= (update < 0) | (distance > clip_distance) & (base < 0)
         group_sums[fields["group"]] = group_sums.get(fields["group"], 0.0) + weight * value
     total_sample_count = sum(fields["sample_count"] for fields in entry["updates"])
     mean: Any = sum(group_sums[group] for group in sorted(group_sums)) / total_sample_count
+    if is_quantized:
+        merged = add_difference(base, quantize(entry, "", mean, base, position))
+    else:
+        merged = round_to_dtype(mean, base.dtype)
+    if entry.get("format_version", 2) < 4:
+        return merged
     if not is_quantized:
-        return round_to_dtype(mean, base.dtype)
-    return add_difference(base, quantize(entry, "", mean, base, position))
+        return np.where(is_unchanged | (merged == base), base, merged)
+    blocks = (position % BLOCK_SIZE + np.arange(base.size)) // BLOCK_SIZE
+    return np.where(is_unchanged, base, clamp_negatives(merged, np.bincount(blocks, is_negative)[blocks] == 0))
+
+
+def view_bits(values: Array) -> Array:
+    return values.view(f"u{values.itemsize}")
+
+
+def clamp_negatives(values: Array, is_selected: Array | bool) -> Array:
+    return np.where(is_selected & (values < 0), np.zeros_like(values), values)
 
 
 def add_difference(base: Array, difference: Array) -> Array:

@@ -15,6 +15,7 @@ import numpy as np
 from harness.reference_merge import (
     Array,
     add_difference,
+    clamp_negatives,
     count_dimensions,
     merge_model,
     needs_vote,
@@ -25,6 +26,7 @@ from harness.reference_merge import (
 
 WIDE_CODE_UNIT = 2**41
 VOTE_UNIT = 2**80
+NON_NEGATIVE_UNIT = 2**16
 
 
 class Run(NamedTuple):
@@ -111,7 +113,8 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
 def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base: Array, values: Array) -> Array:
     """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers.
 
-    A matrix's codes end with one more, which is 1 if `values` changes a zero of `base`.
+    A matrix's codes end with one more, which is 1 if `values` changes a zero of `base`, plus NON_NEGATIVE_UNIT if the
+    site merges no negative value.
     """
     if base.dtype.kind in "iub":
         integers = values.astype(object) + 0
@@ -121,7 +124,9 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     scale, weight = entry["ring_scale"], _get_weight(entry, member_name)
     is_format_2 = "limits" in scale
     difference = values.astype(np.float64) - base.astype(np.float64)
-    if run.segment is None or (values.itemsize == 2 and values.tobytes() != base.tobytes()):
+    is_format_4 = scale.get("format_version", 3) >= 4
+    is_changed = difference.any() if is_format_4 else values.tobytes() != base.tobytes()
+    if run.segment is None or (values.itemsize == 2 and is_changed):
         difference += _create_dither(values, 8 if run.segment is None and not is_format_2 else 4)
     if not is_format_2:
         difference = difference.clip(-(2.0**200), 2.0**200)
@@ -135,7 +140,11 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     if is_format_2:
         return np.asarray(np.rint(rotated).clip(-scale["limits"][member_name], scale["limits"][member_name]), np.int64)
     # Since format 3 no code has a limit. A peer's model therefore differs if it clamps a code or a sum overflows.
-    return np.append(np.rint(rotated).astype(np.int64), np.any(values[base == 0] != 0))
+    flag = int(np.any(values[base == 0] != 0))
+    is_clipped = weight != _get_update_fields(entry, member_name)["sample_count"]
+    if is_format_4 and not np.any((values < 0) | is_clipped & (base < 0)):
+        flag += NON_NEGATIVE_UNIT
+    return np.append(np.rint(rotated).astype(np.int64), flag)
 
 
 def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array) -> Array:
@@ -154,11 +163,13 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     values = sums[: base.size].astype(np.float32)
     for window, multipliers in reversed(_list_windows(entry["parent_hash"], values.size)):
         values[window] = _apply_hadamard(values[window]) * multipliers
-    if "limits" not in scale and not sums[-1]:
+    non_negative_count, zero_change_count = (0, 1) if "limits" in scale else divmod(int(sums[-1]), NON_NEGATIVE_UNIT)
+    if not zero_change_count:
         values[base == 0] = 0
     mean = values.astype(np.float64) * (scale["steps"][run.segment] / total_sample_count)
     encoding = entry if entry["compression"] == "int2" else {"compression": "int8"}
-    return add_difference(base, quantize(encoding, "", mean, base, run.position))
+    merged = add_difference(base, quantize(encoding, "", mean, base, run.position))
+    return clamp_negatives(merged, non_negative_count == len(entry["updates"]))
 
 
 def _split_runs(runs: list[Run], base: Array, values: Array) -> Iterator[tuple[Run, Array, Array]]:
@@ -194,8 +205,13 @@ def _get_vector_step(scale: Mapping[str, Any], run: Run) -> float:
     return float(scale["vector_step"] if "vector_step" in scale else scale["vector_steps"][run.vector])
 
 
-def _get_weight(entry: Mapping[str, Any], member_name: str) -> float:
+def _get_update_fields(entry: Mapping[str, Any], member_name: str) -> Any:
     (fields,) = (fields for fields in entry["updates"] if fields["member"] == member_name)
+    return fields
+
+
+def _get_weight(entry: Mapping[str, Any], member_name: str) -> float:
+    fields = _get_update_fields(entry, member_name)
     distance = np.inf if fields["distance"] is None else fields["distance"]
     is_clipped = entry["merge"] == "clipped_mean" and distance > entry["clip_distance"]
     return float(fields["sample_count"] * (entry["clip_distance"] / distance if is_clipped else 1.0))

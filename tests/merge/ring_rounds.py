@@ -32,7 +32,7 @@ class RingRound:
         rule = "clipped_mean" if clip_distance else "mean"
         self.codec = RingCodec(self.layout, rule, clip_distance, seed, code_bits, merged_encoding)
         self.entry = {"merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
-        self.entry |= {"secure_aggregation": True, "format_version": 3, "compression": merged_encoding}
+        self.entry |= {"secure_aggregation": True, "format_version": 4, "compression": merged_encoding}
         self.base_chunks = split_chunks(self.layout, base)
         self.updates = dict(zip(names or [f"sité-{number}" for number in range(len(updates))], updates, strict=True))
         self.chunks = {name: split_chunks(self.layout, update) for name, update in self.updates.items()}

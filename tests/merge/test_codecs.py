@@ -53,7 +53,7 @@ def run_round(
     layout = create_layout(base)
     codec, base_chunks = create_codec(layout, compression, rule, clip_distance, seed), split_chunks(layout, base)
     entry = {"compression": compression, "merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
-    entry["format_version"] = 3
+    entry["format_version"] = 4
     entry["updates"], encodings, groups = [], [], {}
     for number, (update, sample_count) in enumerate(zip(updates, sample_counts or [1] * len(updates), strict=True)):
         name, group = f"sité-{number}", -number % group_count

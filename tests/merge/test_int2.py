@@ -32,7 +32,7 @@ def test_mean_of_many_estimates_converges_to_the_step(distribution):
     if distribution == "outlier":
         step[7] = 300
     elif distribution == "two_elements":
-        step = np.array([1, 0.3] + [1e-9] * 254, "f4")
+        step = np.array([1, 0.3] + [-1e-9] * 254, "f4")
     elif distribution == "constant":
         step[:] = 1
     updates = [{"w": np.tile(step, (4096, 1))}]

@@ -36,15 +36,17 @@ def merge_coordinate(rule_name, groups, base, dtype):
             cumulative += sample_count
             if 2 * cumulative >= total:
                 return value
-    weighted_sum = 0.0
+    weighted_sum, merged_values = 0.0, set()
     for group in groups:
         group_sum = 0.0
         for value, sample_count, distance in group:
             if rule_name == "clipped_mean" and distance > CLIP_DISTANCE:
                 value = base + (value - base) * (CLIP_DISTANCE / distance)
             group_sum += sample_count * value
+            merged_values.add(value)
         weighted_sum += group_sum
-    return round_with_fractions(weighted_sum / total, dtype)
+    mean = round_with_fractions(weighted_sum / total, dtype)
+    return base if mean == base or merged_values == {base} else mean
 
 
 def create_values(generator, dtype_name, count):

@@ -60,7 +60,7 @@ def quantize_update(
 ) -> tuple[bytes, float]:
     """Return the encoding and the squared distance. The distance is not finite if a value is not."""
     with np.errstate(all="ignore"):
-        pairs = zip(_view_runs(quantization, data), _view_runs(quantization, base), strict=True)
+        pairs = zip(view_runs(quantization, data), view_runs(quantization, base), strict=True)
         differences = np.concatenate([np.subtract(*pair, dtype=np.float64) for pair in pairs])
         squared_distance = float(np.square(differences).sum())
         return quantize_differences(quantization, differences.clip(-limit, limit).data, base, seed), squared_distance
@@ -96,7 +96,7 @@ def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact
     if differences is None:
         return None
     chunk, is_exact = bytearray(base), bytearray(b"\1") * len(base)
-    for values, flags in zip(_view_runs(quantization, chunk), _view_runs(quantization, is_exact), strict=True):
+    for values, flags in zip(view_runs(quantization, chunk), view_runs(quantization, is_exact), strict=True):
         run_differences, differences = differences[: len(values)], differences[len(values) :]
         limit = compute_value_limit(values.dtype, 1)
         sums = (values.astype(np.float64) + run_differences).clip(-limit, limit)
@@ -106,19 +106,19 @@ def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact
     return bytes(chunk)
 
 
-def _get_runs(quantization: Quantization) -> NDArray[np.int64]:
+def get_runs(quantization: Quantization) -> NDArray[np.int64]:
     return np.frombuffer(quantization.runs, np.int64).reshape(-1, 4)
 
 
-def _view_runs(quantization: Quantization, chunk: Buffer) -> Iterator[NDArray[Any]]:
-    for element_type, offset, count, _ in _get_runs(quantization).tolist():
+def view_runs(quantization: Quantization, chunk: Buffer) -> Iterator[NDArray[Any]]:
+    for element_type, offset, count, _ in get_runs(quantization).tolist():
         yield np.frombuffer(chunk, NUMPY_DTYPES[KERNEL_TYPES[element_type]], count, offset)
 
 
 def _find_blocks(quantization: Quantization) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return each block's first position and element count."""
     bounds = []
-    for element_type, _, count, position in _get_runs(quantization).tolist():
+    for element_type, _, count, position in get_runs(quantization).tolist():
         size = get_block_size(quantization.code_bits, KERNEL_TYPES[element_type])
         starts = np.arange(position - position % size, position + count + size, size)
         bounds.append(starts.clip(position, position + count))
@@ -145,7 +145,7 @@ def _pad_blocks(values: NDArray[Any], counts: NDArray[np.int64], code_bits: int)
 
 def _find_int2_blocks(quantization: Quantization, base: Buffer) -> int2.Blocks:
     positions, counts = _find_blocks(quantization)
-    is_zero = np.concatenate([values == 0 for values in _view_runs(quantization, base)])
+    is_zero = np.concatenate([values == 0 for values in view_runs(quantization, base)])
     return int2.Blocks(positions, counts, _pad_blocks(is_zero, counts, quantization.code_bits))
 
 

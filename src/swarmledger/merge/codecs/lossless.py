@@ -36,7 +36,9 @@ class ExactArithmetic:
         return encoded or chunk, squared_distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
-        if (element_type := self._find_kernel_type(index, base)) is None or not isinstance(self._rule, MeanRule):
+        element_type = self._find_kernel_type(index, base)
+        # The kernel does not record which float64 elements are changed.
+        if element_type is None or native.KERNEL_TYPES[element_type] == "F64" or not isinstance(self._rule, MeanRule):
             decoded = (item._replace(data=decode_delta(self._layout, index, item.data, base)) for item in inputs)
             return self._rule.reduce_group(self._layout, index, decoded, base)
         weighted = tuple((item.data, item.sample_count, self._rule.compute_scale(item.distance)) for item in inputs)

@@ -6,6 +6,9 @@ partial sum is the 4-byte length of the exact part's result, that result, and th
 A small step changes few bits of a 16-bit float, so its lossless delta can be shorter than its codes. The encoded chunk
 is then _DELTA_MARKER, the 8-byte rounding seed and the whole chunk's delta. The owner quantizes such an update before
 it sums it, so the choice never changes the model.
+
+The flags of constraints.py may precede any other encoding, after their 4-byte length plus _HAS_FLAGS. Without them, an
+update or a partial sum has the default flags, and a merged chunk needs no correction.
 """
 
 import functools
@@ -18,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge import delta, native, quantization
+from swarmledger.merge.codecs.constraints import ChunkConstraints, Flags
 from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
@@ -33,6 +37,7 @@ from swarmledger.merge.validation import check_encoded_update, compute_magnitude
 _LENGTH_BYTES = 4
 _SEED_BYTES = 8
 _DELTA_MARKER = b"\xff" * _LENGTH_BYTES
+_HAS_FLAGS = 1 << 31
 # Rounding a step up can raise a difference above the magnitude limit, but never to twice that limit.
 _MAX_MERGED_DIFFERENCE = 2 * compute_magnitude_limit(1)
 
@@ -109,30 +114,46 @@ class QuantizedCodec(Codec):
             codes, quantized_distance = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
         encoded = _join_parts(exact, codes)
+        if runs:
+            constraints = ChunkConstraints(runs, base)
+            encoded = _prepend_flags(constraints.encode_unless_default(constraints.measure_flags(chunk)), encoded)
         if self._exact_layout.parts[index].has_16_bit_runs:
             encoded = min(encoded, (yield from self._encode_as_delta(index, chunk, base, seed)), key=len)
         return encoded, distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
         runs, exact_base = self._split_chunk(index, base)
-        exact_inputs, quantized_inputs = [], []
+        if not runs:
+            exact_inputs = [item._replace(data=self._split_result(index, item.data)[0]) for item in inputs]
+            return _join_parts(self._exact_codec.sum_inputs(index, exact_inputs, exact_base), b"")
+        constraints = ChunkConstraints(runs, base)
+        exact_inputs, quantized_inputs, input_flags = [], [], []
         for data, sample_count, distance in inputs:
-            if not (runs and _is_delta(data)):
+            if not _is_delta(data):
+                encoded_flags, data = _split_flags(data)
                 exact, codes = self._split_result(index, data)
+                flags = constraints.decode_flags(encoded_flags)
             else:
                 chunk, seed = run_steps(self._decode_as_delta(index, data, base))
                 exact, limit = self._split_chunk(index, chunk)[1], compute_magnitude_limit(sample_count)
                 codes = run_steps(_call_kernel("quantize_update", runs, chunk, base, limit, seed))[0]
+                flags = constraints.measure_flags(chunk)
+            scale = self._rule.compute_scale(distance)
             exact_inputs.append(MergeInput(exact, sample_count, distance))
-            quantized_inputs.append((codes, sample_count, self._rule.compute_scale(distance)))
-        sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base) if runs else b""
+            quantized_inputs.append((codes, sample_count, scale))
+            # A clipped update lies between its values and the base.
+            input_flags.append(flags if scale is None else flags & constraints.base_flags)
+        sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base)
         if sums is None:
             raise SchemaError(f"an update's codes for chunk {index} are malformed")
-        return _join_parts(self._exact_codec.sum_inputs(index, exact_inputs, exact_base) if exact_base else b"", sums)
+        exact_sums = self._exact_codec.sum_inputs(index, exact_inputs, exact_base) if exact_base else b""
+        group_flags = constraints.encode_unless_default(functools.reduce(np.bitwise_and, input_flags))
+        return _prepend_flags(group_flags, _join_parts(exact_sums, sums))
 
     def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
         runs, exact = self._split_chunk(index, base)
-        exact_sums, quantized_sums = zip(*(self._split_result(index, partial) for partial in partials), strict=True)
+        group_flags, group_sums = zip(*map(_split_flags, partials), strict=True)
+        exact_sums, quantized_sums = zip(*(self._split_result(index, sums) for sums in group_sums), strict=True)
         if exact:
             exact = self._exact_codec.combine_sums(index, exact_sums, total_sample_count, exact)
         if not runs:
@@ -146,35 +167,56 @@ class QuantizedCodec(Codec):
             differences /= total_sample_count
             if not -_MAX_MERGED_DIFFERENCE <= differences.min() <= differences.max() <= _MAX_MERGED_DIFFERENCE:
                 raise SchemaError(f"the sums of chunk {index} are not finite or exceed the magnitude limit")
-        return self._join_merged(index, exact, runs, differences, base)
+        flags = functools.reduce(np.bitwise_and, map(ChunkConstraints(runs, base).decode_flags, group_flags))
+        return self._join_merged(index, exact, runs, differences, flags, base)
 
-    def encode_merged(self, index: int, exact: Buffer, differences: NDArray[np.float64], base: Buffer) -> Buffer:
+    def encode_merged(
+        self, index: int, exact: Buffer, differences: NDArray[np.float64], non_negative_runs: list[bool], base: Buffer
+    ) -> Buffer:
         """Return the encoded merged chunk, given its exact part and the mean differences of its quantized runs."""
         runs, exact_base = self._split_chunk(index, base)
         if exact_base:
             exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
-        return self._join_merged(index, exact, runs, differences, base) if runs else _join_parts(exact, b"")
+        if not runs:
+            return _join_parts(exact, b"")
+        flags = ChunkConstraints(runs, base).create_run_flags(non_negative_runs)
+        return self._join_merged(index, exact, runs, differences, flags, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         runs, exact_base = self._split_chunk(index, base)
         if runs and _is_delta(encoded):
             return (yield from self._decode_as_delta(index, encoded, base))[0]
+        encoded_flags, encoded = _split_flags(encoded) if runs else (None, encoded)
         exact, codes = self._split_result(index, encoded)
         if exact_base:
             exact = yield from self._exact_codec.create_decoding_steps(index, exact, exact_base)
         chunk: Buffer | None = (yield from _call_kernel("apply_codes", runs, codes, base, exact)) if runs else exact
         if chunk is None:
             raise SchemaError(f"the merged codes of chunk {index} are malformed")
-        return chunk
+        if not runs or encoded_flags is None:
+            return chunk
+        constraints = ChunkConstraints(runs, base)
+        return constraints.apply_flags(constraints.decode_flags(encoded_flags), chunk)
 
     def estimate_encoded_fraction(self) -> float:
         return estimate_update_size(self._layout, self._compression) / self._layout.data_size
 
     def _join_merged(
-        self, index: int, exact: Buffer, runs: Quantization, differences: NDArray[np.float64], base: Buffer
+        self,
+        index: int,
+        exact: Buffer,
+        runs: Quantization,
+        differences: NDArray[np.float64],
+        flags: Flags,
+        base: Buffer,
     ) -> bytes:
         codes = self._kernels.quantize_differences(runs, differences.data, base, self._derive_seed(""))
         encoded = _join_parts(exact, codes)
+        if flags.any():
+            constraints = ChunkConstraints(runs, base)
+            chunk = self.decode_merged(index, encoded, base)
+            if constraints.apply_flags(flags, chunk) != chunk:
+                encoded = _prepend_flags(constraints.encode_flags(flags), encoded)
         if self._exact_layout.parts[index].has_16_bit_runs:
             chunk = self.decode_merged(index, encoded, base)
             encoded = min(encoded, run_steps(self._encode_as_delta(index, chunk, base, 0)), key=len)
@@ -216,6 +258,19 @@ def _derive_seed(round_seed: bytes, member_name: str) -> int:
 
 def _is_delta(encoded: Buffer) -> bool:
     return encoded[: len(_DELTA_MARKER)] == _DELTA_MARKER
+
+
+def _prepend_flags(encoded_flags: bytes | None, encoded: bytes) -> bytes:
+    if encoded_flags is None:
+        return encoded
+    return b"".join([(_HAS_FLAGS + len(encoded_flags)).to_bytes(_LENGTH_BYTES, "little"), encoded_flags, encoded])
+
+
+def _split_flags(data: Buffer) -> tuple[Buffer | None, Buffer]:
+    """The inverse of `_prepend_flags`. A length beyond the end leaves an empty encoding, which is malformed."""
+    view = memoryview(data)
+    length = int.from_bytes(view[:_LENGTH_BYTES], "little") - _HAS_FLAGS
+    return (None, data) if length < 0 else (view[_LENGTH_BYTES:][:length], view[_LENGTH_BYTES + length :])
 
 
 def _join_parts(exact: Buffer, quantized: Buffer) -> bytes:

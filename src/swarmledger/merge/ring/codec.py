@@ -3,6 +3,7 @@
 A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, a flag for each matrix run,
 and a last lane of 0, which shows whether a sum's masks were removed. A flag is 1 if the site changes a zero of the
 base. If no site does, the rounding noise is removed from the run's zeros, so a pruned matrix stays pruned.
+A flag has _NON_NEGATIVE_UNIT added if the site's run has no negative value. If all do, the merged run has none.
 The merged chunk has the format of `merged_encoding`, int8 or int2.
 """
 
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
+from swarmledger.merge.codecs.constraints import find_negatives
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
@@ -34,6 +36,7 @@ from swarmledger.merge.validation import check_encoded_update
 _DITHERED_TYPES = frozenset(map(native.KERNEL_TYPES.index, ("BF16", "F16")))
 _MATRIX_DITHER_BITS = 32
 _VECTOR_DITHER_BITS = 64
+_NON_NEGATIVE_UNIT = 2**16
 # If a run's scaled norm is within this factor of 1, its float32 rotation neither saturates nor underflows.
 _MAX_SCALED_NORM = rotation.MAX_SCALED_DIFFERENCE / 2
 
@@ -102,15 +105,19 @@ class RingCodec:
         inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
         figures = self._kernels.measure_runs(inputs)
         energies = [energy for energy, _ in figures]
-        zero_change_flags = self._group_by_chunk(chunks, (flag for _, flag in figures))
+        weight = self._compute_weight(sample_count, distance)
+        flags = (
+            changes_zeros + _NON_NEGATIVE_UNIT * _is_non_negative(item, is_clipped=weight != sample_count)
+            for item, (_, changes_zeros) in zip(inputs, figures, strict=True)
+        )
+        run_flags = self._group_by_chunk(chunks, flags)
         squared_distances = {
             index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(chunk_energies))
             for index, chunk_energies in self._group_by_chunk(chunks, energies).items()
         }
         if any(item.element_type in _DITHERED_TYPES for item in inputs):
-            inputs = tuple(map(_dither_run, inputs))
+            inputs = tuple(map(_dither_run, inputs, energies))
             energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
-        weight = self._compute_weight(sample_count, distance)
         codes = {index: self._allocate_codes(index) for index in chunks}
         factors = [weight / scale.steps[run.segment] for _, run in runs] if scale else None
         peaks = self._measure_peaks([codes[index][run.code_range] for index, run in runs], inputs, energies, factors)
@@ -123,7 +130,7 @@ class RingCodec:
             vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
             if scale:
-                wide_codes = self._encode_wide_lanes(index, *pair, differences, zero_change_flags[index], weight, scale)
+                wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
                 all_codes[index] = codes[index], wide_codes
         payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
         return {i: MeasuredChunk(measurements[i], squared_distances[i], payloads.get(i)) for i in chunks}
@@ -173,7 +180,8 @@ class RingCodec:
             raise WrongMaskError(f"a sum of chunk {index} is still masked: its last lane is {sums[-1]}, expected 0")
         differences = np.empty(self._ring_layout.count_codes(index))
         runs = self._ring_layout.matrix_runs[index]
-        for run, zero_change_count in zip(runs, sums[-1 - len(runs) : -1], strict=True):
+        non_negative_counts, zero_change_counts = np.divmod(sums[-1 - len(runs) : -1], _NON_NEGATIVE_UNIT)
+        for run, zero_change_count in zip(runs, zero_change_counts, strict=True):
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
             if not zero_change_count:
@@ -191,7 +199,8 @@ class RingCodec:
                 factor = scale.vector_steps[vector_run.vector] / total_sample_count
                 merged = vectors.merge_floats(run_sums, run_base, factor)
             exact.append(merged.tobytes())
-        return self._merged_codec.encode_merged(index, b"".join(exact), differences, base)
+        non_negative_runs = (non_negative_counts == update_count).tolist()
+        return self._merged_codec.encode_merged(index, b"".join(exact), differences, non_negative_runs, base)
 
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         return self._merged_codec.decode_merged(index, encoded, base)
@@ -267,12 +276,12 @@ class RingCodec:
         chunk: Buffer,
         base: Buffer,
         vector_differences: Mapping[int, NDArray[np.float64]],
-        zero_change_flags: Sequence[bool],
+        run_flags: Sequence[int],
         weight: float,
         scale: RingScale,
     ) -> NDArray[np.int64]:
         wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
-        wide_codes[-1 - len(zero_change_flags) : -1] = zero_change_flags
+        wide_codes[-1 - len(run_flags) : -1] = run_flags
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is None:
                 wide_codes[run.lane_range] = vectors.encode_integers(
@@ -284,9 +293,16 @@ class RingCodec:
         return wide_codes
 
 
-def _dither_run(run: RunInput) -> RunInput:
-    """An unchanged run gets no dither, so that it keeps its bits."""
-    if run.element_type not in _DITHERED_TYPES or bytes(run.data) == bytes(run.base):
+def _is_non_negative(run: RunInput, *, is_clipped: bool) -> bool:
+    """A clipped update lies between its values and the base."""
+    bits_type = f"<u{NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]].itemsize}"
+    buffers = (run.data, run.base) if is_clipped else (run.data,)
+    return not any(find_negatives(np.frombuffer(data, bits_type).max()) for data in buffers)
+
+
+def _dither_run(run: RunInput, energy: float) -> RunInput:
+    """An unchanged run gets no dither, so that it keeps its bits. Another sign of a zero is no change."""
+    if run.element_type not in _DITHERED_TYPES or not energy:
         return run
     dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
     values = np.frombuffer(run.data, dtype)

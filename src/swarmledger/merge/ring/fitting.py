@@ -14,7 +14,15 @@ import msgspec
 import numpy as np
 
 from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, MAX_GROUP_SIZE, NARROW_CODE_BITS, get_max_code_sum
-from swarmledger.merge.ring.scale import MAX_STEP, MIN_STEP, RingScale, WeightedUpdates, bound_code_sums, bound_errors
+from swarmledger.merge.ring.scale import (
+    MAX_STEP,
+    MIN_STEP,
+    SCALE_FORMAT_VERSION,
+    RingScale,
+    WeightedUpdates,
+    bound_code_sums,
+    bound_errors,
+)
 from swarmledger.merge.ring.segments import FloatArray
 from swarmledger.merge.ring.vectors import MAX_FLOAT_CODE
 
@@ -159,6 +167,7 @@ class ScaleFitter:
             _complete_steps(vector_steps, typical_peak / _FITTED_VECTOR_CODE),
             {name: count for name, count in counts.items() if count >= min_count},
             is_replacement,
+            SCALE_FORMAT_VERSION,
         )
 
     def _estimate_growth(self, updates: WeightedUpdates) -> float:

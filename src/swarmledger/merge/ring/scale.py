@@ -18,6 +18,7 @@ from swarmledger.merge.schema import SchemaError
 # Steps stay within these, so that their squares are finite and a weighted difference divided by a step is too.
 MIN_STEP = 2.0**-300
 MAX_STEP = 2.0**300
+SCALE_FORMAT_VERSION = 4
 
 Step = Annotated[float, msgspec.Meta(ge=MIN_STEP, le=MAX_STEP)]
 
@@ -25,8 +26,9 @@ Step = Annotated[float, msgspec.Meta(ge=MIN_STEP, le=MAX_STEP)]
 class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     """`steps` has one item for each segment, and `vector_steps` one for each float vector.
 
-    The last two fields do not affect the codes. `sample_counts` has the last known counts of the largest members, so
-    that later scales expect them after an absence. `is_replacement` says that the round had another scale before.
+    `sample_counts` has the last known counts of the largest members, so that later scales expect them after an
+    absence. `is_replacement` says that the round had another scale before. Neither affects the codes.
+    `format_version` is that of the codes: a list that was decided before an upgrade has an entry of a later format.
     """
 
     code_bits: int
@@ -34,6 +36,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     vector_steps: list[Step]
     sample_counts: dict[str, int] = {}
     is_replacement: bool = False
+    format_version: int = 3
 
 
 class WeightedUpdates(NamedTuple):

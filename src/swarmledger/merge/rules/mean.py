@@ -2,7 +2,9 @@
 
 Floats: starting from +0.0, add `float64(sample_count) * float64(value)` in input order, add the groups' sums in group
 order, divide by the total sample count and round once. Each step is a separate element-wise IEEE 754 operation, so
-NumPy can neither fuse nor reorder them. Integers and booleans follow `integers.py`.
+NumPy can neither fuse nor reorder them. An element keeps the bits of the base if the result equals it, or if every
+update does: only float64 needs flags for that, because a narrower type absorbs the sum's rounding.
+Integers and booleans follow `integers.py`.
 
 A partial result holds the arrays of each segment's accumulator.
 """
@@ -23,21 +25,31 @@ class _FloatSum:
     """The updates of one float segment so far. It has the interface of `IntegerTally`."""
 
     def __init__(self, base: NDArray[Any]) -> None:
-        self._dtype = base.dtype
+        self._base = base
         self._sums = np.zeros(len(base))
         self._term = np.empty(len(base))
-        self.arrays = [self._sums]
+        self._is_changed = np.zeros(len(base), bool) if base.dtype == np.float64 else None
+        self.arrays: list[NDArray[Any]] = [self._sums] if self._is_changed is None else [self._sums, self._is_changed]
 
     def add_update(self, values: NDArray[Any], sample_count: int) -> None:
         np.copyto(self._term, values)
         self._term *= float(sample_count)
         self._sums += self._term
+        if self._is_changed is not None:
+            self._is_changed |= values != self._base
 
     def add_partial(self, arrays: list[NDArray[Any]]) -> None:
         self._sums += arrays[0]
+        if self._is_changed is not None:
+            self._is_changed |= arrays[1]
 
     def compute_result(self, total_sample_count: int) -> NDArray[Any]:
-        return round_once(np.divide(self._sums, total_sample_count, out=self._sums), self._dtype)
+        result = round_once(np.divide(self._sums, total_sample_count, out=self._sums), self._base.dtype)
+        bits, base_bits = (values.view(f"<u{values.itemsize}") for values in (result, self._base))
+        # Only zeros are equal with different bits. NumPy compares 16-bit floats slowly, so the sign is shifted out.
+        is_kept = (bits | base_bits) << 1 == 0
+        np.copyto(bits, base_bits, where=is_kept if self._is_changed is None else is_kept | ~self._is_changed)
+        return result
 
 
 class MeanRule:

@@ -1,0 +1,149 @@
+"""Every encoding keeps the bits of unchanged values and the sign of non-negative tensors."""
+
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from harness.reference_merge import merge_model
+from swarmledger.merge.codecs import COMPRESSION_NAMES, create_codec
+from swarmledger.merge.ring import codec as ring_codec
+from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
+from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
+from tests.merge.ring_rounds import RingRound
+from tests.merge.test_codecs import get_bytes, run_round, use_numpy
+
+SHAPE = (23, 150)
+SAMPLE_COUNTS = [7, 1301, 97, 450]
+SECURE_ENCODINGS = ["secure-int8", "secure-int2"]
+
+
+def merge_updates(encoding, base, updates, clip_distance=None):
+    """Return the model of two groups, after comparing it with that of the NumPy kernels and of the reference."""
+
+    def run_merge():
+        if encoding in SECURE_ENCODINGS:
+            merged_encoding = encoding.removeprefix("secure-")
+            ring_round = RingRound(base, updates, SAMPLE_COUNTS, clip_distance, 2, merged_encoding=merged_encoding)
+            scale = ring_round.choose_scale()
+            model, expected = ring_round.merge_updates(scale), ring_round.compute_expected_model(scale)
+        else:
+            rule = "clipped_mean" if clip_distance else "mean"
+            entry, model, _ = run_round(encoding, base, updates, SAMPLE_COUNTS, rule, clip_distance, 2)
+            expected = merge_model(entry, base, updates)
+        assert get_bytes(model) == get_bytes(expected)
+        return model
+
+    with use_numpy():
+        run_merge()
+    return run_merge()
+
+
+def create_models(dtype_name, base, create_update):
+    """An odd vector precedes the matrix, so that no block is aligned with it."""
+    dtype = NUMPY_DTYPES[dtype_name]
+    tensors = [base, *(create_update() for _ in SAMPLE_COUNTS)]
+    return [{"a": np.ones(37, dtype), "w": values.astype(dtype)} for values in tensors]
+
+
+def create_moments(dtype_name, base_offset=0.0):
+    generator = np.random.default_rng(0)
+    moments = 10 ** generator.uniform(-6, 0, SHAPE) * (generator.random(SHAPE) > 0.1)
+    return create_models(dtype_name, moments + base_offset, lambda: moments * generator.uniform(0, 2, SHAPE))
+
+
+def create_partly_constant_models(dtype_name):
+    """Return the models, and which elements no site changes: scattered ones, a column and a row."""
+    generator = np.random.default_rng(0)
+    base = generator.normal(size=SHAPE)
+    base[::2, 3] = -0.0
+    is_constant = generator.random(SHAPE) < 0.3
+    is_constant[:, 3] = is_constant[9] = True
+
+    def create_update():
+        return np.where(is_constant, base, base + generator.normal(0, 0.1, SHAPE))
+
+    return create_models(dtype_name, base, create_update), is_constant
+
+
+@pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+@pytest.mark.parametrize(("base_offset", "clip_distance"), [(0, None), (0, 1.0), (-0.01, None), (-0.01, 1e9)])
+def test_non_negative_updates_give_a_non_negative_matrix(encoding, dtype_name, base_offset, clip_distance):
+    base, *updates = create_moments(dtype_name, base_offset)
+    assert merge_updates(encoding, base, updates, clip_distance)["w"].astype("f8").min() >= 0
+
+
+@pytest.mark.parametrize("encoding", ["int8", "int4", "int2", *SECURE_ENCODINGS])
+def test_negative_mean_stays_negative(encoding):
+    base, *updates = create_moments("F32", -10)
+    assert merge_updates(encoding, base, updates, clip_distance=1.0)["w"].max() < -8
+    base, *updates = create_moments("F32")
+    updates[1]["w"][5, 5] = -100
+    assert merge_updates(encoding, base, updates)["w"][5, 5] < -30
+
+
+@pytest.mark.parametrize("encoding", COMPRESSION_NAMES)
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+@pytest.mark.parametrize("clip_distance", [None, 1.0])
+def test_unchanged_elements_keep_their_bits(encoding, dtype_name, clip_distance):
+    (base, *updates), is_constant = create_partly_constant_models(dtype_name)
+    merged = merge_updates(encoding, base, updates, clip_distance)["w"]
+    assert merged[is_constant].tobytes() == base["w"][is_constant].tobytes()
+    assert np.mean(merged[~is_constant] != base["w"][~is_constant]) > 0.7
+
+
+@pytest.mark.xfail(strict=True, reason="a masked sum does not show which elements of a changed run are unchanged")
+@pytest.mark.parametrize("encoding", SECURE_ENCODINGS)
+def test_unchanged_elements_of_a_changed_matrix_keep_their_bits_in_a_secure_round(encoding):
+    generator = np.random.default_rng(0)
+    values = generator.normal(size=(512, 256))
+    is_changed = np.arange(512)[:, None] % 5 > 0
+    base, *updates = create_models("F32", values, lambda: values + is_changed * generator.normal(0, 0.1, values.shape))
+    assert np.array_equal(merge_updates(encoding, base, updates)["w"][::5], base["w"][::5])
+
+
+@pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
+@pytest.mark.parametrize("dtype_name", FLOAT_NAMES)
+def test_unchanged_tensors_keep_their_bits(encoding, dtype_name):
+    """Multiplying by a pruning mask can change the sign of a zero, and no value."""
+    (base, *updates), _ = create_partly_constant_models(dtype_name)
+    frozen = {"frozen": base["w"], "vector": base["w"][:, 3].copy(), "pruned": base["w"]}
+    resigned = {"pruned": np.where(base["w"] == 0, np.zeros_like(base["w"]), base["w"])}
+    model = merge_updates(encoding, base | frozen, [update | frozen | resigned for update in updates])
+    assert [name for name, values in frozen.items() if model[name].tobytes() != values.tobytes()] == []
+
+
+def test_reference_reproduces_entries_of_format_3():
+    base, *updates = create_moments("F64")
+    base, *updates = ({**model, "frozen": base["w"].reshape(-1)} for model in (base, *updates))
+    entry = run_round("int4", base, updates, SAMPLE_COUNTS)[0]
+    model = merge_model(entry | {"format_version": 3}, base, updates)
+    assert model["w"].min() < 0
+    assert (model["frozen"] != base["frozen"]).any()
+
+
+def test_masked_sums_of_format_3_give_the_model_of_format_3():
+    """A list that was decided before the upgrade has no non-negative flags, and is committed in a later format."""
+    base, *updates = create_moments("F32")
+    ring_round = RingRound(base, updates, merged_encoding="int2")
+    scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
+    with mock.patch.object(ring_codec, "_is_non_negative", return_value=False):
+        model = ring_round.merge_updates(scale)
+    assert "format_version" not in ring_round.describe_entry(scale)["ring_scale"]
+    assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))
+    assert model["w"].min() < 0
+
+
+def test_truncated_flags_are_refused():
+    (base, update, *_), _ = create_partly_constant_models("F32")
+    layout = create_layout(base)
+    encoded = bytes(run_round("int2", base, [update])[2][-1][1])
+    flag_size = int.from_bytes(encoded[:4], "little") - 2**31
+    codec, base_chunk = create_codec(layout, "int2", "mean", None, b""), split_chunks(layout, base)[1]
+    for flags in (encoded[4 : 4 + flag_size // 2], b"\xff" * flag_size):
+        with pytest.raises(SchemaError, match="flags of a chunk"):
+            codec.decode_merged(
+                1, (2**31 + len(flags)).to_bytes(4, "little") + flags + encoded[4 + flag_size :], base_chunk
+            )
