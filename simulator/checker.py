@@ -65,7 +65,6 @@ class Checker:
         self._sites = {site.key: site for site in sites}
         self._directives: dict[tuple[Position, Ballot], Directive] = {}
         self._voters: dict[tuple[Position, Ballot, bytes], set[bytes]] = collections.defaultdict(set)
-        self._start_rounds: dict[Site, int] = {}
         self._chosen_hashes: dict[Position, bytes] = {}
         self._median_distance = 0.0
         self._contributions = ContributionChecker(self.counters)
@@ -125,15 +124,13 @@ class Checker:
         process.after_callback = check_changes
         self._unmasking.watch_session(site, peer)
         self._check_stored_ledger(site, peer)
-        self._start_rounds[site] = self.state.round
         if voter.is_trusted and peer.history.state.position <= self.forgotten_positions.get(site, (0, 0)):
             raise Violation("lost_vote", f"{site.name} starts as a voter with a disk that lacks votes")
 
-    def check_latest_round(self, site: Site, round_number: int) -> None:
-        if round_number < (start_round := self._start_rounds[site]):
-            raise Violation(
-                "outdated_answer", f"{site.name} started after round {start_round}, and says {round_number}"
-            )
+    def check_latest_round(self, site: Site, round_number: int, committed_round: int) -> None:
+        """`committed_round` was committed before the request."""
+        if round_number < committed_round:
+            raise Violation("outdated_answer", f"{site.name} says {round_number} after round {committed_round}")
 
     def check_served_model(self, site: Site, round_number: int, content: bytes) -> None:
         if hashlib.sha256(content).digest() != self.states[round_number].model_hash:

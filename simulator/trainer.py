@@ -36,6 +36,7 @@ class Trainer:
         self._peer = peer
         self._checker = checker
         self._stragglers = stragglers
+        self._has_confirmed_round = False
         self._schedule = schedule
         self._generator = site.generator
 
@@ -97,14 +98,22 @@ class Trainer:
         return tensors, generator.randint(1, 1000)
 
     async def _get_base_round(self) -> int:
-        """The client trains whenever the status is `ready`, even while the latest round is unconfirmed."""
+        """The client trains whenever the status is `ready`, even while the latest round is unconfirmed.
+
+        Each request for the latest round is a poll, so only the trainers of a random schedule repeat it.
+        """
+        if self._has_confirmed_round and not self._schedule.faults:
+            queries.require_quorum(self._peer)
+            return self._peer.history.state.round
+        committed_round = self._checker.state.round
         try:
             latest_round: int = (await queries.get_latest_round(self._peer))["round"]
         except RequestError:
             if get_peer_state(self._peer) != "ready":
                 raise
             return self._peer.history.state.round
-        self._checker.check_latest_round(self._site, latest_round)
+        self._checker.check_latest_round(self._site, latest_round, committed_round)
+        self._has_confirmed_round = True
         return latest_round
 
     def _draw_training_seconds(self) -> float:

@@ -64,14 +64,13 @@ def check_refusals(timeline: Timeline, report: Report, fault: Fault, side: set[s
 
 
 def check_restarts(timeline: Timeline, report: Report) -> None:
-    """A restarted peer must not call a round the latest that was already superseded when it started."""
+    """A peer, restarted or not, must not call a round the latest that was already superseded at the request."""
     for event in timeline.get_events("latest"):
-        starts = timeline.get_events_between("start", event["site"], 0, event["sent_time"])
-        if event["status"] == 200 and starts:
-            expected_round = timeline.get_latest_round(starts[-1]["time"] - timeline.skew_seconds)
+        if event["status"] == 200:
+            expected_round = timeline.get_latest_round(event["sent_time"] - timeline.skew_seconds)
             if event["round"] < expected_round and event["site"] in timeline.get_member_sites(expected_round + 1):
                 message = (
-                    f"{event['site']} started after round {expected_round}, and called {event['round']} the latest"
+                    f"{event['site']} was asked after round {expected_round}, and called {event['round']} the latest"
                 )
                 report.add_violation("outdated_answer", event["time"], message)
 

@@ -412,7 +412,7 @@ def test_external_partition_is_checked(history):
     }
 
 
-@pytest.mark.parametrize(("status", "expected_checks"), [(503, set()), (200, {"minority_answer"})])
+@pytest.mark.parametrize(("status", "expected_checks"), [(503, set()), (200, {"minority_answer", "outdated_answer"})])
 def test_isolated_minority_must_refuse(history, status, expected_checks):
     history.add_fault(SITES[:1], 112, 144)
     history.remove_observations(SITES[0], 112, 144)

@@ -1,4 +1,4 @@
-"""A restarted peer never calls a round the latest that was superseded before its start."""
+"""A peer never calls a round the latest that was superseded before the request."""
 
 import asyncio
 import collections
@@ -12,7 +12,13 @@ from swarmledger.peer.queries import get_latest_round
 from swarmledger.protocol.messages import LatestRoundRequest, RoundReportRequest
 from swarmledger.replica import voter
 from swarmledger.transport.rpc import Rpc
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    isolate_site,
+    wait_for_leader,
+    wait_for_more_rounds,
+    wait_until,
+)
 
 
 async def request_latest_round(study, site):
@@ -77,8 +83,11 @@ def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch
             site.stop_process(loses_power=False)
             study.start_site(site)
         await wait_for_more_rounds(study, 2)
-        for site in restarted_sites:
-            assert await request_latest_round(study, site) >= start_round
+        assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
+        request_counts.clear()
+        assert (
+            min(await asyncio.gather(*(request_latest_round(study, site) for site in restarted_sites))) >= start_round
+        )
         assert request_counts[LatestRoundRequest] >= len(restarted_sites)
         assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
 
@@ -117,3 +126,16 @@ def test_vote_that_a_later_ballot_superseded_does_not_block_the_answer(is_third_
         assert await request_latest_round(study, leader) == study.checker.state.round
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("max_group_size", [3, 64], ids=["two_groups", "one_group"])
+def test_peer_that_was_just_cut_off_refuses_instead_of_answering_an_old_round(max_group_size):
+    async def run_scenario(study):
+        site = study.sites[4]
+        await wait_for_leader(study, study.sites[1])
+        assert await request_latest_round(study, site) >= 1
+        isolate_site(study, site)
+        assert site.peer.replica.quorum.has_quorum
+        assert await request_latest_round(study, site) is None
+
+    assert_scenario_passes(run_scenario, 5, max_group_size=max_group_size)

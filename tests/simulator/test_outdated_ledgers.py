@@ -7,7 +7,8 @@ import pytest
 from simulator import study as study_module
 from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
-from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetSettings
 from swarmledger.peer.approvals import confirm_disk, propose_change
 from swarmledger.peer.view import get_peer_state
 from swarmledger.storage.models import get_model_name
@@ -216,5 +217,72 @@ def test_both_branches_of_a_fork_between_member_sets_stop_once_they_meet(own_rou
             study, lambda: all(site.peer and get_peer_state(site.peer) == "forked" for site in study.sites), "forks"
         )
         assert (founder.peer.history.state.round > joiners[0].peer.history.state.round) == bool(own_round_count)
+
+    assert_scenario_passes(run_scenario, 1, 2, **SETTINGS)
+
+
+def test_site_that_is_restored_to_its_pending_readmission_learns_of_its_second_removal():
+    async def run_scenario(study):
+        *members, site = study.sites
+        removal = RemoveMember(site.name, site.key)
+
+        async def approve_change(change):
+            for member in members:
+                study.checker.approvers[hash_value(change)].add(member.key)
+                await study.loop.start_task(member.process, propose_change(member.peer, change))
+
+        await wait_for_more_rounds(study, 1)
+        await approve_change(removal)
+        await wait_until(study, lambda: get_peer_state(site.peer) == "removed", "the first removal")
+        await wait_for_more_rounds(study, 1)
+        await approve_change(AddMember(site.member))
+        await wait_until(study, lambda: get_peer_state(site.peer) == "learner", "the approval")
+        backup = site.disk.copy_files()
+        await wait_until(study, lambda: get_peer_state(site.peer) == "ready", "the readmission")
+        await approve_change(removal)
+        await wait_until(study, lambda: get_peer_state(site.peer) == "removed", "the second removal")
+        replace_disk(study, site, backup)
+        await asyncio.sleep(30)
+        assert get_peer_state(site.peer) == "removed"
+
+    assert_scenario_passes(run_scenario, 3, **SETTINGS)
+
+
+@pytest.mark.parametrize(
+    "stop_state",
+    [
+        "removed",
+        pytest.param("leaving", marks=pytest.mark.xfail(strict=True, reason="a leaver knows no later member")),
+    ],
+)
+def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(stop_state):
+    async def run_scenario(study):
+        study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
+        await wait_for_more_rounds(study, 1)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
+        while get_peer_state(leaver.peer) != stop_state:
+            await asyncio.sleep(0.001)
+        leaver.stop_process(loses_power=True)
+        await removal
+        for founder, joiner in zip(founders, joiners, strict=True):
+            study.start_site(joiner)
+            await apply_change(study, ReplaceMember(founder.name, founder.key, joiner.member))
+            await wait_until(study, lambda site=founder: get_peer_state(site.peer) == "removed", "the replacement")
+            study.retire_site(founder)
+        study.start_site(leaver)
+        await wait_until(study, lambda: leaver.peer and get_peer_state(leaver.peer) == "removed", "the release")
+
+    assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
+
+
+@pytest.mark.xfail(strict=True, reason="a rollback with a reboot cannot be told from a power loss")
+def test_founder_that_is_rolled_back_with_a_reboot_behind_a_partition_stalls():
+    async def run_scenario(study):
+        (founder,) = study.active_sites
+        await wait_for_more_rounds(study, 1)
+        snapshot = founder.disk.create_snapshot()
+        snapshot.lose_power()
+        await admit_joiners(study)
+        await assert_stall_and_recovery(study, [founder], [snapshot])
 
     assert_scenario_passes(run_scenario, 1, 2, **SETTINGS)

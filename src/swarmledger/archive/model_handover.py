@@ -20,7 +20,10 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.runtime.context import TaskContext
+from swarmledger.storage.database import Database
 from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
+
+_RELEASED_NAME = "released_round"
 
 
 @dataclasses.dataclass
@@ -39,6 +42,7 @@ class ModelHandover:
         self,
         key: Key,
         history: History,
+        database: Database,
         replicas: ModelCopyTracker,
         survey: CopySurvey,
         get_pending: Callable[[], PendingProposals],
@@ -46,6 +50,7 @@ class ModelHandover:
     ) -> None:
         self._key = key
         self._history = history
+        self._database = database
         self._replicas = replicas
         self._survey = survey
         self._get_pending = get_pending
@@ -53,7 +58,7 @@ class ModelHandover:
         self._job = context.create_job()
         self._goal = _Goal((), 0, -math.inf)
         self._awaited_rounds: list[int] = []
-        self._released_round: int | None = None
+        self._released_round = database.read_value(_RELEASED_NAME, int)
 
     @property
     def is_released(self) -> bool:
@@ -92,9 +97,9 @@ class ModelHandover:
             departure_round = self._history.departures[self._key].round
             self._set_goal(("leave", departure_round), self._context.get_time())
             held_rounds = self._replicas.list_held_rounds(departure_round)
-            if not (rounds := [number for number in held_rounds if number not in self._goal.safe_rounds]):
-                self._released_round = departure_round
-                self._context.on_change()
+            rounds = [number for number in held_rounds if number not in self._goal.safe_rounds]
+            if not rounds and self._job.is_idle:
+                self._job.start(self._store_release(departure_round))
         if rounds and self._job.is_idle:
             self._job.start(self._survey_rounds(self._goal, rounds))
             self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
@@ -126,6 +131,14 @@ class ModelHandover:
         replicated_rounds, has_others = self._replicas.classify_missing_rounds(self._goal.last_round)
         self._awaited_rounds = [number for number in replicated_rounds if number not in self._goal.safe_rounds]
         return not self._awaited_rounds and not has_others
+
+    async def _store_release(self, departure_round: int) -> None:
+        """The members that could repeat the release may be gone at the next start. A failing disk is released too."""
+        try:
+            await self._context.runtime.run_blocking(lambda: self._database.write({_RELEASED_NAME: departure_round}))
+        finally:
+            self._released_round = departure_round
+            self._context.on_change()
 
     async def _survey_rounds(self, goal: _Goal, rounds: list[int]) -> None:
         max_age_seconds = self._context.get_time() - goal.min_verified_at

@@ -61,8 +61,9 @@ class ModelStore(ModelIndex):
             self._openings[model_hash] = self._context.tasks.start_task(self._verify_file(model_hash))
         return self._openings[model_hash]
 
-    def verify_current_models(self, accepted_entry: Entry | None) -> None:
-        for model_hash in (self._newest_hash, accepted_entry.model_hash if accepted_entry else b""):
+    def verify_current_models(self, accepted_entry: Entry | None, voted_hashes: tuple[bytes, ...]) -> None:
+        """`voted_hashes` are the models of other members' votes, which this peer may have stored before a restart."""
+        for model_hash in (self._newest_hash, accepted_entry.model_hash if accepted_entry else b"", *voted_hashes):
             if model_hash in self.held and model_hash not in self._open_models:
                 self.verify_model(model_hash)
 

@@ -93,6 +93,10 @@ class Proposer:
         self._votes: dict[int, bytes] = {}
 
     @property
+    def has_completed_phase_one(self) -> bool:
+        return self._result is not None
+
+    @property
     def is_unconstrained(self) -> bool:
         return self._result is not None and self._result.constraint is None
 

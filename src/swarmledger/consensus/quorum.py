@@ -18,12 +18,17 @@ class QuorumCounter:
         self._all_member_keys: set[Key] = set()
         """The trusted voters that have promised an all-member ballot."""
         self._replaced_keys: set[Key] = set()
+        self._lost_keys: set[Key] = set()
         for key, report in reports.items():
             self.set_report(key, report)
 
     @property
     def has_quorum(self) -> bool:
         return self._has_ordinary_quorum or self._has_all_member_quorum
+
+    @property
+    def has_lost_majority(self) -> bool:
+        return len(self._lost_keys) >= self._state.members.majority
 
     @property
     def _has_ordinary_quorum(self) -> bool:
@@ -40,7 +45,7 @@ class QuorumCounter:
         return intersects_majorities(self._state, len(select_ordinary_voters(self._state, self._reports)))
 
     def set_report(self, key: Key, report: VoterReport | None) -> None:
-        for keys in (self.trusted_keys, self._all_member_keys, self._replaced_keys):
+        for keys in (self.trusted_keys, self._all_member_keys, self._replaced_keys, self._lost_keys):
             keys.discard(key)
         if report is None or key not in self._state.members:
             self._reports.pop(key, None)
@@ -52,6 +57,8 @@ class QuorumCounter:
                 self._all_member_keys.add(key)
         elif report.is_replaced:
             self._replaced_keys.add(key)
+            if report.has_lost_state:
+                self._lost_keys.add(key)
 
     def find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot must name, or None without a quorum. An ordinary ballot names none."""
@@ -61,6 +68,11 @@ class QuorumCounter:
             return None
         untrusted_keys = [key for key in self._reports if key not in self.trusted_keys]
         return {key: self._reports[key].incarnation for key in untrusted_keys or self._reports}
+
+    def list_possible_originals(self) -> list[Key]:
+        """Return the trusted members that ordinary ballots leave out, because a copy of their disk may have voted."""
+        voters = set(map(id, self._list_ordinary_voters()))
+        return [key for key, report in self._reports.items() if key in self.trusted_keys and id(report) not in voters]
 
     def _list_ordinary_voters(self) -> list[VoterReport]:
         return select_ordinary_voters(self._state, {key: self._reports[key] for key in self.trusted_keys})

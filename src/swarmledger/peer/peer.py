@@ -179,7 +179,13 @@ class Peer:
         verifier = CopyVerifier(history, stored.database, self.store, context)
         self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
         self.model_handover: ModelHandover = ModelHandover(
-            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.gossip.pending, context
+            signer.key,
+            history,
+            stored.database,
+            self.model_replicas,
+            self.copy_survey,
+            lambda: self.gossip.pending,
+            context,
         )
         self._eviction = ModelEviction(history, stored.database, self.store, self.copy_survey, context)
         self.backfill = Backfill(
@@ -281,7 +287,8 @@ class Peer:
             self._check_disk()
         replica.advance(self.now)
         self.driver.start_actions()
-        self.store.verify_current_models(replica.voter.current.accepted_entry)
+        voted_hashes = directive.voted_model_hashes if (directive := replica.election.directive) else ()
+        self.store.verify_current_models(replica.voter.current.accepted_entry, voted_hashes)
         has_quorum = quorum.is_recovered and quorum.has_quorum
         self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:

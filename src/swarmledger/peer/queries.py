@@ -74,18 +74,23 @@ async def get_round(peer: Peer, round_number: int, wait_seconds: float = 0) -> d
 
 
 async def get_latest_round(peer: Peer) -> dict[str, Any]:
-    """Return the newest entry, after the commits that this peer knows of."""
+    """Return the newest entry, once a poll has shown that no later one was committed before the call."""
     history, detector, latest_round = peer.history, peer.replica.detector, peer.replica.latest_round
     refuse_if_forked(peer)
     if not history.state.is_finished:
         require_quorum(peer)
-        if latest_round.request_confirmation():
-            peer.stepper.wake()
-            await peer.stepper.wait_until(lambda: latest_round.confirmed_round is not None, detector.timeout_seconds)
-        if (start_round := latest_round.confirmed_round) is None:
+        poll, quorum = latest_round.request_poll(), peer.replica.quorum
+        peer.stepper.wake()
+        # A poll that is running already can take one failure timeout.
+        await peer.stepper.wait_until(
+            lambda: poll.latest_round is not None or not quorum.has_quorum or history.state.is_finished,
+            2 * detector.timeout_seconds,
+        )
+        if poll.latest_round is None and not history.state.is_finished:
+            require_quorum(peer)
             message = f"round {history.state.round + 1} may have been committed without this peer"
             raise RequestError("recovering", message)
-        known_round = max(start_round, *(seen.status.committed_round for seen in detector.online.values()))
+        known_round = max(poll.latest_round or 0, *(seen.status.committed_round for seen in detector.online.values()))
         if not await peer.stepper.wait_until(lambda: history.state.round >= known_round, detector.timeout_seconds):
             raise RequestError("recovering", f"this peer is fetching the entries up to round {known_round}")
     return await get_round(peer, history.state.round)

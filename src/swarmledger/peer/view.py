@@ -47,6 +47,8 @@ class PeerView:
     is_voting: bool
     has_quorum: bool
     quorum_margin: int
+    has_lost_majority: bool
+    list_possible_originals: Callable[[], list[Key]]
     thin_quorum_since: float | None
     leader: Key | None
     directive: Directive | None
@@ -125,6 +127,8 @@ def create_view(peer: Peer) -> PeerView:
         is_voting=replica.voter.is_trusted and quorum.is_recovered and fork is None,
         has_quorum=quorum.has_quorum,
         quorum_margin=quorum.margin,
+        has_lost_majority=quorum.has_lost_majority,
+        list_possible_originals=replica.table.counter.list_possible_originals,
         thin_quorum_since=quorum.thin_since,
         leader=replica.election.expected_leader if has_leader else None,
         directive=replica.election.directive,

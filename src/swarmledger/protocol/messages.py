@@ -120,6 +120,9 @@ class Status(DataStatus, frozen=True, kw_only=True):
     is_history_complete: bool = True
     disconnected_members: tuple[int, ...] = ()
     leader_failure: LeaderFailure | None = None
+    nominee: Key | None = None
+    """The voter that campaigns in place of the sender, a candidate that hears a quorum but cannot lead it."""
+    hears_lost_majority: bool = False
 
     @property
     def is_coordinator(self) -> bool:
@@ -254,6 +257,8 @@ class Directive(Record, frozen=True, tag=1):
     """The merge of `predicted_updates` pauses at an update whose `matrix_distance` so far reaches this."""
     is_unconstrained: bool = False
     """Whether phase 1 has shown that no lower ballot of the instance can commit."""
+    voted_model_hashes: tuple[bytes, ...] = ()
+    """Those in the promises of an unfinished phase 1. A member that has such a file verifies and announces it."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

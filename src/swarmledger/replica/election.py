@@ -64,6 +64,7 @@ class Election:
         self.directive: Directive | None = None
         self.leader: Key | None = None
         self.leadership: Leader | None = None
+        self.nominee: Key | None = None
         self._last_ballot: Ballot | None = None
         self._all_online_since: float | None = None
         self._next_campaign_at = now
@@ -86,7 +87,7 @@ class Election:
                 self.directive = directive
 
     def leave_election(self) -> None:
-        self.is_candidate, self.leader, self.leadership = False, None, None
+        self.is_candidate, self.leader, self.leadership, self.nominee = False, None, None, None
 
     def advance_election(self, deadline: float, now: float) -> Committed | None:
         """Return the record that this peer's ballot has just decided, if any."""
@@ -104,6 +105,7 @@ class Election:
             self.is_candidate = self.leader is None and self._is_own_turn(now)
             if self.is_candidate:
                 self._start_ballot(now)
+            self.nominee = self._choose_nominee() if self.is_candidate else None
         if (leadership := self.leadership) is not None:
             record = leadership.advance_ballot(self._voter.current, deadline, now)
             self.directive = leadership.directive
@@ -143,6 +145,8 @@ class Election:
         members, started_at = self._history.state.members, self._leaderless_since
         if self._key not in members or self._quorum.is_behind or now < self._next_campaign_at:
             return False
+        if any(status.nominee == self._key for status in self._table.coordinators.values()):
+            return True
         if members.group_count == 1:
             started_at = max(started_at, self._quorum.gained_at)
         leaderless_seconds, turn_seconds = now - started_at, self._detector.timeout_seconds / 2
@@ -162,6 +166,16 @@ class Election:
             return False
         candidates = sorted(filter(self._is_available, order), key=self._rank_candidate)
         return is_campaign_turn(candidates, self._key, leaderless_seconds, turn_seconds)
+
+    def _choose_nominee(self) -> Key | None:
+        """With several groups the voters do not know whose turns to skip, and only a candidate hears all members."""
+        members, counter = self._history.state.members, self._table.counter
+        if members.group_count == 1 or self._voter.is_trusted or counter.find_quorum_incarnations() != {}:
+            return None
+        voters = [key for key in members.keys if key in counter.trusted_keys and key in self._table.current]
+        return min(
+            voters, key=lambda key: (not self._table.current[key].is_candidate, self._rank_candidate(key)), default=None
+        )
 
     def _rank_candidate(self, key: Key) -> tuple[bool, bool]:
         """Return whether `key` is known not to vote, and whether it is outbound-only. Such members campaign last.

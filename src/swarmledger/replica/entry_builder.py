@@ -137,6 +137,13 @@ class EntryBuilder:
         self._claims_seen_at = None
         return Decision(*state.position, state.head_hash, claims)
 
+    def _has_claims_beyond_limit(self) -> bool:
+        """Only an entry can record them. A paused or stalled round then ends without updates."""
+        state = self._history.state
+        return len(state.decisions) >= _MAX_DECISION_COUNT and bool(
+            select_claims(state.study_id, state.members, self._table.claimants)
+        )
+
     def _is_revert_possible(self, revert: Revert, now: float) -> bool:
         """If no member verifies the target within a few failure timeouts, the round goes on without the revert."""
         self._revert_started_at = self._revert_started_at or now
@@ -154,13 +161,12 @@ class EntryBuilder:
             log_phase(round_number, f"sealed {len(plan.updates)} updates")
         if (plan.owner_weights, plan.excluded_owners) != (previous.owner_weights, previous.excluded_owners):
             log_phase(round_number, f"planned owner weights {list(plan.owner_weights)} without {plan.excluded_owners}")
-        if plan.model is None or not (
-            plan.updates or plan.commits_base_model or self._environment.get_pending().approved
-        ):
+        is_base_model_due = plan.commits_base_model or self._has_claims_beyond_limit()
+        if plan.model is None or not (plan.updates or is_base_model_due or self._environment.get_pending().approved):
             self.required_model = self._handover_started_at = None
             return None
         entry = self._build_entry(plan.model, None, now)
-        return entry if entry and (entry.updates or plan.commits_base_model or entry.proposals) else None
+        return entry if entry and (entry.updates or is_base_model_due or entry.proposals) else None
 
     def _has_unseen_members(self, now: float) -> bool:
         """A reachable member gets one failure timeout to report to a new leader, so that the plan includes it."""

@@ -157,7 +157,9 @@ def _remove_transfer_progress(progress: Progress) -> Progress:
 
 def _get_role(status: Status) -> object:
     """Return the part of a coordinator's status whose change all members need at once."""
-    return (status.is_candidate, status.led_ballot, status.has_quorum) if status.is_coordinator else None
+    return (
+        (status.is_candidate, status.led_ballot, status.has_quorum, status.nominee) if status.is_coordinator else None
+    )
 
 
 def _get_advertised_data(status: Status) -> object:

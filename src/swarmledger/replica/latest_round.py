@@ -1,4 +1,4 @@
-"""Finds a round that is at least the latest one at the time of the request, for the first answer after a start.
+"""Finds a round that is at least the latest one at the time of a request.
 
 Heartbeats cannot show that, because a partition may have held them back at the sender or at a relay. A reply is
 always newer than its request. So a poll requests the members' reports, and ends when a majority of the open round has
@@ -11,7 +11,6 @@ import dataclasses
 import math
 from collections.abc import Callable
 
-from swarmledger import tuning
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.entry import Ballot, Position
@@ -22,6 +21,9 @@ from swarmledger.protocol.hedging import compute_hedge_time
 from swarmledger.protocol.messages import Directive, LatestRoundRequest, RoundReportRequest
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Action, Call
+
+# A larger study still polls once per heartbeat interval.
+_MAX_CALLS_PER_HEARTBEAT = 64
 
 
 @dataclasses.dataclass
@@ -35,13 +37,11 @@ class Poll:
 
 
 class LatestRound:
-    """Runs one poll at a time, and at most one per heartbeat. A reply counts only for the poll that requested it."""
+    """Runs one poll at a time. A reply counts only for the poll that requested it."""
 
     def __init__(
         self, detector: FailureDetector, table: StatusTable, has_route: Callable[[Key], bool], actions: list[Action]
     ) -> None:
-        self.confirmed_round: int | None = None
-        """A round that is at least the latest one at this peer's start."""
         self._detector = detector
         self._table = table
         self._has_route = has_route
@@ -55,12 +55,6 @@ class LatestRound:
     def get_deadline(self) -> float:
         return math.inf if self._poll is None and self._next_poll is None else -math.inf
 
-    def request_confirmation(self) -> bool:
-        """Return whether the caller must wait for `confirmed_round`."""
-        if self.confirmed_round is None and self._poll is None:
-            self.request_poll()
-        return self.confirmed_round is None
-
     def request_poll(self) -> Poll:
         """Return a poll that has not started, because a running one may have replies from before this call."""
         self._next_poll = self._next_poll or Poll()
@@ -71,7 +65,8 @@ class LatestRound:
             self._unconstrained_ballot = directive.prepare.position, directive.prepare.ballot
         if self._poll is None and self._next_poll is not None and now >= self._next_poll_at:
             self._poll, self._next_poll = self._next_poll, None
-            self._poll.started_at, self._next_poll_at = now, now + self._detector.heartbeat_seconds
+            gap_seconds = self._detector.heartbeat_seconds * min(1, len(state.members) / _MAX_CALLS_PER_HEARTBEAT)
+            self._poll.started_at, self._next_poll_at = now, now + gap_seconds
         if (poll := self._poll) is None:
             return
         if poll.latest_round is None and self._is_open_instance_undecided(
@@ -79,9 +74,9 @@ class LatestRound:
         ):
             poll.latest_round = state.round
         if poll.latest_round is not None:
-            self.confirmed_round, self._poll = poll.latest_round, None
-        # A poll persists after its first request, so that a repeated one succeeds on a link with long delays.
-        elif now - poll.started_at < tuning.STALL_TIMEOUTS * self._detector.timeout_seconds:
+            self._poll = None
+        # Its replies may be outdated by then, and later requests wait for the next poll.
+        elif now - poll.started_at < self._detector.timeout_seconds:
             self._send_requests(state, poll, now)
         else:
             self._poll = None
@@ -95,8 +90,6 @@ class LatestRound:
                 poll.latest_round = reply
 
     def _is_open_instance_undecided(self, state: StudyState, reports: dict[Key, VoterReport]) -> bool:
-        """Heartbeats can only delay the result. They may show a vote that a rolled-back member has forgotten."""
-
         def has_later_value(report: VoterReport) -> bool:
             """An accepted entry may have been reported already, by a peer that is now unreachable."""
             if report.position != state.position or report.acceptance is None:
@@ -105,10 +98,7 @@ class LatestRound:
             return bound is None or bound[0] != state.position or report.acceptance.ballot >= bound[1]
 
         counter = QuorumCounter(state, {key: report for key, report in reports.items() if not has_later_value(report)})
-        statuses = self._table.current.values()
-        return (
-            counter.has_quorum and not self._table.ahead and not any(has_later_value(item.voter) for item in statuses)
-        )
+        return counter.has_quorum and not self._table.ahead
 
     def _choose_reporters(self, poll: Poll, now: float) -> list[Key]:
         """All peers prefer the leader, so that they share its polls. Its next poll may be a heartbeat away.

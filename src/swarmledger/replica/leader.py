@@ -161,12 +161,17 @@ class Leader:
             predicted_updates=() if entry else plan.predicted_updates,
             max_predicted_distance=plan.max_predicted_distance,
             is_unconstrained=self._proposer.is_unconstrained,
+            voted_model_hashes=self._list_voted_models() if is_review else previous.voted_model_hashes,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:
             self.directive = msgspec.structs.replace(directive, sequence=previous.sequence + 1)
             if directive.sealed_updates is not previous.sealed_updates:
                 self._list_sequence = self.directive.sequence
+
+    def _list_voted_models(self) -> tuple[bytes, ...]:
+        votes = () if self._proposer.has_completed_phase_one else (item.acceptance for item in self._promises.values())
+        return tuple(sorted({vote.model_hash for vote in votes if vote and vote.model_hash}))
 
     def _send_directive(self, keys: Iterable[Key], now: float) -> None:
         """Send the directive to each peer in the open round once, and again while its heartbeats show an older one.

@@ -26,6 +26,8 @@ class Quorum:
         """How many more voters may fail before rounds stall."""
         self.thin_since: float | None = None
         """Since when absent members have left only a small part of the full margin."""
+        self.has_lost_majority = False
+        """Whether this peer or a candidate has heard of that, and no quorum has existed since."""
         self.started_at = self.gained_at = now
         self._detector = detector
         self._table = table
@@ -54,6 +56,10 @@ class Quorum:
         # Between two leaders, no member of a study with several groups gets heartbeats from a majority.
         is_between_leaders = state.members.group_count > 1 and now - self._confirmed_at < detector.timeout_seconds
         has_quorum = is_confirmed or is_between_leaders
+        # With several groups only a candidate hears a majority, and the turns pass on.
+        is_reported = any(status.hears_lost_majority for status in self._table.coordinators.values())
+        is_remembered = state.members.group_count > 1 and (self.has_lost_majority or is_reported)
+        self.has_lost_majority = not has_quorum and (counter.has_lost_majority or is_remembered)
         if has_quorum != self.has_quorum:
             self.has_quorum, self.gained_at = has_quorum, now if has_quorum else self.gained_at
             if self.is_recovered:

@@ -250,6 +250,8 @@ class Replica:
             silent_members=self.detector.silent_members,
             disconnected_members=self.detector.disconnected_members,
             leader_failure=self.detector.leader_failure,
+            nominee=election.nominee,
+            hears_lost_majority=self.table.counter.has_lost_majority,
             software_version=SOFTWARE_VERSION,
             is_history_complete=self.history.is_complete,
             **asdict(data_status),

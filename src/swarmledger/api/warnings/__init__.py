@@ -29,8 +29,10 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *members.check_quorum(view, unreachable),
         *members.check_stalled_disks(view),
         *ledger.check_unconfirmed_disks(view),
+        *ledger.check_undecidable_round(view),
         *no_merge.check_merges(view),
-        *models.check_replicas(view),
+        # The members that hold the models may be missing from this peer's ledger.
+        *(() if view.has_lost_majority else models.check_replicas(view)),
         *scores.check_score_drop(view.history),
         *training.check_divergences(view.history),
         *training.check_step_counts(view.history),

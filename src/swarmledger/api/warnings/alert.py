@@ -8,6 +8,7 @@ AlertCode = Literal[
     "no_quorum",
     "unconfirmed_disks",
     "lost_majority",
+    "undecidable_round",
     "thin_quorum",
     "model_lost",
     "under_replicated",

@@ -37,6 +37,25 @@ def check_unconfirmed_disks(view: PeerView) -> Iterator[Alert]:
         )
 
 
+def check_undecidable_round(view: PeerView) -> Iterator[Alert]:
+    """The online voters are a majority, but cannot exclude that the absent ones have committed the open round."""
+    if view.state_name == "no_quorum" and (names := view.list_names(view.list_possible_originals())):
+        yield Alert(
+            "undecidable_round",
+            f"rounds stall, because another copy of the data directory of {format_list(names)} may have voted in round "
+            f"{view.state.round + 1}; start the absent members, or run that copy again in place of this directory",
+            names,
+        )
+    if lost_hashes := find_lost_voted_models(view):
+        names = view.list_names(lost_hashes)
+        yield Alert(
+            "undecidable_round",
+            f"round {view.state.round + 1} may stall, because the model {min(lost_hashes.values()).hex()} has a vote "
+            f"of {format_list(names)}, but no online member holds it; start the absent members",
+            names,
+        )
+
+
 def find_lost_voted_models(view: PeerView) -> dict[Key, bytes]:
     """Return the members that have lost the model of their vote in the open round, if no online peer holds it."""
     statuses = {key: observation.status for key, observation in view.get_online_members().items()}

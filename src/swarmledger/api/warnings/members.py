@@ -33,11 +33,13 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     scope = "" if members.group_count == 1 else " among this site's neighbors"
     absent_text = f" (offline or not voting{scope}: {format_list(absent_names)})" if absent_names else ""
     thin_seconds = -1.0 if view.thin_quorum_since is None else view.now - view.thin_quorum_since
-    if len(lost) >= members.majority:
+    if view.has_lost_majority:
+        lost_text = f" ({format_list(view.list_names(lost))}{scope})" if lost else ""
         yield Alert(
             "lost_majority",
-            f"a majority of the members has lost its state ({format_list(view.list_names(lost))}), so no further "
-            f"round can commit safely; {_SUCCESSOR_REMEDY}",
+            f"a majority of the members of round {view.state.round + 1} has lost its state{lost_text}; if the members "
+            "have changed since that round, add a current member's address to `seeds` in peer.toml; otherwise no "
+            f"further round can commit safely, so {_SUCCESSOR_REMEDY}",
         )
     elif view.state_name == "no_quorum":
         yield Alert(

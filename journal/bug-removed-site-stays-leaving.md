@@ -1,0 +1,13 @@
+# A removed site stayed `leaving` (partly open)
+
+A known limit, which a model acting as tester of the manual's caveats reproduced on real peers.
+
+**Symptom.** A site reached `removed` and stopped. The other two members were replaced. At its next start it was `leaving`, and stayed so.
+
+**Cause.** The release was only in memory, and a leaver asks only the members of its last round.
+
+**Fix.** The release is stored before it is reported.
+
+**Still open.** A leaver that was stopped before its release stays `leaving` if all of those members have left. The later members could prove themselves with the certified changes of members, but a former member gets no entry after its last round. `leaving` errs on the safe side: it asks the operator to keep the disk.
+
+**Test.** `test_removed_site_is_released_after_all_members_that_it_knows_were_replaced`, whose second case is expected to fail.
