@@ -8,7 +8,7 @@ import importlib
 import importlib.util
 import math
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, Unpack
 
@@ -21,6 +21,7 @@ from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import call_early, override_members, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
+from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
 
 __all__ = ["SwarmCallback"]
@@ -35,8 +36,9 @@ _PROBLEM_BY_CALLBACK = {
     "WeightAveraging": _AVERAGING_PROBLEM,
     "ModelPruning": "would give each site its own masks and tensor names; remove it, and prune the final model",
 }
-# Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs.
-_ABSENT_LIMITS = ((1000, -1), (-1, -1))
+# Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs. So that value
+# is neither known to be the script's length, nor known not to be.
+_DEFAULT_LIMITS = (1000, -1)
 
 
 def _create_base_class() -> type:
@@ -77,10 +79,11 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         self._has_stepped_in_epoch = False
         self._resumed_round: int | None = None
         self._checkpoint_rounds: dict[str, int] = {}
+        self._schedule_resets: list[Callable[[], None]] = []
 
     def __getstate__(self) -> dict[str, Any]:
         """Lightning pickles its callbacks for other processes, which cannot share the connection to the peer."""
-        return vars(self) | {"swarm": None, "_limits": None}
+        return vars(self) | {"swarm": None, "_limits": None, "_schedule_resets": []}
 
     def state_dict(self) -> dict[str, Any]:
         """A resumed Trainer must know which of its checkpoints a revert has undone."""
@@ -120,11 +123,16 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         if self._limits is not None and global_step > 0:
             self._limits.allow_next_epoch(epoch_index)
             self._limits.allow_next_step(global_step)
+            self._schedule_resets = [save_configuration(config.scheduler) for config in trainer.lr_scheduler_configs]
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         adapter = self._adapter
         # `fast_dev_run` trains on the first batches only, which must not reach the study.
         swarm = self.swarm = adapter.create_callback(pl_module, trainer.optimizers, bool(trainer.fast_dev_run))
+        while self._schedule_resets:
+            self._schedule_resets.pop()()
+        if self._limits is not None:
+            swarm.framework.create_schedule_scope = self._limits.use_script_limits
         for config in trainer.lr_scheduler_configs:
             if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
                 adapter.follow_metric_scheduler(swarm, config.scheduler)
@@ -286,13 +294,13 @@ class _TrainerLimits:
         """Return the number of `step()` calls of a scheduler, or None if that depends on the site's size."""
         frequency: int = config.frequency
         max_epochs, max_steps = self._script_limits
-        has_limits = self._script_limits not in _ABSENT_LIMITS
         if not self._trainer.lightning_module.automatic_optimization:
             return self._step_count if self._has_script_read_estimate else None
         if config.interval == "epoch":
-            return max_epochs / frequency if has_limits and max_epochs not in (None, -1) else None
+            has_epoch_limit = max_epochs not in (None, -1) and self._script_limits != _DEFAULT_LIMITS
+            return max_epochs / frequency if has_epoch_limit else None
         # Otherwise, the script may have computed a length from the size of its data set.
-        is_shared = self._has_script_read_estimate or not has_limits or max_steps != -1
+        is_shared = self._has_script_read_estimate or max_epochs == -1 or max_steps != -1
         return self._step_count / frequency if is_shared or self._step_count == self._count_script_steps() else None
 
     def allow_next_epoch(self, epoch_index: int) -> None:
@@ -303,10 +311,16 @@ class _TrainerLimits:
         if self._trainer.max_steps != -1:
             self._trainer.fit_loop.epoch_loop.max_steps = max(self._trainer.max_steps, global_step + 1)
 
+    @contextmanager
+    def use_script_limits(self) -> Iterator[None]:
+        """A schedule's function may read the limits, which a small site raises sooner than a large one."""
+        with _restore_stop_conditions(self._trainer):
+            self._trainer.fit_loop.max_epochs, self._trainer.fit_loop.epoch_loop.max_steps = self._script_limits
+            yield
+
     def _count_script_steps(self) -> float:
         if self._script_step_count is None:
-            with _restore_stop_conditions(self._trainer):
-                self._trainer.fit_loop.max_epochs, self._trainer.fit_loop.epoch_loop.max_steps = self._script_limits
+            with self.use_script_limits():
                 self._script_step_count = self._get_trainer_estimate(self._trainer)
         assert self._script_step_count is not None
         return self._script_step_count

@@ -21,8 +21,9 @@ except ModuleNotFoundError as error:
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
-from swarmledger.torch.overrides import override_members, replace_class, wrap_method
+from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
+from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
 
 __all__ = ["SwarmCallback"]
@@ -77,7 +78,15 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             values[_MAX_STEPS_INDEX] = self._select_step_count(trainer, script_values[_MAX_STEPS_INDEX])
             return tuple(values)
 
-        replace_class(trainer, set_initial_training_values=compute_values)
+        load_script_state = type(trainer)._load_optimizer_and_scheduler
+
+        def load_state(trainer: Any, checkpoint: str | None) -> None:
+            restore_configuration = save_configuration(_unwrap_scheduler(trainer.lr_scheduler))
+            load_script_state(trainer, checkpoint)
+            if checkpoint is not None and self in trainer.callback_handler.callbacks:
+                restore_configuration()
+
+        replace_class(trainer, set_initial_training_values=compute_values, _load_optimizer_and_scheduler=load_state)
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         trainer = _find_trainer()
@@ -98,7 +107,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             )
         try:
             self.swarm = adapter.create_callback(context["model"], context["optimizer"])
-            self._attach_scheduler(getattr(context["lr_scheduler"], "scheduler", context["lr_scheduler"]))
+            self._attach_scheduler(_unwrap_scheduler(context["lr_scheduler"]))
             self._connect_trainer(trainer)
             self.swarm.on_train_begin()
             self._record_round(state)
@@ -110,7 +119,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             state.compute_steps(args, self._script_step_count)
         for callback in trainer.callback_handler.callbacks:
             if isinstance(callback, EarlyStoppingCallback):
-                adapter.call_once_per_model(self.swarm, callback, "on_evaluate")
+                adapter.add_override(skip_repeated_calls(callback, "on_evaluate", self._get_monitored_model))
 
     def on_step_begin(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         if self._adapter.train_until_finished:
@@ -144,9 +153,10 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         swarm.framework.resumed_round = record["round"]
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
         swarm.framework.create_evaluation_scope = lambda: _hide_evaluation(trainer)
-        # No hook of another callback runs inside these methods' scopes, except `on_prediction_step`.
-        adapter.add_override(wrap_method(trainer, "evaluation_loop", swarm.use_committed_model))
-        adapter.add_override(wrap_method(trainer, "save_model", swarm.use_committed_model))
+        for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
+            adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
+        adapter.add_override(wrap_method(trainer, "evaluate", lambda: _evaluate_committed_model(trainer, swarm)))
+        adapter.add_override(wrap_method(trainer.callback_handler, "on_save", swarm.use_committed_model))
         adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
         for name in ("evaluate", "predict", "save_model"):
             adapter.share_method(swarm, trainer, name)
@@ -159,6 +169,10 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             return batches, item_count
 
         adapter.add_override(override_members(trainer, get_batch_samples=end_epoch_with_stream))
+
+    def _get_monitored_model(self, callback: Any, args: Any, *arguments: Any, metrics: Any, **context: Any) -> Any:
+        """Of several evaluation sets, only one has the metric that early stopping counts."""
+        return self.swarm.model_hash if _get_metric_name(args) in metrics else None
 
     def _record_round(self, state: Any) -> None:
         state.stateful_callbacks[_STATE_KEY]["round"] = self.swarm.model_round
@@ -187,6 +201,32 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
 
 
+def _unwrap_scheduler(scheduler: Any) -> Any:
+    return getattr(scheduler, "scheduler", scheduler)
+
+
+def _get_metric_name(args: Any) -> str | None:
+    return None if args.metric_for_best_model is None else "eval_" + args.metric_for_best_model.removeprefix("eval_")
+
+
+@contextmanager
+def _evaluate_committed_model(trainer: Any, swarm: torch_callback.SwarmCallback) -> Iterator[None]:
+    """A subclass may score the module in `evaluate` itself.
+
+    `on_evaluate` runs afterward, because a callback may use it to swap the training's weights back into the module.
+    """
+    calls = []
+
+    def defer_call(handler: Any, *arguments: Any, **options: Any) -> Any:
+        calls.append((arguments, options))
+        return trainer.control
+
+    with override_members(trainer.callback_handler, on_evaluate=defer_call), swarm.use_committed_model():
+        yield
+    for arguments, options in calls:
+        trainer.control = trainer.callback_handler.on_evaluate(*arguments, **options)
+
+
 @contextmanager
 def _hide_evaluation(trainer: Any) -> Iterator[None]:
     """`evaluate_model` may call `trainer.evaluate()` on the local weights, which no log or callback must count."""
@@ -201,14 +241,13 @@ def _hide_evaluation(trainer: Any) -> Iterator[None]:
 
 def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
     """If the best model is undone, select the best of the other checkpoints that `save_total_limit` has left."""
-    state, metric_name = trainer.state, trainer.args.metric_for_best_model
+    state, metric_name = trainer.state, _get_metric_name(trainer.args)
     for callback in trainer.callback_handler.callbacks:
         if isinstance(callback, EarlyStoppingCallback):
             callback.early_stopping_patience_counter = 0
     rounds = state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"]
     if metric_name is None or not is_reverted(rounds.get(str(state.best_global_step)), reverted_ranges):
         return
-    metric_name = "eval_" + metric_name.removeprefix("eval_")
     prefix = os.path.join(trainer.args.output_dir, "checkpoint-")
     scores = {
         step: record[metric_name]

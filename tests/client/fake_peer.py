@@ -34,6 +34,7 @@ class FakePeer:
         self.catalog = decode_catalog(header.get("__metadata__", {}).get(CATALOG_METADATA_KEY))
         self.models = [remove_metadata(initial_model, header)]
         self.format_version = 3
+        self.predecessor = None
         self.auto_commit = auto_commit
         self.max_rounds = self.initial_max_rounds = max_rounds
         self.state = "ready"
@@ -117,6 +118,7 @@ class _Handler(BaseHTTPRequestHandler):
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
+                history |= {"predecessor": peer.predecessor, "former_keys": []}
                 history["reverted_ranges"] = [
                     [change.get("round", 0) + 1, number]
                     for number, changes in peer.changes.items()

@@ -119,7 +119,7 @@ def test_checkpoint_beyond_the_limits_resumes(peer, create_trainer):
 
 @pytest.mark.parametrize(
     ("interval", "limits", "length"),
-    [("step", {"max_steps": 48}, 48), ("epoch", {"max_epochs": 8}, 8), ("step", {}, 16)],
+    [("step", {"max_steps": 48}, 48), ("epoch", {"max_epochs": 8}, 8), ("step", {"max_epochs": -1}, 16)],
 )
 def test_schedule_is_spread_over_the_study(create_trainer, interval, limits, length):
     model = CounterModule(interval)
@@ -173,6 +173,7 @@ class ManualCounterModule(CounterModule):
     ("module", "limits"),
     [
         (CounterModule("step"), {"max_epochs": 8}),
+        (CounterModule("step"), {"max_epochs": 1000}),
         (CounterModule("epoch"), {"max_steps": 8}),
         (CounterModule("epoch"), {}),
         (ManualCounterModule(), {"max_epochs": 2}),
@@ -362,12 +363,20 @@ def test_best_checkpoint_is_not_of_a_reverted_round(peer, create_trainer, tmp_pa
 
 
 class CheckpointingModule(CounterModule):
+    def __init__(self):
+        super().__init__()
+        self.scale = torch.nn.Parameter(torch.zeros(()), requires_grad=False)
+
+    def on_train_end(self):
+        assert self.scale == 4, f"rank {self.global_rank} lacks the change that the hook made on rank 0"
+
     def save_round(self, round_number):
+        self.scale.fill_(round_number)
         self.trainer.save_checkpoint(os.path.join(self.trainer.default_root_dir, f"round-{round_number}.ckpt"))
 
 
 def test_merged_model_hook_saves_a_checkpoint_with_two_ranks(create_trainer, tmp_path):
-    options = {"on_merged_model": CheckpointingModule.save_round}
+    options = {"on_merged_model": CheckpointingModule.save_round, "local_tensors": "scale"}
     create_trainer(options=options, max_epochs=1, devices=2, strategy="ddp_spawn").fit(CheckpointingModule(), LOADER)
     weights = [torch.load(tmp_path / f"round-{number}.ckpt")["state_dict"]["weight"] for number in range(1, 5)]
     assert weights == [4, 8, 12, 16]
@@ -388,3 +397,27 @@ def test_plateau_scheduler_gives_all_sites_the_same_rate(start_fake_peer, serial
         lightning.Trainer(callbacks=[callback], **settings).fit(module, LOADER, LOADER)
         rates.append(module.rates)
     assert rates[0] == rates[1]
+
+
+def test_schedule_reads_the_limits_of_the_script(create_trainer):
+    class Module(CounterModule):
+        def configure_optimizers(self):
+            optimizer = super().configure_optimizers()
+            return [optimizer], [torch.optim.lr_scheduler.LambdaLR(optimizer, lambda epoch: self.trainer.max_epochs)]
+
+    module = Module()
+    create_trainer(max_epochs=2, limit_train_batches=1).fit(module, LOADER)
+    assert module.rates == [2] * 16
+
+
+def test_checkpoint_does_not_replace_the_configuration_of_a_schedule(peer, create_trainer):
+    class Module(CounterModule):
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters(), lr=self.schedule)
+            return [optimizer], [torch.optim.lr_scheduler.ConstantLR(optimizer, 1 / self.schedule**2, 100)]
+
+    trainer, module = create_trainer(max_epochs=4), Module(2.0)
+    trainer.fit(Module(1.0), LOADER)
+    peer.state, peer.max_rounds = "ready", 5
+    create_trainer(max_epochs=4).fit(module, LOADER, ckpt_path=trainer.checkpoint_callback.best_model_path)
+    assert module.rates == [0.5] * 4

@@ -1,5 +1,6 @@
 """An evaluation leaves the training as it was, and a restart or a signal changes nothing else."""
 
+import contextlib
 import itertools
 import json
 import random
@@ -14,8 +15,9 @@ torch = pytest.importorskip("torch")
 import safetensors.torch  # noqa: E402
 from torch import nn  # noqa: E402
 
+from swarmledger import Client  # noqa: E402
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
-from swarmledger.torch import SwarmCallback, load_model, local_tensors, save_model  # noqa: E402
+from swarmledger.torch import SwarmCallback, frameworks, load_model, local_tensors, save_model  # noqa: E402
 from swarmledger.torch import callback as callback_module  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 
@@ -222,3 +224,95 @@ def test_average_in_a_plain_tensor_forgets_reverted_rounds(start_study):
 
     train_model(model, peer.site_directory, lambda module: module.bias.sum(), on_merged_model=update_average)
     assert torch.equal(average, model.bias)
+
+
+@pytest.mark.parametrize("continues", [False, True])
+@pytest.mark.parametrize("phase", ["wait", "load", "evaluation"])
+def test_interrupted_synchronization_sends_nothing_of_the_previous_round(start_study, monkeypatch, phase, continues):
+    model, pending_phases = nn.Linear(1, 1, bias=False), [phase]
+    nn.init.zeros_(model.weight)
+    peer, get_status = start_study(model), Client.get_status
+
+    def interrupt_phase(name):
+        if len(peer.models) == 2 and name in pending_phases:
+            pending_phases.clear()
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr(Client, "get_status", lambda *arguments: interrupt_phase("wait") or get_status(*arguments))
+    model.register_load_state_dict_pre_hook(lambda *arguments: interrupt_phase("load"))
+    options = {"evaluate_model": lambda module: interrupt_phase("evaluation") or {"weight": module.weight.item()}}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    callback.on_train_begin()
+    while not callback.should_stop and (continues or pending_phases):
+        model.weight.data += 1
+        with contextlib.suppress(KeyboardInterrupt):
+            callback.on_batch_end()
+    callback.on_train_end()
+    scores = [json.loads(query["base_model_metrics"])["weight"] for query in peer.queries]
+    weights = [safetensors.torch.load(content)["weight"].item() for content in peer.models]
+    assert (scores, weights) == (([0, 2, 4], [0, 2, 4, 6]) if continues else ([0], [0, 2]))
+    assert {number: item["metrics"]["weight"] for number, item in peer.evaluations.items()} == (
+        {3: 6} if continues else {}
+    )
+    assert model.weight.item() in weights
+
+
+def test_steps_after_sigterm_are_undone_at_the_end(start_study):
+    model = nn.Linear(1, 1)
+    callback = SwarmCallback(model, start_study(model).site_directory, sample_count=1, sync_frequency=1)
+    expected_bias = model.bias.item()
+    previous_handler = signal.signal(signal.SIGTERM, lambda number, frame: None)
+    try:
+        callback.on_train_begin()
+        signal.raise_signal(signal.SIGTERM)
+        for _ in range(2):
+            model.bias.data += 1
+            callback.on_batch_end()
+        callback.on_train_end()
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+    assert (callback.is_terminated, model.bias.item()) == (True, expected_bias)
+
+
+def test_sigterm_ends_the_wait_for_the_length_of_the_study(monkeypatch):
+    def fetch_study_limits(site_directory):
+        signal.raise_signal(signal.SIGTERM)
+        return 1, 1
+
+    monkeypatch.setattr(frameworks, "fetch_study_limits", fetch_study_limits)
+    previous_handler = signal.signal(signal.SIGTERM, lambda number, frame: None)
+    try:
+        with pytest.raises(SystemExit, match="143"):
+            frameworks.FrameworkAdapter(None, 1, True, None, {}).fetch_study_step_count()
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+def test_optimizer_of_a_second_phase_is_reset(start_study):
+    model = nn.Linear(1, 1)
+    peer = start_study(model)
+    peer.changes = {1: [{"type": "revert", "round": 0}]}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.on_train_begin()
+    for _ in range(2):
+        optimizer = torch.optim.Adam(model.parameters())
+        model(torch.ones(1)).backward()
+        optimizer.step()
+        callback.on_batch_end()
+    assert not optimizer.state
+
+
+def test_backbone_gets_its_hash_also_after_load_model(start_study, tmp_path):
+    model = Classifier("no_grad", 0)
+    save_model(Classifier("no_grad", 1), tmp_path / "pretrained")
+    load_model(model, tmp_path / "pretrained")
+    assert [bool(item.sha256) for item in start_study(model, "backbone.*").catalog.local_tensors] == [True]
+
+
+def test_buffer_that_was_infinite_at_the_founding_stays_local(start_study):
+    model = nn.Linear(1, 1)
+    model.register_buffer("best_loss", torch.tensor(torch.inf))
+    peer = start_study(model)
+    model.best_loss.fill_(3)
+    train_model(model, peer.site_directory, lambda module: module.bias.sum())
+    assert (len(peer.updates), model.best_loss) == (3, 3)

@@ -1,5 +1,6 @@
 """Whatever changes a local tensor, the change is stored, checked for NaN and restored."""
 
+import contextlib
 import copy
 
 import pytest
@@ -101,6 +102,9 @@ def test_trained_buffer_of_a_loss_is_stored_and_its_loss_is_noticed(start_fake_p
     peer = start_fake_peer(serialize_model(nn.Sequential(nn.Linear(4, 2))), auto_commit=True)
     for expected_value in (0, 1):
         center, callback = create_callback()
+        assert center == expected_value
+        center.fill_(torch.nan)
+        callback.on_batch_end()
         assert center == expected_value
         center += 1
         callback.on_batch_end()
@@ -221,3 +225,40 @@ def test_load_model_names_the_local_buffers_that_it_leaves(tmp_path, caplog):
     save_model(create_model(), tmp_path / "model", "head.prototypes")
     load_model(create_model(), tmp_path / "model", "head.prototypes")
     assert "lacks the local tensors head.prototypes" in caplog.text
+
+
+def test_constant_of_the_study_does_not_replace_a_trained_tensor(start_fake_peer):
+    peer = start_fake_peer(safetensors.torch.save(create_model().state_dict()), auto_commit=True)
+    for expected_bias in (0, 1):
+        model = create_model()
+        model[1:].requires_grad_(False)
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, local_tensors=PATTERNS)
+        callback.on_train_begin()
+        assert model.norm.bias[0] == expected_bias
+        model.norm.bias.data += 1
+        callback.on_batch_end()
+        assert model.norm.bias[0] == expected_bias + 1
+
+
+def test_missing_file_is_refused_although_all_local_tensors_are_frozen_at_the_start(peer, start_trainer):
+    peer.format_version, model = 4, create_model()
+    train_model(model, peer.site_directory, compute_loss, PATTERNS)
+    next(peer.site_directory.glob("local-tensors-*")).unlink()
+    with pytest.raises(SwarmLedgerError, match="has contributed before"):
+        start_trainer(create_model().requires_grad_(False))
+
+
+@pytest.mark.parametrize(
+    ("study_id", "round_number", "is_current"), [("ab", 12, True), ("ab", 1, False), ("cd", 12, False)]
+)
+def test_copied_file_must_be_renamed_and_current(peer, start_trainer, study_id, round_number, is_current):
+    peer.predecessor, model = {"study_id": "ab", "round": 12}, create_model()
+    copied_path = peer.site_directory / f"local-tensors-{study_id}-00.safetensors"
+    metadata = {"study_id": study_id, "round": str(round_number)}
+    safetensors.torch.save_file({"head.prototypes": torch.ones(2)}, copied_path, metadata)
+    with pytest.raises(SwarmLedgerError, match="is of another key or study") as refusal:
+        start_trainer(model)
+    copied_path.rename(str(refusal.value).split()[0])
+    with contextlib.nullcontext() if is_current else pytest.raises(SwarmLedgerError, match="is outdated"):
+        start_trainer(model)
+    assert model.head.prototypes.tolist() == [is_current] * 2

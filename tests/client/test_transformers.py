@@ -208,3 +208,37 @@ def test_hook_after_the_callback_is_part_of_the_update(peer, run_trainer):
 
     run_trainer(callbacks=[LaterCallback()])
     assert list_committed_weights(peer)[1] == 44
+
+
+def test_overridden_evaluate_and_on_save_see_the_committed_model(peer, tmp_path):
+    evaluated_weights, saved_weights = [], []
+
+    class SaveCallback(TrainerCallback):
+        def on_save(self, args, state, control, model, **context):
+            saved_weights.append(model.weight.item())
+
+    class ScoringTrainer(transformers_trainer.Trainer):
+        def evaluate(self, *arguments, **options):
+            evaluated_weights.append(self.model.weight.item())
+            return super().evaluate(*arguments, **options)
+
+    callbacks = [SaveCallback(), SwarmCallback(peer.site_directory, sample_count=6)]
+    arguments = create_trainer(tmp_path, [], eval_strategy="steps", eval_steps=6, save_steps=6).args
+    dataset = transformers_trainer.DATASET
+    ScoringTrainer(Counter(), arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks).train()
+    assert evaluated_weights == saved_weights == [4, 12, 16]
+
+
+def test_early_stopping_counts_the_second_evaluation_set(peer, tmp_path):
+    callbacks = [EarlyStoppingCallback(1), SwarmCallback(peer.site_directory, sample_count=6)]
+    trainer = create_trainer(tmp_path, callbacks, metric_for_best_model="b_loss", greater_is_better=True, **BEST_MODEL)
+    trainer.eval_dataset = dict.fromkeys("ab", transformers_trainer.DATASET)
+    trainer.train()
+    assert list_committed_weights(peer) == [0, 4, 8]
+
+
+def test_checkpoint_does_not_replace_the_configuration_of_a_schedule(peer, run_trainer):
+    run_trainer()
+    peer.state, peer.max_rounds = "ready", 5
+    run_trainer(resume=True, learning_rate=0.5)
+    assert list_committed_weights(peer)[4:] == [16, 18]

@@ -31,7 +31,7 @@ def import_script(framework):
     return importlib.import_module(f"tests.differential.{framework}_script")
 
 
-def run_script(framework, case_name, output_directory, site_index=0, site_directory=None):
+def run_script(framework, case_name, output_directory, site_index=0, site_directory=None, **case_changes):
     """Runs in a worker process, because the random state and Accelerate's state are global."""
     torch.set_num_threads(1)
     warnings.simplefilter("ignore")
@@ -43,7 +43,8 @@ def run_script(framework, case_name, output_directory, site_index=0, site_direct
     output_directory.mkdir()
     with contextlib.chdir(output_directory):
         try:
-            script.train_model(script.CASES[case_name], trace, site_index, site_directory, output_directory)
+            case = script.CASES[case_name] | case_changes
+            script.train_model(case, trace, site_index, site_directory, output_directory)
         except SwarmLedgerError as error:
             trace.refusal = str(error)
     return trace

@@ -16,6 +16,9 @@ BATCH_COUNTS = (STEP_COUNT // EPOCH_COUNT, 7)
 LEARNING_RATE = 0.05
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
+EXTRA_CALLBACK_OPTIONS = {}
+"""What a test adds to the callback's arguments in its worker process."""
+
 OPTIMIZER_NAMES = sorted(
     name
     for name, value in vars(torch.optim).items()
@@ -130,4 +133,5 @@ def create_callback_options(site_index):
 
     The mean of one float64 update is exact only for a `sample_count` that is a power of 2.
     """
-    return {"sample_count": (16, 28)[site_index], "evaluate_model": lambda module: {"noise": torch.rand(())}}
+    options = {"sample_count": (16, 28)[site_index], "evaluate_model": lambda module: {"noise": torch.rand(())}}
+    return options | EXTRA_CALLBACK_OPTIONS

@@ -108,6 +108,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     if not history.is_complete:
         raise RequestError("catching_up", f"this peer is fetching the entries before round {history.first_round}")
     retained_hashes = {model_hash.hex() for model_hash in history.retained.model_hashes.values()}
+    predecessor = history.genesis.predecessor
     keeps_everything = history.state.settings.retention.keeps_everything
     return create_json_response(
         {
@@ -117,6 +118,8 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "has_contributed": _has_contributed(history, key),
             "last_merged_round": _find_last_merged_round(history, key),
             "tensor_catalog": history.genesis.tensor_catalog,
+            "former_keys": [former_key.hex() for former_key in history.departures],
+            "predecessor": predecessor and {"study_id": predecessor.study_id.hex(), "round": predecessor.round},
             "committed_round": history.state.round,
             "retained_models": None if keeps_everything else sorted(retained_hashes),
             "reverted_ranges": [

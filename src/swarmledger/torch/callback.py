@@ -58,6 +58,7 @@ class FrameworkHooks:
     finish_step: Callable[[], None] = lambda: None
     """Runs before an update is taken from the module."""
     create_evaluation_scope: Callable[[], AbstractContextManager[None]] = nullcontext
+    create_schedule_scope: Callable[[], AbstractContextManager[None]] = nullcontext
     collective_functions: dict[str, Callable[..., Any]] = field(default_factory=dict)
     """The Trainer's methods that all ranks must call, for `call_on_all_ranks`."""
 
@@ -158,6 +159,10 @@ class SwarmCallback:
         self._non_finite_count = 0
         self._is_evaluating = False
         self._is_closed = False
+        self._has_ended = False
+        self._loaded_round: int | None = None
+        self._needs_model = False
+        """Whether an exception has interrupted the wait for a model, its load, its evaluation or its hooks."""
         self._reported_metrics: dict[str, float] = {}
         self._termination = TerminationGuard()
         self._session: StudySession | None = None  # Only rank 0 has one.
@@ -204,17 +209,23 @@ class SwarmCallback:
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
         has_trained = self._get_training().has_trained
+        if self._has_ended:
+            return
         with self._stop_on_termination():
-            if not self.should_stop:
+            if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
                 if has_trained:
                     self._synchronize_model()
-            if not self.should_stop:
-                self._stop_training()
+                if not self.should_stop:
+                    self._stop_training()
         if not self._is_closed:
             self._keep_final_local_changes()
             self._run_session(StudySession.end_training)
+        elif self.is_terminated:
+            # The loop may have trained on since the signal closed the callback.
+            self._replica.restore_committed_state()
         self.close()
+        self._has_ended = True
 
     def close(self) -> None:
         """Submit nothing more, leave the committed model in the module, and release the script's objects."""
@@ -290,6 +301,13 @@ class SwarmCallback:
         if self.should_stop:
             return
         self._termination.watch_signal()
+        if self._needs_model:
+            # The steps since the exception did not start from the open round's model.
+            with self._stop_on_termination():
+                with use_mode(self._model, is_training=True):
+                    self._replica.local_state.record_changes()
+                self._begin_round()
+            return
         self._gaps.record_gap(now - training.last_hook_time)
         training.last_hook_time = now
         # An epoch hook that directly follows a synchronization has no training to submit.
@@ -319,8 +337,9 @@ class SwarmCallback:
         assert self.round is not None
         self._round_fraction, round_count = round_fraction, self.round - 1 + round_fraction
         self.progress = self.max_rounds and min(1.0, round_count / self.max_rounds)
-        for schedule in self._schedules:
-            schedule.advance(self.progress, round_count * self._steps_per_round)
+        with self.framework.create_schedule_scope():
+            for schedule in self._schedules:
+                schedule.advance(self.progress, round_count * self._steps_per_round)
 
     def _synchronize_model(self) -> None:
         local_state, start_time = self._replica.local_state, time.monotonic()
@@ -345,7 +364,7 @@ class SwarmCallback:
 
     def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
         if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
-            self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.optimizers)
+            self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.update_optimizers())
         self._keeper.save(self._replica.local_state, tensors, round_number)
 
     def _submit_unless_terminated(self, session: StudySession, metrics: Metrics) -> Outcome:
@@ -370,12 +389,13 @@ class SwarmCallback:
         )
 
     def _begin_round(self) -> None:
-        plan: RoundPlan = self._wait_for_peer(StudySession.wait_for_round)
+        is_retry, self._needs_model = self._needs_model, True
+        plan: RoundPlan = self._wait_for_peer(lambda session: session.wait_for_round(self._loaded_round, is_retry))
         tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
-        is_first = self._training is None
+        is_first = self._loaded_round is None
         study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
         with use_mode(self._model, is_training=True), self._continuity.watch_load():
-            restored_names = self._restore_local_tensors(study, tensors) if study and is_first else set()
+            restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
             start_time = time.monotonic()
             self._replica.load_committed_model(tensors, restored_names)
         self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
@@ -391,7 +411,10 @@ class SwarmCallback:
             self._reported_metrics = self._run_session(lambda session: self._record_score(plan))
             self._announce_model(plan)
         self._adopt_local_changes()
+        self._loaded_round, self._needs_model = plan.model_round, False
+        self._start_training()
         if plan.round is None:
+            self._run_session(lambda session: self._keeper.confirm_round(self._replica.local_state, plan.model_round))
             self._stop_training()
         else:
             self._wait_for_peer(self._prune_local_history)
@@ -439,7 +462,8 @@ class SwarmCallback:
     def _keep_final_local_changes(self) -> None:
         """Without any training since the last model, a change is the script's own, such as a calibration."""
         with use_mode(self._model, is_training=True):
-            is_untrained = self._get_training().step_count == 0 and self._replica.has_committed_model()
+            has_no_steps = self._get_training().step_count == 0 and not self._needs_model
+            is_untrained = has_no_steps and self._replica.has_committed_model()
             if self._ranks.run_on_rank_zero(lambda: is_untrained):
                 self._replica.local_state.compare_hashes()
                 self._adopt_local_changes()
@@ -462,7 +486,7 @@ class SwarmCallback:
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
         round_number, self._keeper.reverted_model_hash = self.model_round, self.model_hash
         self.framework.handle_revert(reverted_ranges)
-        reset_optimizer_state(self._continuity.optimizers)
+        reset_optimizer_state(self._continuity.update_optimizers())
         self._run_script_hook(self._on_revert, round_number)
         if self._on_revert is None and not reset_averaged_models(self._model):
             logger.warning(
@@ -492,7 +516,7 @@ class SwarmCallback:
         self._non_finite_count += 1
         self._replica.restore_committed_state()
         self._start_training()
-        reset_optimizer_state(self._continuity.optimizers)
+        reset_optimizer_state(self._continuity.update_optimizers())
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")

@@ -107,6 +107,11 @@ class ContinuityCheck:
                 "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
             )
 
+    def update_optimizers(self) -> list[Optimizer]:
+        """Return `optimizers` with those that the script has created since, such as for a second phase."""
+        self._check_optimizers()
+        return self.optimizers
+
     def release(self) -> None:
         self._pending_load = None
         self._hooks.close()

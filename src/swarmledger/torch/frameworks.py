@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
@@ -13,6 +14,7 @@ from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.schedule import get_schedule_length, is_step_scheduler
 from swarmledger.torch.session import fetch_study_limits
 from swarmledger.torch.state import get_class_names
+from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -44,7 +46,14 @@ class FrameworkAdapter:
 
     def fetch_study_step_count(self) -> int:
         """Return a length for step schedules that depends neither on the site's size nor on the time of the call."""
-        max_rounds, max_steps = RankGroup().run_on_rank_zero(lambda: fetch_study_limits(self._site_directory))
+        guard = TerminationGuard()
+        try:
+            with guard.defer_handler():
+                max_rounds, max_steps = RankGroup().run_on_rank_zero(
+                    lambda: guard.run_wait(lambda: fetch_study_limits(self._site_directory))
+                )
+        except WaitInterrupted:
+            raise SystemExit(128 + signal.SIGTERM) from None
         steps_per_round = max_steps or self.options.get("sync_frequency")
         return max_rounds * steps_per_round if max_rounds and steps_per_round else NOMINAL_STEP_COUNT
 
@@ -70,7 +79,7 @@ class FrameworkAdapter:
 
     def call_once_per_model(self, swarm: SwarmCallback, target: object, method_name: str) -> None:
         """Validation scores the committed model. A repeated score must not count as one without improvement."""
-        self.add_override(skip_repeated_calls(target, method_name, lambda: swarm.model_hash))
+        self.add_override(skip_repeated_calls(target, method_name, lambda *arguments, **options: swarm.model_hash))
 
     def follow_metric_scheduler(self, swarm: SwarmCallback, scheduler: object) -> None:
         self.call_once_per_model(swarm, scheduler, "step")

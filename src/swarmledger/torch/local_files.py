@@ -28,9 +28,13 @@ def find_state_directory(site_directory: str | os.PathLike[str] | None) -> Path 
     return None if directory is None else Path(directory).expanduser()
 
 
+def format_identifier(study_id: str, member_key: str = "") -> str:
+    return f"{study_id[:_IDENTIFIER_LENGTH]}-{member_key[:_IDENTIFIER_LENGTH]}"
+
+
 def list_member_keys(directory: Path, study_id: str) -> list[str]:
     """Return the key prefixes of the sites that have stored local tensors of a study in `directory`."""
-    paths = directory.glob(f"local-tensors-{study_id[:_IDENTIFIER_LENGTH]}-*.safetensors")
+    paths = directory.glob(f"local-tensors-{format_identifier(study_id)}*.safetensors")
     return sorted(path.stem.split("-", 3)[3] for path in paths)
 
 
@@ -53,9 +57,16 @@ class LocalFiles:
     """`path` has the tensors of the last update. The history has one file per model, named `HASH-ROUND`."""
 
     def __init__(self, directory: Path, study_id: str, member_key: str) -> None:
-        identifier = f"{study_id[:_IDENTIFIER_LENGTH]}-{member_key[:_IDENTIFIER_LENGTH]}"
+        identifier = format_identifier(study_id, member_key)
         self.path = directory / f"local-tensors-{identifier}.safetensors"
         self.history_directory = directory / _HISTORY_DIRECTORY_NAME / identifier
+
+    def find_copied_file(self, former_identifiers: Collection[str]) -> Path | None:
+        """Return a file of another key or study. A state directory may also have those of unrelated trainers."""
+        prefixes = tuple(f"local-tensors-{identifier}" for identifier in former_identifiers)
+        paths = sorted(self.path.parent.glob("local-tensors-*.safetensors"))
+        is_shared = bool(os.environ.get(STATE_DIRECTORY_VARIABLE))
+        return next((path for path in paths if not is_shared or path.name.startswith(prefixes)), None)
 
     def read_history(self, model_hash: str) -> tuple[Tensors, dict[str, str]] | None:
         path = next(self.history_directory.glob(f"{model_hash}-*.safetensors"), None)

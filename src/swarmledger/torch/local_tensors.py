@@ -29,6 +29,7 @@ from swarmledger.torch.local_files import (
     STATE_DIRECTORY_VARIABLE,
     LocalFiles,
     find_state_directory,
+    format_identifier,
     read_tensor_file,
     write_tensor_file,
 )
@@ -45,6 +46,8 @@ _RESET_SUFFIX = ".reset"
 # One with this suffix makes it accept stored tensors that are older than the site's last merged update.
 _ACCEPT_SUFFIX = ".accept"
 _CLASSIFIED_KEY = "is_classified"
+# In a study that was founded with this format, every trainer with `local_tensors` has written a file, even if empty.
+_FIRST_REQUIRED_FILE_FORMAT_VERSION = 4
 
 
 class LocalTensorKeeper:
@@ -83,6 +86,7 @@ class LocalTensorKeeper:
 
     def start(self, ranks: RankGroup, committed_tensors: Tensors) -> set[str]:
         """Check the frozen tensors and restore the trained ones, before the first model is loaded. Return those."""
+        self._selection.omit_buffers([item.name for item in self._catalog.local_tensors if item.sha256 is None])
         match = self._selection.match_file(committed_tensors, allow_cast=False)
         self._check_random_tensors(committed_tensors)
         stored_tensors: Tensors = {}
@@ -134,6 +138,11 @@ class LocalTensorKeeper:
         write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
+
+    def confirm_round(self, local_state: LocalState, round_number: int) -> None:
+        """Record that the file is current as of the last round, for a successor that continues from it."""
+        if self._is_classified and self._stored_round < round_number:
+            self.save(local_state, local_state.get_current_tensors() | local_state.snapshot, round_number)
 
     def record_score(
         self, local_state: LocalState, model_hash: str, round_number: int, metrics: dict[str, float]
@@ -204,25 +213,32 @@ class LocalTensorKeeper:
         return self._files.path
 
     def _read_stored_tensors(self, shared_names: Collection[str]) -> Tensors:
-        """A missing file raises now if the module shows trainable local tensors, and else once a tensor changes."""
-        has_trainable_tensors = bool(list_trainable_names(self._selection))
+        """A missing file raises now if the site is known to have had one, and else once a tensor changes."""
+        is_always_written = self._study["format_version"] >= _FIRST_REQUIRED_FILE_FORMAT_VERSION and self._is_writable()
+        needs_file = bool(
+            list_trainable_names(self._selection) or (is_always_written and self._selection.matched_names)
+        )
         path = None if self._files is None else self._files.path
-        if has_trainable_tensors:
+        if needs_file:
             path = self._get_writable_path()
         if path is not None and path.with_suffix(_RESET_SUFFIX).exists():
             return {}
         if path is None or not path.exists():
             self._may_have_lost_tensors = self._study["has_contributed"] and not self._dry_run
-            if path is not None and self._may_have_lost_tensors and has_trainable_tensors:
+            self._check_copied_files()
+            if path is not None and self._may_have_lost_tensors and needs_file:
                 raise _create_missing_file_error(path)
             return {}
         advice = _describe_reset(path)
         tensors, metadata = read_tensor_file(path, advice)
         # The file is written before each submission. One of a predecessor study precedes every round of this study.
         self._stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
-        if self._is_outdated(path):
-            if tensors or has_trainable_tensors:
-                raise self._create_outdated_file_error(path)
+        if (problem := self._describe_outdated_file(metadata)) and not self._is_accepted(path):
+            if tensors or needs_file:
+                raise SwarmLedgerError(
+                    f"{path} is outdated: {problem}; copy the site's last file there, or create the empty file "
+                    f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
+                )
             self._may_have_lost_tensors = True
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
@@ -232,17 +248,33 @@ class LocalTensorKeeper:
             )
         return tensors
 
-    def _is_outdated(self, path: Path) -> bool:
-        is_accepted = self._dry_run or path.with_suffix(_ACCEPT_SUFFIX).exists()
-        return self._stored_round < self._study["last_merged_round"] and not is_accepted
+    def _check_copied_files(self) -> None:
+        """A site with a new key or in a successor has copied its file, whose name has the former key and study."""
+        study, files = self._study, self._files
+        identifiers = [format_identifier(study["study_id"], key) for key in study["former_keys"]]
+        identifiers += [format_identifier(study["predecessor"]["study_id"])] if study["predecessor"] else []
+        if files is not None and not self._dry_run and (copied_path := files.find_copied_file(identifiers)):
+            history = "this site has contributed before, but " if study["has_contributed"] else ""
+            raise SwarmLedgerError(
+                f"{history}{files.path} does not exist, and {copied_path.name} is of another key or study; if that is "
+                f"this site's last file, copy it there, or else {_describe_reset(files.path)}"
+            )
 
-    def _create_outdated_file_error(self, path: Path) -> SwarmLedgerError:
-        origin = f"round {self._stored_round}" if self._stored_round else "no round of this study"
-        return SwarmLedgerError(
-            f"{path} is outdated: it is from {origin}, but round {self._study['last_merged_round']} has merged an "
-            f"update of this site; copy the site's last file there, or create the empty file "
-            f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
-        )
+    def _is_accepted(self, path: Path) -> bool:
+        return self._dry_run or path.with_suffix(_ACCEPT_SUFFIX).exists()
+
+    def _describe_outdated_file(self, metadata: dict[str, str]) -> str | None:
+        merged_round, predecessor = self._study["last_merged_round"], self._study["predecessor"]
+        if self._stored_round < merged_round:
+            origin = f"round {self._stored_round}" if self._stored_round else "no round of this study"
+            return f"it is from {origin}, but round {merged_round} has merged an update of this site"
+        if predecessor is None or metadata.get("study_id") == self._study["study_id"]:
+            return None
+        if metadata.get("study_id") != predecessor["study_id"]:
+            return "it is from neither this study nor its predecessor"
+        if int(metadata["round"]) < predecessor["round"]:
+            return f"it is from round {metadata['round']}, but this study continues from round {predecessor['round']}"
+        return None
 
 
 def _describe_reset(path: Path) -> str:

@@ -56,7 +56,7 @@ def save_model(model: torch.nn.Module, path: str | os.PathLike[str], local_tenso
     _, parts = encode_weights({name: convert_to_array(name, tensor) for name, tensor in tensors.items()})
     catalog = create_catalog(module, selection, tensors)
     has_aliases = bool(catalog.aliases) and has_pretrained_model(module)
-    is_needed_by_study = not selection.has_file_record and bool(catalog.local_tensors or has_aliases)
+    is_needed_by_study = not selection.is_recorded_file(tensors) and bool(catalog.local_tensors or has_aliases)
     if is_needed_by_study or catalog.list_frozen_tensors():
         parts[0] = memoryview(_add_metadata(bytes(parts[0]), _FORMAT_METADATA | encode_catalog(catalog)))
     with open_atomically(Path(path), overwrite=True) as file:

@@ -49,16 +49,16 @@ def wrap_method(
     return override_members(target, **{name: call_in_scope})
 
 
-def skip_repeated_calls(target: object, name: str, get_key: Callable[[], object]) -> AbstractContextManager[None]:
-    """Make the method `name` of `target` do nothing while `get_key()` has the value that it had at the last call."""
+def skip_repeated_calls(target: object, name: str, get_key: Callable[..., object]) -> AbstractContextManager[None]:
+    """Make the method `name` of `target` do nothing while `get_key` of its arguments is None or as at the last call."""
     method = getattr(type(target), name)
     last_key = object()
 
     def call_if_key_changed(*arguments: object, **options: object) -> object:
         nonlocal last_key
-        if get_key() == last_key:
+        if (key := get_key(*arguments, **options)) in (None, last_key):
             return None
-        last_key = get_key()
+        last_key = key
         return method(*arguments, **options)
 
     return override_members(target, **{name: call_if_key_changed})

@@ -5,7 +5,7 @@ import itertools
 import logging
 import math
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
 
@@ -35,6 +35,26 @@ def get_schedule_length(scheduler: LRScheduler) -> int | None:
         return int(scheduler.total_iters)
     length: int | None = getattr(scheduler, "total_steps", getattr(scheduler, "T_max", None))
     return length
+
+
+def save_configuration(scheduler: Any) -> Callable[[], None]:
+    """Return a function that undoes what a checkpoint loads into `scheduler`, such as the length of another study."""
+    if not is_step_scheduler(scheduler):
+        return lambda: None
+    state = scheduler.state_dict()
+    settings = [
+        {key: value for key, value in group.items() if key.endswith(("_lr", "_momentum"))}
+        for group in scheduler.optimizer.param_groups
+    ]
+
+    def restore_configuration() -> None:
+        # A fine-tuning callback may have added groups, whose settings only the checkpoint has.
+        if len(settings) == len(scheduler.optimizer.param_groups):
+            scheduler.load_state_dict(state)
+            for group, values in zip(scheduler.optimizer.param_groups, settings, strict=True):
+                group.update(values)
+
+    return restore_configuration
 
 
 class StudySchedule:

@@ -132,6 +132,14 @@ class TensorSelection:
             raise SchemaError("the model has no tensor to share: all of its state is local")
         return tensors
 
+    def omit_buffers(self, names: Iterable[str]) -> None:
+        """Keep buffers local that the founder's file omitted, such as one whose infinity a checkpoint has replaced."""
+        self._omitted_names |= (self._state.keys() & names) - (self.parameter_names - self.constant_parameter_names)
+
+    def is_recorded_file(self, file_names: Collection[str]) -> bool:
+        """Return whether `file_names` are those of the file that was last loaded into the module."""
+        return self.has_file_record and set(file_names) == {*self._recorded_names, *self._recorded_constants}
+
     def match_file(self, sources: Mapping[str, torch.Tensor], allow_cast: bool) -> FileMatch:
         """Pair the tensors of a model file with the module's, or raise SchemaError for a mismatch."""
         match = FileMatch({}, {}, {}, {})

@@ -24,7 +24,7 @@ class RoundPlan:
     model_round: int
     model_hash: str
     follows_revert: bool
-    """Whether a round since the previous plan of this process is a revert."""
+    """Whether a round since the last loaded one is a revert."""
     round: int | None = None
     config: dict[str, Any] = field(default_factory=dict)
     max_rounds: int | None = None
@@ -54,19 +54,31 @@ class StudySession:
         self.task: Task | None = None
         self.tensors: Tensors = {}
         self.model_round = 0
+        self._has_study_ended = False
         self._client = Client(site_directory, dry_run=dry_run)
         self._tasks = self._client.iter_tasks()
 
-    def wait_for_round(self) -> RoundPlan:
-        previous_task, task = self.task, next(self._tasks, None)
-        self.task = task
-        if task is None:
-            model = self._client.get_model()
+    def wait_for_round(self, loaded_round: int | None, is_retry: bool) -> RoundPlan:
+        """`loaded_round` is that of the last model that the trainer has received completely.
+
+        A retry gets the task of the interrupted attempt, because `iter_tasks` would wait for that task's update.
+        """
+        try:
+            if not is_retry or self.task is None:
+                self.task = None
+                self.task = next(self._tasks, None)
+                self._has_study_ended = self.task is None
+        except BaseException:
+            # An exception ends a generator, which would then look like the end of the study.
+            self._tasks = self._client.iter_tasks()
+            raise
+        if (task := self.task) is None:
+            model = self._client.get_model(timeout_seconds=None)
             weights, self.model_round, model_hash = model.weights, model.round, model.model_hash
         else:
             weights, self.model_round, model_hash = task.weights, task.round - 1, task.base_model_hash
         self.tensors = {name: convert_to_tensor(array) for name, array in weights.items()}
-        new_rounds = range(0) if previous_task is None else range(previous_task.round, self.model_round + 1)
+        new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
         plan = RoundPlan(self.model_round, model_hash, follows_revert=any(map(self._is_revert, new_rounds)))
         if task is None:
             return plan
@@ -100,7 +112,7 @@ class StudySession:
 
     def end_training(self) -> None:
         """Tell the peer that the rounds need not wait for this site, unless the study has ended for it anyway."""
-        if self.task is not None:
+        if not self._has_study_ended:
             self._client.end_training()
 
     def close(self) -> None:
