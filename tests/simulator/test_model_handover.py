@@ -7,12 +7,13 @@ import pytest
 
 from simulator.operators import apply_change
 from simulator.stored_models import holds_model
+from swarmledger.api.monitoring import describe_members
 from swarmledger.api.warnings import scores
 from swarmledger.api.warnings.erasure import check_erasure
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetLifecycle
-from swarmledger.peer.view import get_peer_state
+from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_checkpoints import suspend_entry_backfill
@@ -167,6 +168,7 @@ def test_member_that_has_just_stopped_counts_neither_as_voting_nor_as_a_holder()
         stopped.stop_process(loses_power=False)
         await asyncio.sleep(0.6)
         assert stopped.key in site.peer.replica.detector.online
+        assert describe_members(create_view(site.peer))[0]["voting"] is None
         assert await run_check(study, site)
 
     assert_scenario_passes(run_scenario, 3)

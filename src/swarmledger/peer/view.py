@@ -105,8 +105,13 @@ class PeerView:
         return key in self.online or self.find_route(key) is not None
 
     def can_vote(self, key: Key) -> bool | None:
-        """Return whether the ledger trusts the member's data directory, or None if the member is not online here."""
-        return is_trusted_voter(self.state, key, self.online[key].status.voter) if key in self.online else None
+        """Return whether the ledger trusts the member's data directory, or None if the member is not online here.
+
+        The last heartbeat of a member whose link has just closed may describe a disk that is erased by now.
+        """
+        if key not in self.online or (key != self.key and self.find_route(key) is None):
+            return None
+        return is_trusted_voter(self.state, key, self.online[key].status.voter)
 
 
 def create_view(peer: Peer) -> PeerView:

@@ -22,7 +22,9 @@ def check_unconfirmed_disks(view: PeerView) -> Iterator[Alert]:
     """After a copy or a loss, even a ballot of all members needs voters that intersect every majority."""
     reports = {key: observation.status.voter for key, observation in view.get_online_members().items()}
     names = [
-        view.get_name(key) for key, report in reports.items() if not view.can_vote(key) and not report.has_lost_state
+        view.get_name(key)
+        for key, report in reports.items()
+        if view.can_vote(key) is False and not report.has_lost_state
     ]
     has_lost_model = bool(find_lost_voted_models(view))
     if names and (view.state_name == "no_quorum" or has_lost_model):

@@ -151,7 +151,7 @@ def check_clocks(view: PeerView) -> Iterator[Alert]:
 
 
 def _find_untrusted(view: PeerView) -> list[Key]:
-    return [key for key in view.get_online_members() if not view.can_vote(key)]
+    return [key for key in view.get_online_members() if view.can_vote(key) is False]
 
 
 def _find_refusal(view: PeerView, key: Key) -> str | None:
