@@ -8,11 +8,22 @@
 
 | Earlier round | This round | Rule |
 |---|---|---|
-| Plain | Secure | A repeated update hides nothing. If too few other contributors remain, those are left out and the repeats are merged, so the next round has a new base model. |
+| Plain | Secure | A repeated update hides nothing. If too few other contributors remain, nothing is merged until the repeating trainers change. |
 | Secure | Plain | The rule for differences applies, with reweighting. If a site of the masked sum did not approve plain rounds, a peer does not send its repeat at all. |
-| Secure, with a key that has left | Either | The site with that name, or with the same public distances, takes that key's part. |
+| Secure, with another key | Either | The site with that name, or a new key with the same public distances, takes that key's part. |
 
 A plain update from such a base model is announced only once it is complete, because only then is a repeat known.
+
+## What a tester broke in the first fix
+
+A model acting as tester of this fix found four more cases.
+
+| First version | What happened | Now |
+|---|---|---|
+| The repeats of a plain round were merged alone, to get a new base model | That model was the old successor plus rounding noise, so the next sum revealed the update to within 1.6% | The round keeps the base model |
+| A new key took the weight ratio of the first similar update | With sign steps it was another site's, and exact repeats passed as reweighted | An assumed repeat cancels at any ratio |
+| Only keys that had left were matched | A site that was added before its lost key was removed leaked as before | A new key matches any update |
+| A plain round compared distances for the site's own key too | New sign steps counted as repeats, and nothing merged | It hashes the unencoded chunks |
 
 ## Options that failed on paper
 
@@ -23,6 +34,6 @@ A plain update from such a base model is announced only once it is complete, bec
 
 ## Cost
 
-`EarlierSum` has two more fields. Distances have 8 bits, so a new key's update can be taken for a repeat by chance, which can cost a round. Sign updates always have equal distances, and then need another learning rate.
+`EarlierSum` has two more fields. Distances have 8 bits, so a new key's update can be taken for a repeat by chance, which can cost a round. Sign updates of a new key always have equal distances, and can then need another learning rate.
 
 **Test:** `tests/peer/test_earlier_sums.py`

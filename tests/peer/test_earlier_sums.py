@@ -1,9 +1,11 @@
 """Sums from one base model stay private across a change of `secure_aggregation` or of a site's key."""
 
+import numpy as np
 import pytest
 import safetensors.numpy
 
 from swarmledger.client.http import HttpStatusError
+from tests.operations.sites import wait_for_warning
 from tests.peer.test_contributions import (
     SETTINGS,
     WEIGHTS,
@@ -27,7 +29,7 @@ def apply_change(cluster, members, **change):
 
 
 @pytest.mark.parametrize(("compression", "metadata"), [("lossless", None), ("int8", {"attempt": "2"})])
-def test_masked_sum_of_plain_repeats_leaves_out_the_only_hidden_update(create_cluster, compression, metadata):
+def test_masked_sum_of_plain_repeats_does_not_expose_the_only_hidden_update(create_cluster, compression, metadata):
     cluster = create_cluster(4, weights=WEIGHTS, compression=compression, **SETTINGS)
     cluster[3].request("POST", "/v1/trainer/end")
     run_round(cluster, cluster[:3])
@@ -40,8 +42,12 @@ def test_masked_sum_of_plain_repeats_leaves_out_the_only_hidden_update(create_cl
         wait_until(lambda peer=peer, content=content, query=query: peer.put_update(round_number, content, **query))
     cluster.wait_for_round(round_number)
     entry = cluster[0].get_entry(round_number)
-    assert entry["excluded"] == [{"member": cluster[3].name, "reason": "repeated_update"}]
-    assert len(run_round(cluster, cluster[::-1])[0]["updates"]) == 4
+    assert list_reasons(entry) == ["repeated_update"] * 4
+    wait_for_warning(cluster[3], "no_merge", f"repeated_update at {', '.join(peer.name for peer in cluster[:3])}: each")
+    for peer in reversed(cluster):
+        submit_weights(peer, round_number + 1, compute_update(WEIGHTS, peer.name, round_number))
+    cluster.wait_for_round(round_number + 1)
+    assert len(cluster[0].get_entry(round_number + 1)["updates"]) == 4
 
 
 def test_plain_sum_is_compared_with_an_earlier_masked_sum(create_cluster):
@@ -128,3 +134,37 @@ def test_second_reweighting_merges_one_site_more_than_k(create_cluster):
     cluster[6].kill()
     update_counts = [len(run_round(cluster, cluster[:6])[0]["updates"]) for _ in range(3)]
     assert update_counts == [0, 0, 6]
+
+
+def submit_sign_steps(cluster, peers, seeds, sample_counts):
+    """All sign steps have the same distance. Return the round's entry."""
+    round_number = cluster.get_committed_round(peers) + 1
+    for peer, seed, sample_count in zip(peers, seeds, sample_counts, strict=True):
+        step = np.random.default_rng(seed).choice([-0.01, 0.01], (64, 64)).astype(np.float32)
+        submit_weights(peer, round_number, WEIGHTS | {"weight": WEIGHTS["weight"] + step}, sample_count)
+    cluster.wait_for_round(round_number, peers)
+    return peers[0].get_entry(round_number)
+
+
+def test_new_plain_steps_of_the_same_length_are_no_repeats(create_cluster):
+    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    submit_sign_steps(cluster, cluster.peers, [0, 1, 2], [100] * 3)
+    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": False})
+    revert_to_initial_model(cluster, cluster.peers)
+    assert len(submit_sign_steps(cluster, cluster.peers, [3, 4, 5], [100] * 3)["updates"]) == 3
+
+
+def test_added_keys_with_ambiguous_distances_count_as_repeats_at_any_weight(create_cluster):
+    """Two sites return under new names, while their old keys are still members."""
+    cluster = create_cluster(5, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    cluster[4].request("POST", "/v1/trainer/end")
+    submit_sign_steps(cluster, cluster[:4], range(4), [100, 200, 400, 800])
+    for _ in range(2):
+        members = list(cluster.peers)
+        (joiner := cluster.add_site()).start()
+        apply_change(cluster, members, type="add", record=joiner.record)
+    revert_to_initial_model(cluster, cluster.peers)
+    for index in (0, 1, 3, 4):
+        cluster[index].request("POST", "/v1/trainer/end")
+    entry = submit_sign_steps(cluster, [cluster[5], cluster[6], cluster[2]], range(3), [100, 200, 400])
+    assert list_reasons(entry).count("repeated_update") == 3

@@ -125,11 +125,8 @@ class ContributionRule:
                 else:
                     earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
         contributors -= unmasked_keys
-        hidden_keys = frozenset(update.signer for update in updates if update.distance) - unmasked_keys
-        if unmasked_keys and hidden_keys and len(contributors) < self.min_group_updates:
-            # A merge of the other updates reveals nothing new, and gives the next round another base model.
-            others = [update for update in updates if update.signer not in hidden_keys]
-            keys = keys if self._find_shortfall(others, group_index, required_count) else hidden_keys
+        has_hidden_update = any(update.distance and update.signer not in unmasked_keys for update in updates)
+        if unmasked_keys and has_hidden_update and len(contributors) < self.min_group_updates:
             return Shortfall(
                 ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
             )
@@ -186,9 +183,12 @@ def _count_difference_contributors(records: dict[Key, EarlierSum], contributors:
     """Return the fewest contributors that remain in the new sum minus any multiple of the earlier sum of `records`."""
     common_keys = {key for key, record in records.items() if record.was_contributor}
     known_keys = contributors | common_keys
-    absent_count = next(iter(records.values())).contributor_count - len(common_keys)
-    ratios = sorted(record.weight_ratio for key, record in records.items() if record.is_repeated and key in known_keys)
+    # Several new keys may assume that they repeat the same update.
+    absent_count = max(0, next(iter(records.values())).contributor_count - len(common_keys))
+    repeats = [record for key, record in records.items() if record.is_repeated and key in known_keys]
+    # An assumed repeat may be that of another update, so its ratio is unknown, and it may cancel with any multiple.
+    ratios = sorted(record.weight_ratio for record in repeats if record.is_verified)
     cancelled_counts = [
         bisect.bisect_right(ratios, ratio * CANCELLING_WEIGHT_RATIO) - index for index, ratio in enumerate(ratios)
     ]
-    return len(known_keys) + absent_count - max(cancelled_counts, default=0)
+    return len(known_keys) + absent_count - max(cancelled_counts, default=0) - (len(repeats) - len(ratios))

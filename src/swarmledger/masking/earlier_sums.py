@@ -72,7 +72,8 @@ def list_earlier_sums(
 ) -> list[EarlierSum]:
     """Return the sums of `entry` that the site of `signer` changed, under this key or an earlier one.
 
-    The hashes of `header` are not blinded, and `distances` are its `distance` and `matrix_distance` before rounding.
+    The hashes of `header` are not blinded, and its manifest is that of the unencoded chunks, as in a secure round.
+    `distances` are its `distance` and `matrix_distance` before rounding.
     """
     members, settings = history.get_members(entry.round), history.get_settings(entry.round)
     name = history.find_name(signer.key)
@@ -92,19 +93,19 @@ def list_earlier_sums(
     changed = [update for update in updates if update.distance]
     rounded_distances = tuple(map(round_up_distance, distances))
     similar = [update for update in changed if (update.distance, update.matrix_distance) == rounded_distances]
-    # A departed site may have returned under any name.
+    # A site may have returned under any name, also while its old key is still a member.
+    is_new_key = signer.key not in members
     candidates = itertools.chain(
         (update for update in changed if update.signer == signer.key),
-        (update for update in similar if update.signer not in history.state.members),
+        filter(is_same_site, similar),
+        (update for update in similar if is_new_key or update.signer not in history.state.members),
         filter(is_same_site, changed),
     )
     if (listed := next(candidates, None)) is None:
         return []
-    has_same_file = listed.update_hash == signer.blind_hash(entry.round, header.update_hash)
-    is_repeated = has_same_file or listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
-    # Only its signer can check a blinded hash, and the manifest of a plain update depends on the encoding.
-    is_comparable = listed.signer == signer.key and history.state.settings.secure_aggregation
-    is_assumed = not (is_repeated or is_comparable) and listed in similar
+    is_repeated = listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
+    # Only its signer can check a blinded hash.
+    is_assumed = listed.signer != signer.key and listed in similar
     weight_ratio = None
     if (is_repeated or is_assumed) and (listed_weight := _compute_weight(listed, settings)):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight

@@ -21,7 +21,7 @@ from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buff
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
 from swarmledger.round.blocks import BlockSource
-from swarmledger.round.submit import Submission, hash_body
+from swarmledger.round.submit import Submission, hash_body, hash_digests
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.models import CorruptModelError
@@ -48,11 +48,13 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
     weighted_request = _apply_weight_factor(peer, request)
-    with own_update.open_submission(weighted_request.sample_count, may_stream=_may_stream(peer)) as submission:
+    may_stream = _may_stream(peer)
+    with own_update.open_submission(weighted_request.sample_count, may_stream=may_stream) as submission:
+        submission.value_digests = None if may_stream else {}
         header = await _read_update(peer, submission, weighted_request, body)
         header = msgspec.structs.replace(
             header,
-            earlier_sums=await _find_earlier_sums(peer, header, submission.compute_distances()),
+            earlier_sums=await _find_earlier_sums(peer, header, submission),
             reported_sample_count=None if header.sample_count == request.sample_count else request.sample_count,
         )
         merged = await _find_merged_update(peer, request.round)
@@ -159,17 +161,17 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
     return body_hash if _has_update_hash(peer, merged, body_hash) else None
 
 
-async def _find_earlier_sums(
-    peer: Peer, header: UpdateHeader, distances: tuple[float, float]
-) -> tuple[EarlierSum, ...]:
+async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submission) -> tuple[EarlierSum, ...]:
     history = peer.history
     if not may_have_earlier_sums(history.state, header):
         return ()
     await require_history(peer, 0)
+    if submission.value_digests is not None:
+        header = msgspec.structs.replace(header, manifest_hash=hash_digests(submission.value_digests))
     earlier_sums = []
     for round_number in list_rounds_with_base(history, header.base_model_hash):
         entry = (await read_entry(peer, round_number)).entry
-        records = list_earlier_sums(history, entry, peer.signer, header, distances)
+        records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances())
         if any(record.is_repeated for record in records):
             _check_consent_to_repeat(peer, entry)
         earlier_sums += records

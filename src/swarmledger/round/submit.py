@@ -60,6 +60,8 @@ class Submission:
         self.sample_count = sample_count
         self.scratch = scratch
         self.chunks = ChunkSet(scratch)
+        self.value_digests: dict[int, bytes] | None = None
+        """If it is set before the update is read, it gets the digest of each unencoded chunk."""
         self._member_name = member_name
         self._encode = encode
         self._store = store
@@ -93,6 +95,8 @@ class Submission:
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
         bases = base.read_chunk_set(chunks)
+        if self.value_digests is not None:
+            self.value_digests.update(zip(chunks, hash_chunks([*chunks.values()]), strict=True))
         encodings = {}
         matrix_distances = []
         for index, (data, squared_distance) in self._encode(
@@ -125,7 +129,7 @@ class Submission:
             round=request.round,
             base_model_hash=request.base_model_hash,
             update_hash=self._body_hash.digest(),
-            manifest_hash=hash_manifest(b"".join(self._digests[index] for index in range(layout.chunk_count))),
+            manifest_hash=hash_digests(self._digests),
             sample_count=request.sample_count,
             step_count=request.step_count,
             metrics={name: float(value) for name, value in request.metrics.items()},
@@ -135,6 +139,11 @@ class Submission:
             matrix_distance=matrix_distance,
             evaluation_sample_count=request.evaluation_sample_count,
         )
+
+
+def hash_digests(digests: Mapping[int, bytes]) -> bytes:
+    """Return the hash of the manifest, given the digest of every chunk by its index."""
+    return hash_manifest(b"".join(digests[index] for index in range(len(digests))))
 
 
 async def hash_body(body: AsyncIterator[Buffer], runtime: Runtime) -> bytes:
