@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from harness.ledgers import write_ledger
+from swarmledger import Client
 from swarmledger.client.http import HttpStatusError
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 
 
 def test_last_merged_round_is_withheld_until_the_entries_before_a_checkpoint_arrive(create_cluster):
@@ -30,3 +31,16 @@ def test_last_merged_round_is_withheld_until_the_entries_before_a_checkpoint_arr
         database.write({}, [valid])
     wait_until(lambda: peer.get_status()["first_round"] == 0, "all entries")
     assert peer.request("GET", "/v1/tensor-catalog")["last_merged_round"] > 0
+
+
+def test_replacement_with_another_name_inherits_the_last_merged_round(create_cluster):
+    cluster = create_cluster(3, min_updates=1)
+    cluster.start_trainers()
+    wait_until(lambda: cluster[2].get_status()["last_merged_round"], "a merged update")
+    replacement = cluster.add_site("renamed")
+    replacement.start()
+    for peer in cluster[:2]:
+        run_command("member", "replace", peer.path, cluster[2].name, replacement.path / "member.json")
+    replacement.wait_for_state("ready")
+    study = Client(replacement.path).get_tensor_catalog()
+    assert study["has_contributed"] and study["last_merged_round"] > 0

@@ -1,6 +1,7 @@
 """An evaluation leaves the training as it was, and a restart or a signal changes nothing else."""
 
 import contextlib
+import copy
 import itertools
 import json
 import random
@@ -316,3 +317,16 @@ def test_buffer_that_was_infinite_at_the_founding_stays_local(start_study):
     model.best_loss.fill_(3)
     train_model(model, peer.site_directory, lambda module: module.bias.sum())
     assert (len(peer.updates), model.best_loss) == (3, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="a plain script does not tell the callback the round of its checkpoint")
+def test_optimizer_of_a_checkpoint_from_before_a_revert_is_reset(start_study):
+    model = nn.Linear(1, 1)
+    peer, optimizer = start_study(model), torch.optim.Adam(model.parameters())
+    model(torch.ones(1)).backward()
+    optimizer.step()
+    checkpoint, peer.changes = copy.deepcopy(optimizer.state_dict()), {2: [{"type": "revert", "round": 0}]}
+    train_model(model, peer.site_directory, lambda module: module.bias.sum())
+    optimizer.load_state_dict(checkpoint)
+    SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer).on_train_begin()
+    assert not optimizer.state

@@ -262,3 +262,21 @@ def test_copied_file_must_be_renamed_and_current(peer, start_trainer, study_id, 
     with contextlib.nullcontext() if is_current else pytest.raises(SwarmLedgerError, match="is outdated"):
         start_trainer(model)
     assert model.head.prototypes.tolist() == [is_current] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="trainers before format 4 wrote no file if nothing was trained")
+def test_lost_file_of_an_earlier_study_is_noticed_although_its_tensors_are_frozen_again(peer, start_trainer):
+    train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
+    next(peer.site_directory.glob("local-tensors-*")).unlink()
+    with pytest.raises(SwarmLedgerError, match="has contributed before"):
+        start_trainer(create_model().requires_grad_(False))
+
+
+@pytest.mark.xfail(strict=True, reason="a large frozen parameter has only a hash until it has changed")
+def test_committed_state_has_a_large_parameter_that_was_just_unfrozen(start_trainer, monkeypatch):
+    monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
+    model = create_model()
+    model.head.requires_grad_(False)
+    callback = start_trainer(model)
+    train_step(model.requires_grad_(True), callback)
+    assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)

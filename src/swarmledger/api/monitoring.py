@@ -138,9 +138,17 @@ def _has_contributed(history: History, key: Key) -> bool:
 
 
 def _find_last_merged_round(history: History, key: Key) -> int:
-    """Count a replaced key of the same name. Return 0 if no update of the site was merged."""
+    """Count the keys of the same name, and one that left in the entry that admitted `key`. 0 means none."""
     name, rounds = history.find_name(key), history.last_merged_rounds
-    return max((rounds[other] for other in rounds if name is not None and history.find_name(other) == name), default=0)
+    merged_rounds = [rounds[other] for other in rounds if name is not None and history.find_name(other) == name]
+    merged_rounds = merged_rounds or [
+        rounds[other]
+        for other, departure in history.departures.items()
+        if other in rounds
+        and key in history.get_members(departure.round + 1)
+        and key not in history.get_members(departure.round)
+    ]
+    return max(merged_rounds, default=0)
 
 
 async def get_metrics(request: web.Request) -> web.Response:
