@@ -10,4 +10,4 @@
 
 **What remains, and why.** A removal, a replacement or another addition can still cost a deferred proposal its majority. Making those wait would let an absent joiner delay the removal of a stolen key, and keeping the old majority would apply a change that the present members have not approved. The approvers' running peers warn with `proposal_waiting`. Once the last round's entry is proposed or its masked list is decided, a revert is refused.
 
-**Tests.** The tests of additions, the last round, the warning and the limit in `tests/simulator/test_proposal_requests.py`, and `test_resume_waits_for_a_deferred_revert`.
+**Tests.** The tester's script waits for the addition to come first, so its setup is now invalid. The tests of additions, the last round, the warning and the limit in `tests/simulator/test_proposal_requests.py`, and `test_resume_waits_for_a_deferred_revert`.

@@ -127,3 +127,21 @@ def test_concurrent_evaluations_respect_the_metric_limit():
         assert states == [None, "invalid_evaluation", "invalid_evaluation"]
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.slow
+def test_outbound_only_sites_report_while_the_first_relays_are_offline():
+    async def run_scenario(study):
+        await stop_rounds(study, "pause")
+        await asyncio.sleep(20)
+        await apply_change(study, SetLifecycle("finish"))
+        await asyncio.sleep(5)
+        for site in study.sites[:2]:
+            site.stop_process(loses_power=True)
+        await asyncio.sleep(30)
+        relay_keys = {site.key for site in study.sites[2:4]}
+        for site in study.sites[4:]:
+            assert relay_keys <= site.peer.links.by_key.keys()
+            assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+
+    assert_scenario_passes(run_scenario, 16, outbound_only_indices=tuple(range(4, 16)), max_group_size=4)

@@ -132,7 +132,6 @@ class Gossip:
             leader_report = LeaderReport(
                 leadership.prepare.ballot,
                 has_value=directive.value is not None,
-                is_merging=bool(directive.sealed_updates),
                 proposals=entry.proposals if entry else (),
                 pinned_rounds=entry.pinned_rounds if entry else None,
             )

@@ -19,6 +19,7 @@ from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
 from swarmledger.masking.consent import UnmaskingConsent
@@ -247,9 +248,19 @@ class Peer:
         key, members = self.key, self.history.state.members
         keys = members.get_group(members.get_group_index(key)) + (members.get_column(key) if key in members else ())
         if self.config.address is None or key not in members or len(set(keys)) < 3:
-            relays = filter(self.gossip.pending.get_address, members.keys)
-            keys += tuple(itertools.islice(relays, tuning.SHARED_RELAY_COUNT))
+            keys += self._list_shared_relays()
         return keys
+
+    def _list_shared_relays(self) -> tuple[Key, ...]:
+        """Return the first members with an address. One that cannot be dialed stays in the list, but does not count."""
+        keys, usable_count, get_address = list[Key](), 0, self.gossip.pending.get_address
+        for key in itertools.islice(filter(get_address, self.history.state.members.keys), DEFAULT_MAX_GROUP_SIZE):
+            dial = self.dialer.states.get(get_address(key) or "")
+            keys.append(key)
+            usable_count += key in self.links.by_key or dial is None or dial.error is None
+            if usable_count == tuning.SHARED_RELAY_COUNT:
+                break
+        return tuple(keys)
 
     def _create_environment(self) -> Environment:
         return Environment(

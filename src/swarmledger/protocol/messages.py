@@ -370,7 +370,6 @@ class LeaderReport(Record, frozen=True):
 
     ballot: Ballot
     has_value: bool
-    is_merging: bool
     proposals: tuple[Proposal, ...]
     pinned_rounds: tuple[int, ...] | None
 
