@@ -197,8 +197,14 @@ class SimulatedDisk:
                 inode.sync_data()
         self.synced_database, self.is_database_file_synced = self.database, True
 
-    def read_identity(self) -> bytes:
-        return self.identity
+    def read_identities(self) -> list[bytes]:
+        return [self.identity + bytes([index]) for index in range(2)]
+
+    def renew_identity(self, index: int) -> None:
+        """No simulated restore keeps some of the files, so the identities need not change."""
+
+    def read_displaced_markers(self) -> list[bytes]:
+        return []
 
     def read_marker(self) -> bytes:
         return self.marker

@@ -113,7 +113,7 @@ def sync_files(paths: Iterable[Path]) -> None:
     for path in paths:
         try:
             descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-        except (FileNotFoundError, PermissionError):
+        except OSError:
             continue
         try:
             os.fsync(descriptor)

@@ -1,18 +1,23 @@
 """What a start concludes about a data directory without a matching marker, on a real file system."""
 
+import contextlib
 import os
 import secrets
 import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from swarmledger.consensus.recovery import DistrustCause
+from swarmledger.consensus.recovery import DistrustCause, VoteWitness
 from swarmledger.errors import RequestError
+from swarmledger.ledger.encoding import encode_value
+from swarmledger.ledger.governance import Proposal, RemoveMember
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory, open_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
-from swarmledger.storage.identity import IDENTITY_NAME, read_birth_time
+from swarmledger.storage.identity import STAMP_NAMES, read_birth_time
 from swarmledger.storage.marker import get_marker_path, remove_markers
+from swarmledger.storage.votes import write_voter
 from tests.ledger.builders import Study
 
 
@@ -21,10 +26,16 @@ def study(tmp_path):
     study = Study()
     initialize_data_directory(LocalDisk(tmp_path / "data"), study.records[0].incarnation)
     shutil.copytree(tmp_path / "data", tmp_path / "backup")
-    # File times advance with the kernel's tick.
-    while (tmp_path / "backup").stat().st_ctime_ns <= (tmp_path / "data" / DATABASE_NAME).stat().st_ctime_ns:
-        (tmp_path / "backup").touch()
+    wait_for_next_file_time(tmp_path)
     return study
+
+
+def wait_for_next_file_time(path):
+    """File times advance with the kernel's tick."""
+    path.touch()
+    first_time = path.stat().st_ctime_ns
+    while path.stat().st_ctime_ns == first_time:
+        path.touch()
 
 
 def load_state(path, study):
@@ -47,7 +58,8 @@ def replace_database(backup_path, data_path):
 
 
 def remove_identity(_backup_path, data_path):
-    (data_path / IDENTITY_NAME).unlink()
+    for name in STAMP_NAMES:
+        (data_path / name).unlink()
 
 
 @pytest.mark.parametrize("restore_files", [replace_directory, overwrite_files, replace_database, remove_identity])
@@ -57,6 +69,64 @@ def test_file_level_restore_stays_a_copy_through_reboots(study, tmp_path, restor
         remove_markers(tmp_path)
         stored = load_state(tmp_path / "data", study)
         assert (stored.distrust_cause, stored.voter.is_copy) == (expected_cause, True)
+
+
+def overwrite_database(backup_path, data_path):
+    """As `rsync --inplace` does, which skips the unchanged files."""
+    for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"):
+        (data_path / name).write_bytes((backup_path / name).read_bytes() if (backup_path / name).exists() else b"")
+
+
+def test_database_from_before_a_start_is_a_copy(study, tmp_path):
+    load_state(tmp_path / "data", study)
+    overwrite_database(tmp_path / "backup", tmp_path / "data")
+    remove_markers(tmp_path)
+    assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.COPIED
+
+
+def test_database_from_before_a_vote_that_changes_the_members_is_a_copy(study, tmp_path):
+    disk, proposal = LocalDisk(tmp_path / "data"), Proposal(RemoveMember(study.records[1].name, study.keys[1]), 0)
+    stored = open_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+    with contextlib.closing(stored.database):
+        overwrite_files(tmp_path / "data", tmp_path / "backup")
+        wait_for_next_file_time(tmp_path)
+        entry = replace(study.create_entry(), proposals=(proposal,))
+        write_voter(disk, stored.database, replace(stored.voter, sequence=1, round=1, accepted_entry=entry))
+    overwrite_database(tmp_path / "backup", tmp_path / "data")
+    remove_markers(tmp_path)
+    assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.COPIED
+
+
+@pytest.mark.parametrize("completed_count", [1, 2])
+def test_power_loss_while_the_identity_is_renewed_is_no_copy(study, tmp_path, monkeypatch, completed_count):
+    renew_identity, indices = LocalDisk.renew_identity, []
+
+    def lose_power(disk, index):
+        renew_identity(disk, index)
+        indices.append(index)
+        if len(indices) == completed_count:
+            raise InterruptedError
+
+    monkeypatch.setattr(LocalDisk, "renew_identity", lose_power)
+    with pytest.raises(InterruptedError):
+        load_state(tmp_path / "data", study)
+    remove_markers(tmp_path)
+    assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.UNCONFIRMED
+
+
+@pytest.mark.parametrize(("sequence", "expected"), [(0, DistrustCause.UNCONFIRMED), (1, DistrustCause.ROLLED_BACK)])
+def test_marker_from_another_device_shows_a_rollback(study, tmp_path, sequence, expected):
+    data_path = tmp_path / "data"
+    if not read_birth_time(data_path):
+        pytest.skip("the file system has no birth times")
+    LocalDisk(data_path).write_marker(encode_value(VoteWitness(study.records[0].incarnation, sequence)))
+    get_marker_path(data_path).rename(f"{get_marker_path(data_path)}-other-device")
+    assert load_state(data_path, study).distrust_cause is expected
+
+
+def test_model_file_that_cannot_be_opened_does_not_prevent_the_start(study, tmp_path):
+    (tmp_path / "data" / "models" / "loop.safetensors").symlink_to("loop.safetensors")
+    assert load_state(tmp_path / "data", study).distrust_cause is None
 
 
 def test_reboot_and_rename_are_no_copy(study, tmp_path):

@@ -21,7 +21,7 @@ from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
 from swarmledger.storage.scratch import clear_scratch
-from swarmledger.storage.votes import read_marker, read_voter, write_voter
+from swarmledger.storage.votes import find_identity_index, read_marker, read_voter, write_voter
 
 WITNESSES_NAME = "witnesses"
 DECISIONS_NAME = "decisions"
@@ -30,7 +30,6 @@ APPROVALS_PREFIX = "declaration/"
 EVALUATION_PREFIX = "evaluation/"
 PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
-_IDENTITY_NAME = "identity"
 
 
 @dataclasses.dataclass
@@ -50,7 +49,7 @@ class StoredState:
 def initialize_data_directory(disk: Disk, incarnation: bytes) -> None:
     """Create the data directory that a new member record names."""
     with contextlib.closing(Database(disk)) as database:
-        write_voter(disk, database, VoterState(incarnation), {_IDENTITY_NAME: disk.read_identity()})
+        write_voter(disk, database, VoterState(incarnation), is_start=True)
 
 
 def check_study(database: Database, genesis: Genesis) -> None:
@@ -83,9 +82,9 @@ def open_data_directory(
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
         # The marker must also be ahead of the same snapshot after a second rollback.
         stored.voter = msgspec.structs.replace(stored.voter, sequence=marker.sequence)
-    values = {_OWNER_NAME: (state.study_id, key), _IDENTITY_NAME: disk.read_identity(), "opened": create_token(8)}
+    values = {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)}
     # A killed process may have left a vote unsynced or its marker behind. This write completes both.
-    write_voter(disk, stored.database, stored.voter, values)
+    write_voter(disk, stored.database, stored.voter, values, is_start=True)
     stored.database.refill_reserve()
     return stored
 
@@ -116,7 +115,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))
-        if cause is DistrustCause.UNCONFIRMED and database.read_value(_IDENTITY_NAME, bytes) != disk.read_identity():
+        if cause is DistrustCause.UNCONFIRMED and find_identity_index(disk, database) is None:
             cause = DistrustCause.COPIED
         stored = StoredState(
             database=database,

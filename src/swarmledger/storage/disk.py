@@ -20,8 +20,8 @@ from typing import NamedTuple, Protocol
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.file_systems import check_local_file_system
-from swarmledger.storage.identity import IDENTITY_NAME, compute_identity
-from swarmledger.storage.marker import VolatileMarker
+from swarmledger.storage.identity import STAMP_NAMES, compute_identity
+from swarmledger.storage.marker import VolatileMarker, read_displaced_markers
 
 DATABASE_NAME = "ledger.sqlite3"
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -76,11 +76,17 @@ class Disk(Protocol):
     def sync_stored_files(self) -> None:
         """Make the database, models and masked sums durable, whoever wrote them. No connection may be open."""
 
-    def read_identity(self) -> bytes:
-        """Return what distinguishes the directory from its file-level copies. The database must exist."""
+    def read_identities(self) -> list[bytes]:
+        """Return two values that distinguish the directory from its file-level copies. The database must exist."""
+
+    def renew_identity(self, index: int) -> None:
+        """Durably change one of the two values."""
 
     def read_marker(self) -> bytes:
         """Return the directory's volatile marker, which no copy, snapshot or reboot preserves, or b""."""
+
+    def read_displaced_markers(self) -> list[bytes]:
+        """Return the markers that this directory left in this boot while it was mounted from another device."""
 
     def write_marker(self, content: bytes) -> None: ...
     def get_free_bytes(self) -> int:
@@ -171,9 +177,9 @@ class LocalDisk:
             for directory in _DIRECTORIES:
                 (root / directory).mkdir(exist_ok=True)
             # `touch` would set the change time of an existing file.
-            with contextlib.suppress(FileExistsError):
-                (root / IDENTITY_NAME).touch(SECRET_MODE, exist_ok=False)
-                sync_files([root / IDENTITY_NAME])
+            for name in STAMP_NAMES:
+                with contextlib.suppress(FileExistsError):
+                    (root / name).touch(SECRET_MODE, exist_ok=False)
             self.sync_directory(".")
             self.sync_directory("..")
             self._device_number = root.stat().st_dev
@@ -207,12 +213,19 @@ class LocalDisk:
 
     def sync_stored_files(self) -> None:
         # Closing a descriptor of the database would release the POSIX locks of an open connection.
-        sync_files(self._root / name for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal", IDENTITY_NAME))
+        sync_files(self._root / name for name in (DATABASE_NAME, f"{DATABASE_NAME}-wal"))
         for directory in (self._root / "models", self._root / "masked"):
             sync_files([*directory.iterdir(), directory])
 
-    def read_identity(self) -> bytes:
-        return compute_identity(self._root / DATABASE_NAME)
+    def read_identities(self) -> list[bytes]:
+        return [compute_identity(self._root / DATABASE_NAME, name) for name in STAMP_NAMES]
+
+    def renew_identity(self, index: int) -> None:
+        (self._root / STAMP_NAMES[index]).touch(SECRET_MODE)
+        self.open_file(STAMP_NAMES[index]).sync()
+
+    def read_displaced_markers(self) -> list[bytes]:
+        return read_displaced_markers(self._root)
 
     def read_marker(self) -> bytes:
         return self._marker.read_content()

@@ -1,8 +1,9 @@
 """The identity of a data directory's files, which a reboot preserves and a file-level copy or restore does not.
 
 No tool can set a birth time or a change time. The database's inode and birth time change when it is replaced. A
-restore that overwrites the files in place changes neither, so an empty file that the peer never writes adds its change
-time. A block-level snapshot preserves all of these; see `marker.py`.
+restore that overwrites files in place changes neither, so an empty *stamp* file adds its change time. A restore may
+also skip the unchanged files, so the peer renews the stamp; see `votes.write_voter`. It alternates between two stamps,
+and the one that the database names is valid at any crash. A block-level snapshot preserves all of these.
 """
 
 import ctypes
@@ -11,7 +12,7 @@ import os
 import struct
 from pathlib import Path
 
-IDENTITY_NAME = "identity"
+STAMP_NAMES = "stamp-0", "stamp-1"
 _LIBC = ctypes.CDLL(None)
 _AT_FDCWD = -100
 _STATX_BTIME = 0x800
@@ -29,7 +30,7 @@ def read_birth_time(path: Path) -> int:
     return int(seconds * 10**9 + nanoseconds) if mask & _STATX_BTIME else 0
 
 
-def compute_identity(database_path: Path) -> bytes:
-    status = database_path.with_name(IDENTITY_NAME).stat()
+def compute_identity(database_path: Path, stamp_name: str) -> bytes:
+    status = database_path.with_name(stamp_name).stat()
     fields = database_path.stat().st_ino, read_birth_time(database_path), status.st_ino, status.st_ctime_ns
     return hashlib.sha256(repr(fields).encode()).digest()[:16]

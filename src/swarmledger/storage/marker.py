@@ -47,7 +47,7 @@ class VolatileMarker:
             flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
             descriptor = os.open(path := get_marker_path(data_path), flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
             weakref.finalize(self, os.close, descriptor)
-            birth_time = read_birth_time(data_path).to_bytes(_BIRTH_TIME_BYTES, signed=True)
+            birth_time = _encode_birth_time(data_path)
             stored_birth_time = os.pread(descriptor, _BIRTH_TIME_BYTES, _CONTENT_BYTES)
             is_foreign = any(birth_time) and any(stored_birth_time) and stored_birth_time != birth_time
             if not read_only:
@@ -63,8 +63,7 @@ class VolatileMarker:
 
     def read_content(self) -> bytes:
         """Return the last content written since the boot, or b""."""
-        data = b"" if self._descriptor is None else os.pread(self._descriptor, _CONTENT_BYTES, 0)
-        return data[1 : 1 + data[0]] if data else b""
+        return b"" if self._descriptor is None else _decode_content(os.pread(self._descriptor, _CONTENT_BYTES, 0))
 
     def write_content(self, content: bytes) -> None:
         if len(content) >= _CONTENT_BYTES:
@@ -73,25 +72,44 @@ class VolatileMarker:
             os.pwrite(self._descriptor, bytes([len(content)]) + content, 0)
 
 
+def read_displaced_markers(data_path: Path) -> list[bytes]:
+    """Return the contents of the markers with this directory's path and birth time, which a block-level copy keeps."""
+    birth_time = _encode_birth_time(data_path)
+    return [
+        _decode_content(data)
+        for _, other_path, data in _list_markers()
+        if other_path == data_path and any(birth_time) and data[_CONTENT_BYTES:_PATH_OFFSET] == birth_time
+    ]
+
+
 def remove_markers(root: Path) -> None:
     """Remove the markers of the data directories under `root`, whose next start then counts as a reboot."""
-    for path, data_path in _list_markers():
+    for path, data_path, _ in _list_markers():
         if data_path.is_relative_to(root.absolute()):
             path.unlink(missing_ok=True)
 
 
 def remove_orphaned_markers() -> None:
     """Remove the markers whose data directory no longer exists."""
-    for path, data_path in _list_markers():
+    for path, data_path, _ in _list_markers():
         if not os.path.lexists(data_path):
             path.unlink(missing_ok=True)
 
 
-def _list_markers() -> list[tuple[Path, Path]]:
-    """Return the path of each marker of this user, and that of its data directory."""
+def _encode_birth_time(data_path: Path) -> bytes:
+    return read_birth_time(data_path).to_bytes(_BIRTH_TIME_BYTES, signed=True)
+
+
+def _decode_content(data: bytes) -> bytes:
+    return data[1 : 1 + data[0]] if data else b""
+
+
+def _list_markers() -> list[tuple[Path, Path, bytes]]:
+    """Return the path of each marker of this user, that of its data directory, and its bytes."""
     markers = []
     for path in MARKER_DIRECTORY.glob(f"{_NAME_PREFIX}*"):
         with contextlib.suppress(OSError):
             if path.lstat().st_uid == os.geteuid():
-                markers.append((path, Path(os.fsdecode(path.read_bytes()[_PATH_OFFSET:].partition(b"\0")[0]))))
+                data = path.read_bytes()
+                markers.append((path, Path(os.fsdecode(data[_PATH_OFFSET:].partition(b"\0")[0])), data))
     return markers

@@ -16,6 +16,7 @@ from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
 
 _VALUE_NAME = "voter"
+_IDENTITY_NAME = "identity"
 
 
 class StoredVoter(Record, frozen=True):
@@ -30,8 +31,17 @@ def read_voter(database: Database) -> VoterState | None:
 
 
 def read_marker(disk: Disk) -> VoteWitness | None:
-    content = disk.read_marker()
-    return msgspec.msgpack.decode(content, type=VoteWitness) if content else None
+    """A marker from another device can show a rollback, but names no incarnation, so it makes no disk trusted."""
+    if content := disk.read_marker():
+        return msgspec.msgpack.decode(content, type=VoteWitness)
+    witnesses = [msgspec.msgpack.decode(item, type=VoteWitness) for item in disk.read_displaced_markers() if item]
+    return VoteWitness(b"", max(witness.sequence for witness in witnesses)) if witnesses else None
+
+
+def find_identity_index(disk: Disk, database: Database) -> int | None:
+    """Return which of the directory's identities the database names, or None if the files are a copy."""
+    identity, identities = database.read_value(_IDENTITY_NAME, bytes), disk.read_identities()
+    return identities.index(identity) if identity in identities else None
 
 
 def is_directory_current(disk: Disk, database: Database) -> bool:
@@ -46,6 +56,16 @@ def write_voter(
     voter: VoterState,
     other_values: Mapping[str, object] = {},
     entries: Sequence[CommittedEntry] = (),
+    *,
+    is_start: bool = False,
 ) -> None:
-    database.write({_VALUE_NAME: StoredVoter(voter), **other_values}, entries)
+    """A start and a vote that changes the members renew the identity, so that every earlier backup is a copy."""
+    values = {_VALUE_NAME: StoredVoter(voter), **other_values}
+    if is_start or (voter.accepted_entry is not None and voter.accepted_entry.changes_members):
+        index = find_identity_index(disk, database) or 0
+        disk.renew_identity(1 - index)
+        database.write({**values, _IDENTITY_NAME: disk.read_identities()[1 - index]}, entries)
+        disk.renew_identity(index)
+    else:
+        database.write(values, entries)
     disk.write_marker(encode_value(VoteWitness(voter.incarnation, voter.sequence)))
