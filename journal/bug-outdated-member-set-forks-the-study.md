@@ -9,17 +9,17 @@ Found by models acting as testers of the core and of forks.
 **Fix.**
 
 - An all-member ballot needs ordinary voters that intersect every majority, unless every other disk was only rebooted and no vote is skipped (`consensus/proposer.py`).
-- A start without a marker compares the identity of the files with the stored one (`storage/identity.py`). The database's inode and birth time were not enough: `cp -a backup/. site/` keeps both. An empty file adds its change time. A directory of format 3 has no identity, and counts as a copy.
+- A start without a marker compares the identity of the files with the stored one (`storage/identity.py`). The database's inode and birth time were not enough: `cp -a backup/. site/` keeps both. An empty stamp file adds its change time, and [is renewed](bug-partial-restore-passes-as-a-reboot.md). A directory of format 3 has no identity, and counts as a copy.
 - A peer that sees no majority of voters waits one failure timeout after its start, or three while any key claims later records. Later members redial within that time.
 - Ledgers are compared with unknown keys too, by bisection, and the key that revealed a fork is sent the proof. So both branches stop, whichever is longer.
 
-**Cost.** `confirm-disk` is needed if more than half of the disks are untrusted and one of them is empty or a copy, or a voted model is lost: a majority is moved or founded by copies, or a power loss of all also destroys a disk. `cluster up --confirm-disks` does that for several hosts. `chown`, `chmod`, a relabelling or a hard link of `data/identity` makes the next reboot count as a copy. Recovery from a power loss of all takes one failure timeout longer.
+**Cost.** `confirm-disk` is needed if more than half of the disks are untrusted and one of them is empty or a copy, or a voted model is lost: a majority is moved or founded by copies, or a power loss of all also destroys a disk. `cluster up --confirm-disks` does that for several hosts. `chown`, `chmod`, a relabelling or a hard link of `data/stamp-*` makes the next reboot count as a copy. Recovery from a power loss of all takes one failure timeout longer.
 
 **What remains.** In each case, every disk and message equals that of an execution that must make progress, so no rule can separate them. All need the later members to stay unreachable for the wait above.
 
 | Fork | Execution that looks the same |
 |---|---|
-| Every voter of an earlier certificate is rolled back below the file system, or by overwriting only its database, and rebooted, and the other members of that round are no newer. | A power loss of all members in that round |
+| Every voter of an earlier certificate is rolled back below the file system and rebooted, and the other members of that round are no newer. | A power loss of all members in that round |
 | Of an earlier round with an even member count, exactly half run the originals of moved directories, and the other voters have lost state. | That half has run all along, and the others replace their disks. Refusing it would stop a study of two at each disk replacement. |
 | A snapshot that restores memory is resumed without `--restored`. | A pause. The marker, the clocks and the process are all inside the snapshot. |
 | `confirm-disk` is run on a restored disk, or beside a copy. | The true statement. It is refused whenever the marker, a witness or a certificate contradicts it. |

@@ -69,7 +69,7 @@ async def run_planned_change(study: Study, planned: PlannedChange) -> None:
 async def confirm_disks(study: Study) -> None:
     """Run `confirm-disk` on intact disks that lack a quorum.
 
-    If every member has only rebooted, rounds must resume without it, so it then runs only in some schedules.
+    Where the manual promises that rounds resume without it, it runs only in some schedules.
     """
 
     async def confirm_site(peer: Peer) -> None:
@@ -85,7 +85,9 @@ async def confirm_disks(study: Study) -> None:
         await asyncio.sleep(max(_RETRY_SECONDS, study.checker.state.settings.round_interval_seconds / 4))
         reports = [site.peer.replica.voter.create_report() for site in study.members if site.peer]
         has_lost_model = any(report.has_lost_model for report in reports)
-        is_needed = has_lost_model or any(report.is_replaced for report in reports)
+        untrusted_count = sum(not site.peer.replica.voter.is_trusted for site in study.members if site.peer)
+        is_replaced = 2 * untrusted_count > len(study.members) and any(report.is_replaced for report in reports)
+        is_needed = has_lost_model or is_replaced
         if is_eager or is_needed or any(site.is_retired for site in study.members):
             for site in study.members:
                 peer, is_intact = site.peer, site not in study.checker.damaged
