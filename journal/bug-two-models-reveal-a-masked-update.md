@@ -20,7 +20,7 @@ A model acting as tester of this fix found four more cases.
 
 | First version | What happened | Now |
 |---|---|---|
-| The repeats of a plain round were merged alone, to get a new base model | That model was the old successor plus rounding noise, so the next sum revealed the update to within 1.6% | The round keeps the base model |
+| The repeats of a plain round were merged alone, to get a new base model | That model was the old successor plus rounding noise, so the next sum revealed the update to within 1.6% | The round keeps the base model, so the tester's script no longer reaches that next sum |
 | A new key took the weight ratio of the first similar update | With sign steps it was another site's, and exact repeats passed as reweighted | An assumed repeat cancels at any ratio |
 | Only keys that had left were matched | A site that was added before its lost key was removed leaked as before | A new key matches any update |
 | A plain round compared distances for the site's own key too | New sign steps counted as repeats, and nothing merged | It hashes the unencoded chunks |

@@ -29,9 +29,13 @@ def check_retention(checker: Checker, timeout_merges: tuple[int, int]) -> None:
             subject, values = f"entry {entry.round} prunes the model of round {last_round}", scores[origin_round]
             if not _is_wait_over(checker, timeout_merges, last_round, entry.round, values):
                 raise Violation("retention", f"{subject} while a score of it is awaited")
-            winners = {number for number in scores if _is_winner(scores[number], values, policy)} - {origin_round}
+            hashes = history.model_hashes
+            if hashes[origin_round] in history.retained:
+                continue
+            winners = {number for number in scores if _is_winner(scores[number], values, policy)}
+            winners = {number for number in winners if hashes[number] != hashes[origin_round]}
             if values and origin_round in lineages[-1]:
-                if len(winners.intersection(rival_rounds, lineages[-1])) < policy.count:
+                if len({hashes[number] for number in winners.intersection(rival_rounds, lineages[-1])}) < policy.count:
                     raise Violation("retention", f"{subject}, which is among the best {policy.count}")
             for target_round in history.retained.model_hashes if values else ():
                 if origin_round in lineages[target_round] and winners.isdisjoint(lineages[target_round]):

@@ -14,10 +14,12 @@ def test_selected_round_does_not_recompute_the_other_scores(monkeypatch):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 4)
         peer, cache = study.sites[0].peer, dashboard_scores.ScoreCache()
-        scores = dict((await cache.get_fields(peer, None, 200, None))["scores"])
+        fields = await cache.get_fields(peer, None, 200, None)
+        scores, estimate_counts = dict(fields["scores"]), dict(fields["estimate_counts"])
         assert len(scores) > 1
         for round_number, score in scores.items():
-            assert (await cache.get_fields(peer, None, 200, round_number))["selected_score"] == (round_number, score)
+            selected_score = (await cache.get_fields(peer, None, 200, round_number))["selected_score"]
+            assert selected_score == (round_number, score, estimate_counts.get(round_number, {}))
         assert (await cache.get_fields(peer, None, 200, 1000))["selected_score"] is None
         assert len(summarized_rounds) == 1
         await wait_for_more_rounds(study, 2)

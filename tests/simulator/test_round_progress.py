@@ -2,15 +2,40 @@
 
 import asyncio
 
+import pytest
+
 from swarmledger.ledger.entry import ExclusionReason
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     isolate_site,
     wait_for_full_round,
+    wait_for_more_rounds,
     wait_until,
 )
 
 GROUP_SETTINGS = {"secure_aggregation": True, "max_group_size": 8, "round_interval_seconds": 60.0, "close_early": True}
+
+
+@pytest.mark.parametrize("is_restart", [True, False])
+def test_short_outages_in_a_bare_majority_do_not_postpone_a_round_forever(is_restart):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1, 200)
+        absent, flapping, _ = study.sites
+        absent.stop_process(loses_power=False)
+        first_round = study.checker.state.round
+        for _ in range(16):
+            if is_restart:
+                flapping.stop_process(loses_power=False)
+                await asyncio.sleep(12)
+                study.start_site(flapping)
+            else:
+                paths = isolate_site(study, flapping)
+                await asyncio.sleep(12)
+                study.fabric.unblock_paths(paths)
+            await asyncio.sleep(38)
+        assert study.checker.state.round >= first_round + 3
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=100.0)
 
 
 async def isolate_sites_before_the_last_update(study, sites, *, is_noticed):

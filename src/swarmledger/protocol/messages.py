@@ -219,6 +219,7 @@ class Heartbeat(Record, frozen=True, tag=0):
     seconds_to_deadline: float
     wall_time_seconds: int
     link_delay_seconds: float
+    was_deadline_postponed: bool = False
     report_id: int = 0
     status: Status | None = None
     progress: Progress | None = None

@@ -276,6 +276,7 @@ class Replica:
             seconds_to_deadline=self.clock.deadline - now,
             wall_time_seconds=int(self.environment.get_wall_time()),
             link_delay_seconds=self.detector.link_delay_seconds,
+            was_deadline_postponed=self.clock.was_postponed,
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()

@@ -3,10 +3,12 @@
 import collections
 import math
 import statistics
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.election import Election
 from swarmledger.replica.quorum import Quorum
@@ -28,6 +30,8 @@ class RoundClock:
         self.opened_at, self.deadline = now, now + history.state.settings.round_interval_seconds
         self.recent_rounds: collections.deque[RoundTimes] = collections.deque(maxlen=_MAX_ROUND_COUNT)
         """Omits the rounds without a merge, and those that this peer only learned of afterwards."""
+        self.was_postponed = False
+        """Whether a stall has postponed the deadline. That happens once, or short outages would stop the round."""
         self._history = history
         self._table = table
         self._quorum_gained_at: float | None = None
@@ -47,13 +51,12 @@ class RoundClock:
         overrun_seconds = now - self.deadline if entry.updates and not settings.close_early else 0
         self.deadline = now + interval_seconds - min(max(overrun_seconds, 0), interval_seconds / 2)
         self.opened_at, self._collection_ended_at = now, None
+        self.was_postponed = False
 
     def update_deadline(self, quorum: Quorum, election: Election, now: float) -> None:
-        detector, reporters = self._table.detector, self._table.reporters
+        reporters = self._table.reporters
         if quorum.has_quorum and quorum.gained_at != self._quorum_gained_at:
-            # Trainers get a whole interval after the start, and half of one after a stall.
-            fraction = 1 if self._quorum_gained_at is None else 0.5
-            self.deadline = max(self.deadline, now + fraction * self._history.state.settings.round_interval_seconds)
+            self._postpone_deadline(now)
             self._quorum_gained_at = quorum.gained_at
         if election.leadership is not None:
             self.deadline = election.leadership.builder.planner.plan.extended_deadline or self.deadline
@@ -62,9 +65,7 @@ class RoundClock:
         ):
             # A peer that has just caught up did not see the round open, and may not have heard the leader yet.
             keys = [election.leader] if election.leader and has_leader else reporters
-            sources = [detector.online[key] for key in keys]
-            deadline = statistics.median_low(seen.received_at + seen.heartbeat.seconds_to_deadline for seen in sources)
-            self.deadline = deadline - detector.round_trip_seconds / 2
+            self._copy_deadline(keys)
         self._is_catching_up = not quorum.is_current
 
     def record_collection_end(self, is_sealed: bool, now: float) -> None:
@@ -73,3 +74,22 @@ class RoundClock:
         can_seal = self._is_overdue and len(self._table.submitters) >= self._history.state.min_updates
         if self._collection_ended_at is None and (is_sealed or can_seal):
             self._collection_ended_at = now
+
+    def _postpone_deadline(self, now: float) -> None:
+        """Trainers get a whole interval after the start, and half of one after the round's first stall."""
+        interval_seconds, online = self._history.state.settings.round_interval_seconds, self._table.detector.online
+        if self._quorum_gained_at is not None:
+            if not self.was_postponed:
+                self.deadline = max(self.deadline, now + interval_seconds / 2)
+            self.was_postponed = True
+        elif keys := [key for key in self._table.current if online[key].heartbeat.was_deadline_postponed]:
+            self._copy_deadline(keys)
+            self.was_postponed = True
+        else:
+            self.deadline = max(self.deadline, now + interval_seconds)
+
+    def _copy_deadline(self, keys: Iterable[Key]) -> None:
+        detector = self._table.detector
+        sources = [detector.online[key] for key in keys]
+        deadline = statistics.median_low(seen.received_at + seen.heartbeat.seconds_to_deadline for seen in sources)
+        self.deadline = deadline - detector.round_trip_seconds / 2
