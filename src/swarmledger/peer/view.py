@@ -165,6 +165,11 @@ def create_view(peer: Peer) -> PeerView:
     )
 
 
+def is_replaying_removal(peer: Peer) -> bool:
+    """Return whether members that are ahead of this former member send it heartbeats, as after a readmission."""
+    return not peer.replica.quorum.is_recovered and peer.replica.quorum.is_behind
+
+
 def get_peer_state(peer: Peer) -> str:
     quorum, state = peer.replica.quorum, peer.history.state
     has_model = peer.store.get_model(state.model_hash) is not None
@@ -173,6 +178,8 @@ def get_peer_state(peer: Peer) -> str:
     if peer.key not in state.members:
         if peer.key not in peer.history.departures or peer.key in peer.gossip.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
+        if is_replaying_removal(peer):
+            return "recovering"
         return "removed" if peer.model_handover.is_released and peer.gossip.handover.is_complete else "leaving"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
