@@ -15,7 +15,7 @@ One rule, in `archive/copy_survey.py`: a round is safe once a majority has repli
 
 - A joiner counts against the majority that includes all approved joiners, so two founders cannot become a minority that alone holds the old models. The members read their files for it only if it may stand in for a lost disk: in a replacement, or after any departure.
 - The removal of an offline member waits until a majority of the rest holds the models. That of an online one does not, because the leaver hands them over.
-- `status --check` needs one copy more than a majority, so that a majority remains after the erasure. It also needs a margin that is not thin.
+- `status --check` needs one copy more than a majority, so that a majority remains after the erasure. It also needs a margin that is not thin. With two members it needs both, and at the only member it fails; a tester found that the first version passed there.
 - `thin_quorum` without an absent neighbor appears after two failure timeouts. `member list` shows no `voting` for a member without a route.
 
 Verification epochs in the heartbeats were not chosen. A requester cannot tell that its epoch is the newest, and every reboot would have made all members read all models. A request names the rounds and the maximum age, so holders share their reads and no clock is compared.

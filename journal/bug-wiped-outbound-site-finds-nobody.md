@@ -8,6 +8,8 @@ Found by a model acting as tester of the manual's caveats.
 
 **Fix.** It keeps up to eight current addresses in `seeds.txt` in the site directory, and dials them like `seeds`. Only a ledger that has caught up replaces them.
 
+The first version left out every founder's address. A tester replaced the founders' keys at the same addresses, where the genesis expects the old keys. Now only a founder's own key and address are left out.
+
 **Remaining.** A site that is restored from its key alone, or that was away while all of those members left, cannot know any address. It needs `join --seed`.
 
 **Test.** `tests/faults/test_stored_seeds.py`

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
@@ -55,5 +57,22 @@ def test_full_peer_votes_for_a_retention_policy_without_the_newest_model():
         change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
         await wait_until(study, change.done, "the change")
         await wait_for_more_rounds(study, 2)
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+@pytest.mark.xfail(strict=True, reason="the accepted merge may be committed, and its model needs a majority's disks")
+def test_full_peer_votes_for_a_retention_policy_after_an_undecided_merge():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        full_site, stopped_site, voter_site = study.sites
+        full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+        await wait_for_more_rounds(study, 3)
+        stopped_site.peer.replica.voter.record_valid_value = lambda value: None
+        await wait_until(study, lambda: voter_site.peer.replica.voter.current.accepted_entry, "a vote")
+        stopped_site.stop_process(loses_power=False)
+        study.is_healed = True
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, change.done, "the change")
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)

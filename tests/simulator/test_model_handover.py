@@ -149,7 +149,7 @@ def test_study_grows_only_with_a_majority_of_holders():
     assert_scenario_passes(run_scenario, 2, joiner_count=3)
 
 
-@pytest.mark.parametrize(("member_count", "max_group_size"), [(1, 64), (2, 64), (3, 64), (9, 3)])
+@pytest.mark.parametrize(("member_count", "max_group_size"), [(2, 64), (3, 64), (9, 3)])
 def test_check_passes_in_a_healthy_study(member_count, max_group_size):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 3)
@@ -183,6 +183,15 @@ def test_bare_majority_of_copies_passes_monitoring_but_permits_no_erasure():
         assert await run_check(study, study.sites[0], math.inf) == []
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def test_only_member_passes_monitoring_but_may_not_erase_its_disk():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        assert await run_check(study, study.sites[0]) == ["under_replicated"]
+        assert await run_check(study, study.sites[0], math.inf) == []
+
+    assert_scenario_passes(run_scenario, 1)
 
 
 def test_check_fails_if_the_other_copies_are_damaged():

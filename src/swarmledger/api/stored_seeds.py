@@ -15,7 +15,8 @@ _MAX_SEED_COUNT = 8
 
 async def store_seeds(peer: Peer, site: Site) -> None:
     """Run until cancelled. Only a current ledger replaces the stored addresses."""
-    founder_addresses = {founder.address for founder in peer.history.genesis.founders}
+    # The genesis leads to a founder only under its own key. Its address may have passed to another.
+    founders = {(founder.key, founder.address) for founder in peer.history.genesis.founders}
     quorum, stored_seeds = peer.replica.quorum, site.read_stored_seeds()
 
     def get_version() -> object:
@@ -27,8 +28,8 @@ async def store_seeds(peer: Peer, site: Site) -> None:
             functools.partial(lambda old: quorum.is_current and get_version() != old, version)
         )
         version = get_version()
-        addresses = dict.fromkeys(filter(None, map(peer.gossip.pending.get_address, peer.get_neighbors())))
-        seeds = [address for address in addresses if address not in founder_addresses][:_MAX_SEED_COUNT]
+        addresses = {key: peer.gossip.pending.get_address(key) for key in peer.get_neighbors()}
+        seeds = [value for key, value in addresses.items() if value and (key, value) not in founders][:_MAX_SEED_COUNT]
         if seeds != stored_seeds:
             try:
                 await peer.runtime.run_blocking(functools.partial(site.write_stored_seeds, seeds))

@@ -22,13 +22,17 @@ class CheckResult(NamedTuple):
 async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
     """Wait for about one failure timeout until every round is safe, with copies read at most `max_age_seconds` ago."""
     started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
+    # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
+    is_erasing = max_age_seconds < math.inf
     rounds = set(range(peer.history.state.round + 1))
     while not (alerts := find_warnings(view := create_view(peer))) and view.state_name != "removed":
         is_verifying = False
+        if is_erasing and view.state.members.keys == (view.key,):
+            message = f"{view.name} is the only member; move its disk by a copy, and monitor it with --no-verify"
+            return CheckResult([Alert("under_replicated", message)])
         if (alert := _check_state(view)) is None:
             age_seconds = max_age_seconds + peer.now - started_at
-            # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
-            copy_count = _count_required_copies(view) if max_age_seconds < math.inf else 0
+            copy_count = _count_required_copies(view) if is_erasing else 0
             safe_rounds, is_verifying = await peer.copy_survey.find_safe_rounds(rounds, age_seconds, copy_count)
             if not (rounds := rounds - safe_rounds):
                 return CheckResult(find_warnings(create_view(peer)))
@@ -44,7 +48,7 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
 
 
 def _count_required_copies(view: PeerView) -> int:
-    """A majority must remain without this disk. The replies also show a failure that the heartbeats do not show yet."""
+    """A majority must remain without this disk, or the other one of two members."""
     members = view.state.members
     return min(members.majority + (view.key in members), len(members))
 
