@@ -63,6 +63,8 @@ def compute_codes(
     for name, runs in find_runs(entry, base_model).items():
         parts = _split_runs(runs, base_model[name], update[name])
         codes[name] = np.concatenate([compute_run_codes(entry, member_name, *part) for part in parts])
+        if name in entry["ring_scale"].get("withheld_tensors", ()):
+            codes[name][:] = 0
     return codes
 
 

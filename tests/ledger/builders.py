@@ -33,7 +33,9 @@ def hash_text(text):
 
 def create_member(site_index):
     key = Signer(hash_text(f"key {site_index}"), b"").key
-    return Member(f"site-{site_index}", key, f"127.0.0.1:{7000 + site_index}", bytes([site_index]) * INCARNATION_SIZE)
+    return Member(
+        f"site-{site_index}", key, f"127.0.0.1:{7000 + site_index}", bytes([site_index % 256]) * INCARNATION_SIZE
+    )
 
 
 class Study:

@@ -1,10 +1,10 @@
 """The ring arithmetic of one round with secure aggregation, in the ledger's terms: headers, and the scale's bytes."""
 
 import functools
-import logging
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
@@ -12,10 +12,10 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_inaccurate_matrices
+from swarmledger.merge.ring.lanes import EXTENDED_CODE_BITS, NARROW_CODE_BITS
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range, decode_scale, encode_scale
+from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.merge.schema import SchemaError
-
-logger = logging.getLogger(__name__)
 
 
 class _Format2Scale(msgspec.Struct):
@@ -29,6 +29,12 @@ def has_format_2_scale(masked_list: MaskedList) -> bool:
     except msgspec.DecodeError:
         return False
     return True
+
+
+def decode_previous_scale(state: StudyState) -> RingScale | None:
+    """Return the scale of the last round that decided a list."""
+    previous = state.previous_masked_list
+    return None if previous is None or has_format_2_scale(previous) else decode_scale(previous.scale)
 
 
 def check_decided_scale(state: StudyState, decision: Decision, layout: ModelLayout) -> None:
@@ -52,16 +58,17 @@ class RoundRing:
         members = state.members
         self._members = members
         self._groups = {member.name: members.get_group_index(member.key) for member in members}
-        self._previous_scale: RingScale | None = None
+        self._previous_scale = previous_scale = decode_previous_scale(state)
         self._previous_profiles: dict[str, UpdateProfile] = {}
         known_counts: dict[str, int] = {}
-        if (previous := state.previous_masked_list) is not None and not has_format_2_scale(previous):
-            self._previous_profiles = self._list_profiles(previous.updates)
-            self._previous_scale = decode_scale(previous.scale)
-            recorded_counts = self._previous_scale.sample_counts
+        if state.previous_masked_list and previous_scale:
+            self._previous_profiles = self._list_profiles(state.previous_masked_list.updates)
+            recorded_counts = previous_scale.sample_counts
             known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
             known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
-        code_bits = choose_code_bits(known_counts, self._groups)
+        is_extended = previous_scale is not None and previous_scale.needs_extended_codes
+        code_bits = EXTENDED_CODE_BITS if is_extended else choose_code_bits(known_counts, self._groups)
+        self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts)
         self.codec = RingCodec(
             layout, settings.merge, settings.clip_distance, state.entry_hash, code_bits, settings.merged_encoding
@@ -79,24 +86,49 @@ class RoundRing:
         return scale
 
     def check_list(self, masked_list: MaskedList) -> None:
-        """Raise SchemaError unless the list's scale is for this round, and no group's sum can overflow."""
-        check_range(self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates))
+        """Raise SchemaError unless the list's scale is for this round, and no group's sum overflows or exposes a site.
+
+        A scale of format 3 may have been chosen before the upgrade.
+        """
+        scale, updates = self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates)
+        check_range(scale, updates)
+        if scale.format_version >= 4:
+            for name, reason in self._exposure_rule.find_exposed_matrices(updates).items():
+                if name not in scale.withheld_tensors:
+                    raise SchemaError(f"the sum of tensor {name!r} would expose a site ({reason}), and is not withheld")
 
     def predict_scale(self) -> bytes:
         """Return the scale that suits the last decided list, so that the sites can upload before all have trained."""
         if self._previous_scale is None:
             return b""
         previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups)
-        scale = self._fitter.predict_scale(previous_updates, self._previous_scale)
-        return encode_scale(scale) if scale else b""
+        if (scale := self._fitter.predict_scale(previous_updates, self._previous_scale)) is None:
+            return b""
+        needs_extended_codes = self._previous_scale.needs_extended_codes and self._exceeds_narrow_codes(
+            previous_updates
+        )
+        withheld = self._exposure_rule.find_withheld_tensors(scale, previous_updates)
+        return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes))
 
     def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:
         """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
         weighted_updates = self._weigh_updates(updates)
-        scale = self._fitter.select_scale(decode_scale(data) if data else None, weighted_updates, is_final)
-        if scale and is_final and (names := find_inaccurate_matrices(scale, weighted_updates)):
-            logger.warning("no scale bounds the merge error of %d tensors by 5%%, such as %r", len(names), names[0])
-        return encode_scale(scale) if scale else b""
+        current = decode_scale(data) if data else None
+        if (scale := self._fitter.select_scale(current, weighted_updates, is_final)) is None:
+            return b""
+        if current is not None:
+            scale = replace(
+                scale, withheld_tensors=current.withheld_tensors, needs_extended_codes=current.needs_extended_codes
+            )
+        if is_final:
+            withheld = self._exposure_rule.find_withheld_tensors(scale, weighted_updates)
+            needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
+            scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
+        return encode_scale(scale)
+
+    def _exceeds_narrow_codes(self, updates: WeightedUpdates) -> bool:
+        scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)
+        return scale is not None and bool(find_inaccurate_matrices(scale, updates))
 
     def _weigh_updates(self, updates: Iterable[UpdateHeader]) -> WeightedUpdates:
         return self.codec.weigh_updates(self._list_profiles(updates), self._groups)

@@ -14,6 +14,7 @@ AlertCode = Literal[
     "under_replicated",
     "min_updates",
     "no_merge",
+    "withheld_tensors",
     "divergent_update",
     "score_dropped",
     "unequal_steps",

@@ -7,9 +7,40 @@ from collections.abc import Iterator
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.outliers import Divergence
+from swarmledger.ledger.state import StudyState
+from swarmledger.masking.ring import decode_previous_scale
+from swarmledger.merge.ring.withholding import MAX_DOMINANCE_RATIO
 from swarmledger.text import format_list
 
 _UNEQUAL_STEP_RATIO = 10
+_WITHHOLDING_CAUSES = {
+    "too_few_sites": (
+        "fewer than {count} sites of a group changed them, so their sum would expose a site; train them at more sites, "
+        "or make them local tensors"
+    ),
+    "dominant_site": (
+        "the weighted change of one site is over {ratio} times that of the rest of its group, so their sum would "
+        "expose it; lower the sample_count that its trainer reports, or set max_steps_per_round"
+    ),
+    "inaccurate": (
+        "no scale bounds their error by 5%; the next round has 24-bit codes, and if this repeats, make the sites' "
+        "sample counts less unequal"
+    ),
+}
+
+
+def check_withheld_tensors(state: StudyState) -> Iterator[Alert]:
+    """The warning lasts until a secure round withholds nothing."""
+    masked_list = state.previous_masked_list
+    if not (state.settings.secure_aggregation and masked_list and (scale := decode_previous_scale(state))):
+        return
+    parts = []
+    for reason, cause in _WITHHOLDING_CAUSES.items():
+        if names := [name for name, item in scale.withheld_tensors.items() if item == reason]:
+            description = cause.format(count=state.contribution_rule.min_group_updates, ratio=MAX_DOMINANCE_RATIO)
+            parts.append(f"the tensors {format_list(names)} ({reason}): {description}")
+    if parts:
+        yield Alert("withheld_tensors", f"round {masked_list.updates[0].round} did not merge {'; nor '.join(parts)}")
 
 
 def check_divergences(history: History) -> Iterator[Alert]:

@@ -131,6 +131,7 @@ class RingCodec:
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
             if scale:
                 wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
+                self._clear_withheld_codes(index, codes[index], wide_codes, scale)
                 all_codes[index] = codes[index], wide_codes
         payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
         return {i: MeasuredChunk(measurements[i], squared_distances[i], payloads.get(i)) for i in chunks}
@@ -259,6 +260,17 @@ class RingCodec:
         for number, unit_peak in zip(numbers, self._encode_runs(unit_runs), strict=True):
             peaks[number] = norms[number] * unit_peak
         return [peaks[number] for number in range(len(norms))]
+
+    def _clear_withheld_codes(
+        self, index: int, codes: NDArray[np.int32], wide_codes: NDArray[np.int64], scale: RingScale
+    ) -> None:
+        matrix_runs = self._ring_layout.matrix_runs[index]
+        for flag_index, run in enumerate(matrix_runs, -1 - len(matrix_runs)):
+            if run.name in scale.withheld_tensors:
+                codes[run.code_range] = wide_codes[flag_index] = 0
+        for vector_run in self._ring_layout.vector_runs[index]:
+            if vector_run.name in scale.withheld_tensors:
+                wide_codes[vector_run.lane_range] = 0
 
     def _subtract_vectors(self, index: int, chunk: Buffer, base: Buffer) -> dict[int, NDArray[np.float64]]:
         """Return the dithered differences of the chunk's float vectors, by vector index."""

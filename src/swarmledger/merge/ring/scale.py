@@ -5,7 +5,7 @@ summary bounds a site's codes in each segment, and a list is valid only if those
 code of a listed update is clamped, no sum overflows, and the only error is that of rounding.
 """
 
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,6 +21,7 @@ MAX_STEP = 2.0**300
 SCALE_FORMAT_VERSION = 4
 
 Step = Annotated[float, msgspec.Meta(ge=MIN_STEP, le=MAX_STEP)]
+WithholdingReason = Literal["too_few_sites", "dominant_site", "inaccurate"]
 
 
 class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -29,6 +30,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     `sample_counts` has the last known counts of the largest members, so that later scales expect them after an
     absence. `is_replacement` says that the round had another scale before. Neither affects the codes.
     `format_version` is that of the codes: a list that was decided before an upgrade has an entry of a later format.
+    `withheld_tensors` get codes of 0 (withholding.py). `needs_extended_codes` selects the next round's code size.
     """
 
     code_bits: int
@@ -37,6 +39,8 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     sample_counts: dict[str, int] = {}
     is_replacement: bool = False
     format_version: int = 3
+    withheld_tensors: dict[str, WithholdingReason] = {}
+    needs_extended_codes: bool = False
 
 
 class WeightedUpdates(NamedTuple):

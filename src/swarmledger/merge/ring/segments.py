@@ -29,6 +29,7 @@ class MatrixRun(NamedTuple):
     byte_range: slice
     code_range: slice
     segment: int
+    name: str
 
 
 class VectorRun(NamedTuple):
@@ -39,6 +40,7 @@ class VectorRun(NamedTuple):
     lane_range: slice
     vector: int | None
     is_counter: bool
+    name: str
 
 
 class RingLayout:
@@ -48,8 +50,8 @@ class RingLayout:
         self.matrix_runs: list[list[MatrixRun]] = [[] for _ in range(layout.chunk_count)]
         self.vector_runs: list[list[VectorRun]] = [[] for _ in range(layout.chunk_count)]
         self.matrix_names: list[str] = []
+        self.vector_names: list[str] = []
         self.segment_count = 0
-        self.vector_count = 0
         self._span = max(2, _MIN_SEGMENT_BYTES // layout.chunk_size, -(-layout.chunk_count // _MAX_SPLIT_COUNT))
         first_segments = []
         for spec, byte_ranges in _list_byte_ranges(layout):
@@ -70,6 +72,10 @@ class RingLayout:
         self.segment_sizes = np.bincount(self.run_segments, run_sizes, self.segment_count).astype(np.float64)
         self.matrix_sizes = self.sum_by_matrix(self.segment_sizes)
 
+    @property
+    def vector_count(self) -> int:
+        return len(self.vector_names)
+
     def sum_by_matrix(self, segment_values: FloatArray) -> FloatArray:
         """Add the items of each matrix's segments, along the last axis."""
         return np.add.reduceat(segment_values, self.first_segments, axis=-1)
@@ -89,7 +95,7 @@ class RingLayout:
             first_code = self.count_codes(index)
             code_range = slice(first_code, first_code + _count_elements(spec, byte_range))
             segment = self.segment_count + run_index * split_count // len(byte_ranges)
-            self.matrix_runs[index].append(MatrixRun(element_type, byte_range, code_range, segment))
+            self.matrix_runs[index].append(MatrixRun(element_type, byte_range, code_range, segment, spec.name))
         self.segment_count += split_count
         self.matrix_names.append(spec.name)
 
@@ -99,8 +105,11 @@ class RingLayout:
         for index, byte_range in byte_ranges.items():
             first_lane = self.count_wide_lanes(index)
             lane_range = slice(first_lane, first_lane + count_wide_lanes(dtype, _count_elements(spec, byte_range)))
-            self.vector_runs[index].append(VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec)))
-        self.vector_count += vector is not None
+            self.vector_runs[index].append(
+                VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec), spec.name)
+            )
+        if vector is not None:
+            self.vector_names.append(spec.name)
 
 
 # A codec lasts for one round, and a layout for the study.

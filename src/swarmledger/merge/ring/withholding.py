@@ -1,0 +1,62 @@
+"""The tensors that a masked list leaves unchanged, because their sum would expose a site or miss the error bound.
+
+The scale names them, and every site sends codes of 0 for them. The exposure rule reads only the updates' summaries and
+uses only reproducible operations, so every voter reaches the leader's result.
+"""
+
+import re
+from typing import NamedTuple
+
+import numpy as np
+
+from swarmledger.merge.ring.fitting import find_inaccurate_matrices
+from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, WithholdingReason
+
+# A site that holds 52% of a consortium's samples, with steps in proportion to them, outweighs the rest 20-fold.
+MAX_DOMINANCE_RATIO = 50
+_LAST_NAME_PART = re.compile(r"[^./]*\Z")
+
+
+class ExposureRule(NamedTuple):
+    """A change is negligible if the largest one is `max_change_ratio` times as large, unless that is 0."""
+
+    min_contributor_count: int
+    max_change_ratio: float
+
+    def find_exposed_matrices(self, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
+        """Return the matrices whose sum in some group has too few contributors, or is nearly one site's change."""
+        sample_counts = np.array([*updates.sample_counts.values()], np.float64)
+        reasons: dict[int, WithholdingReason] = {}
+        for group_index in np.unique(updates.group_indices):
+            is_in_group = updates.group_indices == group_index
+            changes = updates.norms[is_in_group] / sample_counts[is_in_group, None]
+            negligible_changes = changes.max(axis=0) / (self.max_change_ratio or np.inf)
+            counts = np.count_nonzero(changes > negligible_changes, axis=0)
+            norms = np.sort(updates.norms[is_in_group], axis=0)
+            other_norms = sum(norms[:-1], np.zeros(norms.shape[1]))
+            for index in np.flatnonzero(norms[-1] > MAX_DOMINANCE_RATIO * other_norms).tolist():
+                reasons.setdefault(index, "dominant_site")
+            for index in np.flatnonzero((counts > 0) & (counts < self.min_contributor_count)).tolist():
+                reasons[index] = "too_few_sites"
+        return {updates.layout.matrix_names[index]: reason for index, reason in sorted(reasons.items())}
+
+    def find_withheld_tensors(self, scale: RingScale, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
+        """A vector's summary is too coarse for the rule, so a vector follows the matrices of its layer.
+
+        If no changed matrix remains, all vectors follow, because statistics must not advance without the weights.
+        """
+        layout = updates.layout
+        inaccurate: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
+        if not (withheld := inaccurate | self.find_exposed_matrices(updates)):
+            return {}
+        layer_reasons = {layer: reason for name, reason in withheld.items() if (layer := _get_layer_name(name))}
+        changed_names = {layout.matrix_names[index] for index in np.flatnonzero(updates.norms.any(axis=0))}
+        default_reason = None if changed_names - withheld.keys() else next(iter(withheld.values()))
+        for name in layout.vector_names:
+            if reason := layer_reasons.get(_get_layer_name(name), default_reason):
+                withheld[name] = reason
+        return withheld
+
+
+def _get_layer_name(tensor_name: str) -> str:
+    return _LAST_NAME_PART.sub("", tensor_name)

@@ -1,0 +1,180 @@
+"""A secure round leaves a tensor unchanged, and says so, if its sum would expose a site or miss the error bound."""
+
+import dataclasses
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmledger.api.warnings.training import check_withheld_tensors
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import Decision, MaskedList
+from swarmledger.masking.ring import RoundRing, check_decided_scale
+from swarmledger.merge.ring.scale import decode_scale, encode_scale
+from tests.ledger import builders
+from tests.merge.ring_rounds import RingRound
+from tests.merge.test_codecs import get_bytes
+
+BASE = {
+    name: np.random.default_rng(0).normal(size=shape).astype("f4")
+    for name, shape in {"body.weight": (16, 32), "body.bias": 16, "head.weight": (10, 30), "head.bias": 10}.items()
+}
+HEAD = ["head.weight", "head.bias"]
+
+
+def create_study(member_count, **settings):
+    with mock.patch.object(builders, "SITE_COUNT", member_count):
+        return builders.Study(member_count, secure_aggregation=True, **settings)
+
+
+def create_update(seed, step_size=1.0, head_factor=1.0):
+    generator = np.random.default_rng([1, seed])
+    step_sizes = {name: 0.01 * step_size * (head_factor if name in HEAD else 1) for name in BASE}
+    return {name: (BASE[name] + generator.normal(0, step_sizes[name], BASE[name].shape)).astype("f4") for name in BASE}
+
+
+class SecureRound:
+    """The leader's choice of a scale for the round after `state`, with an update of each member."""
+
+    def __init__(self, study, updates, sample_counts, state=None):
+        self.state = state = state or study.state
+        names = [state.members.get_member(key).name for key in study.keys[: len(updates)]]
+        self.ring = RoundRing(state, RingRound(BASE, []).layout)
+        self.arithmetic = RingRound(BASE, updates, sample_counts, names=names, code_bits=self.ring.codec.code_bits)
+        self.arithmetic.groups = dict(zip(names, map(state.members.get_group_index, study.keys), strict=False))
+        headers = tuple(
+            replace(study.create_update(index), **profile._asdict())
+            for index, profile in enumerate(self.arithmetic.profiles.values())
+        )
+        self.predicted_scale = self.ring.predict_scale()
+        scale = self.ring.select_scale(self.predicted_scale, headers, is_final=True)
+        assert self.ring.select_scale(scale, headers, is_final=True) == scale
+        self.scale = decode_scale(scale)
+        self.masked_list = MaskedList(headers, (), scale, bytes(len(state.members)), ())
+        self.next_state = dataclasses.replace(state, previous_masked_list=self.masked_list)
+        self.check_scale(self.scale)
+
+    def check_scale(self, scale):
+        masked_list = replace(self.masked_list, scale=encode_scale(scale))
+        decision = Decision(*self.state.position, self.state.head_hash, masked_list=masked_list)
+        check_decided_scale(self.state, decision, self.arithmetic.layout)
+
+    def list_unchanged_tensors(self):
+        model = get_bytes(self.arithmetic.merge_updates(self.scale))
+        assert model == get_bytes(self.arithmetic.compute_expected_model(self.scale))
+        return [name for name, values in BASE.items() if model[name] == values.tobytes()]
+
+
+@pytest.mark.parametrize(
+    ("head_factors", "min_updates", "reason"),
+    [
+        ([1, 0, 0, 0, 0], 3, "too_few_sites"),
+        ([1, 1, 0, 0, 0], 3, "too_few_sites"),
+        ([1, 1, 1e-4, 1e-4, 1e-4], 3, "too_few_sites"),
+        ([1, 1, 1, 0, 0], 4, "too_few_sites"),
+        ([1, 0.003, 0.003, 0.003, 0.003], 3, "dominant_site"),
+        ([1, 1, 1, 0, 0], 3, None),
+    ],
+)
+def test_layer_that_too_few_sites_change_is_withheld(head_factors, min_updates, reason):
+    study = create_study(5, min_updates=min_updates)
+    updates = [create_update(seed, head_factor=factor) for seed, factor in enumerate(head_factors)]
+    secure_round = SecureRound(study, updates, [100] * 5)
+    assert secure_round.scale.withheld_tensors == dict.fromkeys(HEAD if reason else (), reason)
+    assert secure_round.list_unchanged_tensors() == (HEAD if reason else [])
+    messages = [alert.message for alert in check_withheld_tensors(secure_round.next_state)]
+    assert [f"head.weight, head.bias ({reason})" in message for message in messages] == [True] * bool(reason)
+
+
+def test_each_group_needs_enough_contributors():
+    study = create_study(12, max_group_size=8)
+    group = study.state.members.get_group(0)
+    updates = [create_update(seed, head_factor=key not in group[1:]) for seed, key in enumerate(study.keys[:12])]
+    assert SecureRound(study, updates, [100] * 12).list_unchanged_tensors() == HEAD
+
+
+def test_frozen_layer_is_not_reported():
+    study = create_study(3)
+    updates = [create_update(seed, head_factor=0) for seed in range(3)]
+    assert SecureRound(study, updates, [100] * 3).scale.withheld_tensors == {}
+
+
+def test_site_that_dominates_every_matrix_changes_no_float():
+    study = create_study(5)
+    secure_round = SecureRound(study, [*map(create_update, range(5))], [30_000, 100, 100, 100, 100])
+    assert secure_round.scale.withheld_tensors == dict.fromkeys(BASE, "dominant_site")
+    assert secure_round.list_unchanged_tensors() == [*BASE]
+
+
+@pytest.mark.parametrize("min_updates", [3, 22])
+@pytest.mark.parametrize("step_exponent", [0, 0.5, 1])
+def test_consortium_with_a_site_of_half_of_the_samples_is_merged(min_updates, step_exponent):
+    """A site's steps may grow with its data."""
+    sample_counts = [*np.geomspace(100, 9400, 39).astype(int).tolist(), 90_000]
+    updates = [create_update(seed, (count / 90_000) ** step_exponent) for seed, count in enumerate(sample_counts)]
+    study = create_study(40, min_updates=min_updates)
+    assert SecureRound(study, updates, sample_counts).scale.withheld_tensors == {}
+
+
+def test_voter_refuses_a_scale_that_exposes_a_site_unless_it_precedes_the_upgrade():
+    study = create_study(3)
+    secure_round = SecureRound(study, [create_update(seed, head_factor=seed) for seed in range(3)], [100] * 3)
+    with pytest.raises(LedgerError, match=r"'head\.weight' would expose a site"):
+        secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
+    secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}, format_version=3))
+
+
+def test_withheld_tensors_are_predicted_and_return_once_enough_sites_change_them():
+    study = create_study(3)
+    updates = [create_update(seed, head_factor=seed) for seed in range(3)]
+    first = SecureRound(study, updates, [100] * 3)
+    second = SecureRound(study, updates, [100] * 3, first.next_state)
+    assert second.masked_list.scale == second.predicted_scale
+    assert second.list_unchanged_tensors() == HEAD
+    third = SecureRound(study, [*map(create_update, range(3))], [100] * 3, second.next_state)
+    assert third.list_unchanged_tensors() == []
+    assert not list(check_withheld_tensors(third.next_state))
+
+
+def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_extended():
+    """The three largest changes of the head are in one group, and each of 1000 sites adds a rounding error."""
+    study = create_study(1000)
+    group = study.state.members.get_group(0)
+    head_factors = [300 if key in group[:3] else 0.05 for key in study.keys[:1000]]
+    even_updates = [*map(create_update, range(1000))]
+    uneven_updates = [create_update(seed, head_factor=factor) for seed, factor in enumerate(head_factors)]
+    state, results = None, []
+    for updates in (even_updates, uneven_updates, uneven_updates, even_updates, even_updates):
+        secure_round = SecureRound(study, updates, [100] * 1000, state)
+        state = secure_round.next_state
+        results.append((secure_round.scale.code_bits, secure_round.scale.withheld_tensors))
+    assert results == [(24, {}), (16, dict.fromkeys(HEAD, "inaccurate")), (24, {}), (24, {}), (24, {})]
+    assert RoundRing(state, secure_round.arithmetic.layout).codec.code_bits == 16
+
+
+def estimate_relative_error(estimate, expected):
+    return np.linalg.norm(estimate - expected) / np.linalg.norm(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="the summaries have one figure for a matrix, and none for its rows")
+def test_embedding_row_that_one_site_changes_is_hidden():
+    updates = [*map(create_update, range(3))]
+    for update in updates[1:]:
+        update["head.weight"][0] = BASE["head.weight"][0]
+    secure_round = SecureRound(create_study(3), updates, [100] * 3)
+    merged, expected = (
+        model["head.weight"][0] - BASE["head.weight"][0]
+        for model in (secure_round.arithmetic.merge_updates(secure_round.scale), updates[0])
+    )
+    assert estimate_relative_error(3 * merged, expected) > 0.1
+
+
+@pytest.mark.xfail(strict=True, reason="an accurate sum of a few sign updates has one solution")
+def test_sum_of_sign_updates_is_not_solvable():
+    signs = np.random.default_rng(2).choice([-1, 1], (3, *BASE["body.weight"].shape))
+    updates = [BASE | {"body.weight": (BASE["body.weight"] + 0.01 * item).astype("f4")} for item in signs]
+    secure_round = SecureRound(create_study(3), updates, [100, 300, 200])
+    merged = secure_round.arithmetic.merge_updates(secure_round.scale)["body.weight"] - BASE["body.weight"]
+    # The first member subtracts its own update, and the larger of the other two decides the sign.
+    assert np.mean(np.sign(600 * merged - 100 * 0.01 * signs[0]) == signs[1]) < 0.9
