@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from simulator.disk import SimulatedDisk
 from swarmledger.ledger.entry import Certificate
-from swarmledger.peer import driver
 from swarmledger.protocol.messages import Commit
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -132,7 +131,7 @@ def test_successor_waits_for_members_whose_relays_failed_with_the_leader():
     assert_scenario_passes(run_scenario, 14, max_group_size=8, close_early=True, round_interval_seconds=600.0)
 
 
-def test_sampled_verification_refuses_a_certificate_with_forged_votes(monkeypatch):
+def test_certificate_with_forged_votes_is_refused():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         leader = await wait_for_phase(study, "proposed")
@@ -147,8 +146,6 @@ def test_sampled_verification_refuses_a_certificate_with_forged_votes(monkeypatc
         assert {site.peer.history.state.round for site in study.sites} == {round_number}
         await wait_for_more_rounds(study, 2)
 
-    # Each sample of 5 of the 9 members includes a signer of the certificate.
-    monkeypatch.setattr(driver, "SIGNATURE_SAMPLE_SIZE", 5)
     assert_scenario_passes(run_scenario, 9, max_group_size=6)
 
 

@@ -5,7 +5,7 @@ A round is a sequence of Paxos instances among its members: any number of decisi
 
 import enum
 import math
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
 from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
@@ -253,13 +253,8 @@ def verify_vote(study_id: bytes, ballot: Ballot, entry_hash: bytes, key: Key, si
     return verify_value(study_id, "accept", (ballot, entry_hash), key, signature)
 
 
-def check_certificate(
-    study_id: bytes, members: MemberSet, entry_hash: bytes, certificate: Certificate, verified_keys: Container[Key] = ()
-) -> None:
-    """Require valid accepts from a majority of `members`, the members of the entry's own round.
-
-    The signatures of `verified_keys` are not verified again.
-    """
+def check_certificate(study_id: bytes, members: MemberSet, entry_hash: bytes, certificate: Certificate) -> None:
+    """Require valid accepts from a majority of `members`, the members of the entry's own round."""
     indices = [index for index, _ in certificate.votes]
     if len(indices) < members.majority:
         raise LedgerError(f"the certificate has {len(indices)} votes, and needs {members.majority}")
@@ -267,5 +262,5 @@ def check_certificate(
         raise LedgerError("the certificate's member indices are not distinct, ascending and in range")
     for index, signature in certificate.votes:
         key = members.keys[index]
-        if key not in verified_keys and not verify_vote(study_id, certificate.ballot, entry_hash, key, signature):
+        if not verify_vote(study_id, certificate.ballot, entry_hash, key, signature):
             raise LedgerError(f"the certificate has an invalid signature of {members[index].name!r}")

@@ -2,7 +2,7 @@
 
 import dataclasses
 import functools
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import msgspec
@@ -293,22 +293,19 @@ def is_claim_applicable(members: MemberSet, claim: IncarnationClaim) -> bool:
     )
 
 
-def validate_decision(state: StudyState, decision: Decision, verified_keys: Container[Key] = ()) -> StudyState:
+def validate_decision(state: StudyState, decision: Decision) -> StudyState:
     """Check every rule that a voter checks, and return the next state."""
     if state.is_finished:
         raise LedgerError(f"the study finished with round {state.round}")
     if not all(verify_record(state.study_id, claim) for claim in decision.incarnation_claims):
         raise LedgerError(f"decision {decision.index} of round {decision.round} has a claim with an invalid signature")
     if decision.masked_list is not None:
-        _check_masked_list(state, decision.masked_list, verified_keys)
+        _check_masked_list(state, decision.masked_list)
     return apply_decision(state, decision)
 
 
-def validate_entry(state: StudyState, entry: Entry, verified_keys: Container[Key] = ()) -> StudyState:
-    """Check every rule that a voter checks, except those about the model bytes, and return the next state.
-
-    The signatures on the updates of `verified_keys` are not verified again.
-    """
+def validate_entry(state: StudyState, entry: Entry) -> StudyState:
+    """Check every rule that a voter checks, except those about the model bytes, and return the next state."""
     if state.is_finished:
         raise LedgerError(f"the study finished with round {state.round}")
     state = functools.reduce(validate_decision, entry.decisions[len(state.decisions) :], state)
@@ -317,7 +314,7 @@ def validate_entry(state: StudyState, entry: Entry, verified_keys: Container[Key
         raise LedgerError(f"entry {entry.round} names a leader that is not a member")
     if len(entry.owner_weights) != len(next_state.members):
         raise LedgerError(f"entry {entry.round} does not have one owner weight for each next member")
-    _check_update_list(state, entry, verified_keys)
+    _check_update_list(state, entry)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
     if entry.format_version >= 3 and entry.updates and not state.masked_list:
@@ -336,7 +333,7 @@ def validate_committed_entry(state: StudyState, committed: CommittedEntry) -> St
     return validate_entry(state, committed.entry)
 
 
-def check_update_header(state: StudyState, header: UpdateHeader, verified_keys: Container[Key] = ()) -> None:
+def check_update_header(state: StudyState, header: UpdateHeader) -> None:
     if header.signer not in state.members:
         raise LedgerError(f"an update is not from a member of round {state.round + 1}")
     name = state.members.get_member(header.signer).name
@@ -346,14 +343,14 @@ def check_update_header(state: StudyState, header: UpdateHeader, verified_keys: 
         header.sample_count, header.step_count, metrics=header.metrics, base_model_metrics=header.base_model_metrics
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
-    if header.signer not in verified_keys and not verify_record(state.study_id, header):
+    if not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")
 
 
-def _check_update_list(state: StudyState, value: Entry | MaskedList, verified_keys: Container[Key]) -> None:
+def _check_update_list(state: StudyState, value: Entry | MaskedList) -> None:
     subject = f"entry {value.round}" if isinstance(value, Entry) else f"the masked list of round {state.round + 1}"
     for header in (*value.updates, *value.excluded_updates):
-        check_update_header(state, header, verified_keys)
+        check_update_header(state, header)
     positions = [state.members.get_merge_position(header.signer) for header in value.updates]
     if positions != sorted(positions):
         raise LedgerError(f"the updates of {subject} are not in group order")
@@ -380,12 +377,12 @@ def _find_excluded_keys(state: StudyState, entry: Entry, reason: ExclusionReason
     return {state.members.keys[index] for index, other_reason in entry.excluded if other_reason == reason}
 
 
-def _check_masked_list(state: StudyState, masked: MaskedList, verified_keys: Container[Key]) -> None:
+def _check_masked_list(state: StudyState, masked: MaskedList) -> None:
     """The list is final, so it must satisfy every rule that the entry's list will have to."""
     subject = f"the masked list of round {state.round + 1}"
     if not state.settings.secure_aggregation or len(masked.owner_weights) != len(state.members):
         raise LedgerError(f"{subject} needs secure_aggregation, and one owner weight for each member")
-    _check_update_list(state, masked, verified_keys)
+    _check_update_list(state, masked)
     outliers = _find_listed_outliers(state, masked)
     if any(update.signer in outliers for update in masked.updates):
         raise LedgerError(f"{subject} includes an outlier")

@@ -41,8 +41,6 @@ from swarmledger.transport.rpc import Rpc, RpcError
 
 logger = logging.getLogger(__name__)
 
-SIGNATURE_SAMPLE_SIZE = 64
-
 _ConcurrentAction = Call | ValidateValue | ValidateRecords | FindFork | FetchCheckpoint | Write
 _REPLY_TYPES: dict[type, type] = {
     EntriesRequest: EntriesReply,
@@ -183,13 +181,11 @@ class Driver:
             case Call(destination, request):
                 return (await self._rpc.call(destination, request, _REPLY_TYPES[type(request)]))[0]
             case ValidateValue(state, value):
-                keys = self._choose_verified_keys(state)
-                next_state = await self._context.runtime.run_blocking(lambda: self._validate_value(state, value, keys))
+                next_state = await self._context.runtime.run_blocking(lambda: self._validate_value(state, value))
                 self._validated = action, next_state
                 return next_state
-            case ValidateRecords(state, records, source):
-                keys = self._choose_verified_keys(state) if source == self._replica.key else set()
-                return await self._context.runtime.run_blocking(lambda: self._validate_records(state, records, keys))
+            case ValidateRecords(state, records):
+                return await self._context.runtime.run_blocking(lambda: self._validate_records(state, records))
             case FindFork(source):
                 return await self.find_fork(source, self._replica.history)
             case FetchCheckpoint(source, chain):
@@ -198,37 +194,21 @@ class Driver:
                 await self._context.runtime.run_blocking(lambda: self._write_state(action))
                 return True
 
-    def _choose_verified_keys(self, state: StudyState) -> set[Key]:
-        """Return the members whose signatures in the leader's messages this peer does not verify again.
-
-        The leader has verified all. Each other peer verifies a random sample, so that its work is independent of the
-        member count. A certificate that a few members forged passes with a probability of about 2^-64.
-        """
-        if len(keys := state.members.keys) <= SIGNATURE_SAMPLE_SIZE:
-            return set()
-        return set(keys).difference(self._context.runtime.random.sample(keys, SIGNATURE_SAMPLE_SIZE))
-
-    def _validate_value(self, state: StudyState, value: Entry | Decision, verified_keys: set[Key]) -> StudyState:
+    def _validate_value(self, state: StudyState, value: Entry | Decision) -> StudyState:
         if isinstance(value, Entry):
-            return validate_entry(state, value, verified_keys)
-        next_state = validate_decision(state, value, verified_keys)
+            return validate_entry(state, value)
+        next_state = validate_decision(state, value)
         check_decided_scale(state, value, self._store.files.layout)
         return next_state
 
-    def _validate_records(
-        self, state: StudyState, records: Sequence[Committed], verified_keys: set[Key]
-    ) -> list[StudyState]:
+    def _validate_records(self, state: StudyState, records: Sequence[Committed]) -> list[StudyState]:
         """The proposal that this peer has validated needs only its certificate checked."""
         validated, self._validated = self._validated, None
         if validated and len(records) == 1 and validated[0].state is state and validated[0].value == records[0].value:
             next_state = validated[1]
-        elif verified_keys:
-            (record,) = records
-            next_state = self._validate_value(state, record.value, verified_keys)
-        else:
-            return validate_records(state, records)
-        check_certificate(state.study_id, state.members, next_state.head_hash, records[0].certificate, verified_keys)
-        return [next_state]
+            check_certificate(state.study_id, state.members, next_state.head_hash, records[0].certificate)
+            return [next_state]
+        return validate_records(state, records)
 
     def _write_state(self, write: Write) -> None:
         entries = create_segment(record for record, _ in write.records).entries
