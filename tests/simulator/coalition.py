@@ -131,19 +131,26 @@ class Coalition:
                     exposed.add(upload)
         return exposed
 
-    def find_computable_sums(self):
+    def find_computable_sums(self, round_count=1):
         """Return a basis of the sets of uploads whose masks cancel, with any signs and any known keystreams.
 
+        A set can have uploads of `round_count` consecutive rounds, if their payloads have equal sizes.
         A combination that cancels modulo 2^48 also cancels in each lane's lowest bit, so elimination there finds all.
         """
         sums = set()
-        for round_number, indices in {(upload.round, tuple(sorted(chunks))) for upload, chunks in self.chunks.items()}:
+        windows = {
+            (upload.round, tuple(sorted(chunks)), sum(map(len, chunks.values())))
+            for upload, chunks in self.chunks.items()
+        }
+        for first_round, indices, byte_count in windows:
             uploads = [
                 upload
                 for upload, chunks in self.chunks.items()
-                if upload.round == round_number and chunks.keys() >= set(indices)
+                if 0 <= upload.round - first_round < round_count
+                and chunks.keys() >= set(indices)
+                and sum(len(chunks[index]) for index in indices) == byte_count
             ]
-            guesses = (masks for upload in uploads for masks in self._masks[round_number, upload.site])
+            guesses = (masks for upload in uploads for masks in self._masks[upload.round, upload.site])
             rows = []
             for seed in {mask.seed for masks in guesses for mask in masks}:
                 keystreams = {index: bytearray(len(uploads[0].codes[index])) for index in indices}
@@ -152,7 +159,7 @@ class Coalition:
             for upload in uploads:
                 mask_bits = extract_low_bits(self.chunks[upload], indices) ^ extract_low_bits(upload.codes, indices)
                 rows.append((mask_bits, frozenset([upload])))
-            if sum(len(uploads[0].codes[index]) for index in indices) // LANE_BYTES >= len(rows) + SPARE_BIT_COUNT:
+            if byte_count // LANE_BYTES >= len(rows) + SPARE_BIT_COUNT:
                 sums.update(filter(None, find_dependencies(rows)))
         return sums
 

@@ -89,6 +89,7 @@ def test_minority_computes_only_the_sums_of_the_decided_lists(options, coalition
         coalition, permitted_sums = Coalition(study, recording, sites), list_permitted_sums(study, recording, sites)
         assert coalition.find_exposed_uploads() == set()
         assert coalition.find_computable_sums() == permitted_sums
+        assert coalition.find_computable_sums(round_count=3) <= permitted_sums
         assert min(map(len, permitted_sums)) >= 2
 
         submissions = {(upload.round, upload.site, upload.update_id) for upload in coalition.chunks}
@@ -146,4 +147,21 @@ def test_minority_computes_more_with_a_planted_bug_that_leaves_the_models_correc
         assert Coalition(study, recording, sites).find_computable_sums() - list_permitted_sums(study, recording, sites)
 
     plant_bug(monkeypatch)
+    run_study(check_recording, **RELAYED_STUDY)
+
+
+def test_masks_of_several_rounds_cancel_if_pair_seeds_ignore_the_round(monkeypatch):
+    def check_recording(study, recording):
+        sites = study.sites[:3]
+        coalition, permitted_sums = Coalition(study, recording, sites), list_permitted_sums(study, recording, sites)
+        further_sums = coalition.find_computable_sums(round_count=3) - permitted_sums
+        assert any(len({upload.round for upload in uploads}) > 1 for uploads in further_sums)
+
+    create_keyring = masking.Keyring.__init__
+
+    def ignore_round(keyring, *arguments):
+        create_keyring(keyring, *arguments)
+        keyring._parent_hash = b""
+
+    monkeypatch.setattr(masking.Keyring, "__init__", ignore_round)
     run_study(check_recording, **RELAYED_STUDY)

@@ -1,0 +1,96 @@
+"""The open weaknesses of the merge and of secure aggregation that the README lists."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from swarmledger.ledger.contributions import describe_earlier_sums
+from swarmledger.ledger.governance import RemoveMember
+from swarmledger.masking.seeds import Keyring
+from swarmledger.peer.gateway import Gateway
+from tests.ledger.builders import Study
+from tests.ledger.test_contributions import TRAINED, create_updates, repeat_updates
+from tests.merge.ring_rounds import RingRound
+from tests.merge.test_codecs import run_round as merge_plain_updates
+from tests.peer.test_contributions import (
+    SETTINGS,
+    WEIGHTS,
+    revert_to_initial_model,
+    run_round,
+    submit_weights,
+)
+
+
+@pytest.mark.xfail(strict=True, reason="integers merge element by element")
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_index_that_each_site_permutes_differently_stays_a_permutation(is_secure):
+    base = {"index": np.arange(50), "bias": np.zeros(2, "f4")}
+    updates = [base | {"index": np.random.default_rng(seed).permutation(50)} for seed in range(3)]
+    model = RingRound(base, updates).merge_updates() if is_secure else merge_plain_updates("lossless", base, updates)[1]
+    assert sorted(model["index"]) == list(range(50))
+
+
+@pytest.mark.xfail(strict=True, reason="some multiple of the earlier sum cancels a repeated update at any weight")
+def test_three_sites_merge_after_a_revert_although_one_repeats_its_update():
+    study = Study(3, secure_aggregation=True)
+    earlier = create_updates(study, [TRAINED] * 3)
+    updates = repeat_updates(study, earlier, study.state.members, {0: 5.0, 1: None, 2: None})
+    assert study.state.contribution_rule.select_updates(updates).updates
+
+
+@pytest.mark.xfail(strict=True, reason="the contribution rule compares a sum with one earlier sum at a time")
+def test_sum_that_exceeds_two_earlier_sums_by_one_update_is_refused():
+    study = Study(7, secure_aggregation=True)
+    members, settings = study.state.members, study.state.settings
+    updates = create_updates(study, [TRAINED], [6])
+    for round_number, site_indices in enumerate([(0, 1, 2), (3, 4, 5)], 1):
+        earlier = [replace(item, round=round_number) for item in create_updates(study, [TRAINED] * 3, site_indices)]
+        for item in earlier:
+            records = describe_earlier_sums(item.signer, earlier, members, settings, 1.0)
+            updates.append(replace(item, earlier_sums=tuple(records)))
+    assert not study.state.contribution_rule.select_updates(updates).updates
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a site recognizes a repeated update by its hash")
+def test_nearly_repeated_updates_without_one_site_are_refused(create_cluster):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[3].kill()
+    round_number = cluster.get_committed_round(cluster[:3]) + 1
+    for peer in cluster[:3]:
+        update = updates[peer.name]
+        submit_weights(peer, round_number, update | {"weight": np.nextafter(update["weight"], np.float32(1))})
+    cluster.wait_for_round(round_number, cluster[:3])
+    assert not cluster[0].get_entry(round_number)["updates"]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="earlier sums are looked up in the study's own ledger")
+def test_second_study_from_the_same_model_refuses_repeated_updates_without_one_site(create_cluster):
+    """A successor of round 0 is such a study."""
+    entries = []
+    for site_count in (4, 3):
+        cluster = create_cluster(site_count, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+        entries.append(run_round(cluster, cluster.peers)[0])
+    assert [len(entry["updates"]) for entry in entries] == [4, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="pair seeds are derived from the identity keys and the public ledger")
+def test_identity_key_does_not_reproduce_past_pair_masks():
+    study = Study(3, secure_aggregation=True)
+    original, recovered = (Keyring(study.signers[0], study.state, bytes).list_pair_masks() for _ in range(2))
+    assert recovered != original
+
+
+@pytest.mark.xfail(strict=True, reason="a removed site needs relays for its handover, whose end the ledger lacks")
+def test_former_member_loses_relays_and_large_frames_after_200_rounds():
+    study = Study(4)
+    study.commit_change(RemoveMember("site-3", study.keys[3]))
+    for _ in range(200):
+        study.commit_entry(study.create_entry())
+    replica = mock.Mock(history=study.history, is_participant=study.state.members.__contains__)
+    assert not Gateway(replica, *(mock.Mock() for _ in range(4))).is_authorized(study.keys[3])
