@@ -117,7 +117,9 @@ class Workload:
                     compute_run_codes(entry, fields["member"], run, base[part], base[part] + noise[part])
                     for fields, noise in zip(entry["updates"], noises, strict=True)
                 )
-                merged[part] = merge_run_codes(entry, run, base[part], sums)
+                name = next(name for name, begin, end, _ in self._tensors if begin <= run.position < end)
+                is_withheld = name in entry["ring_scale"].get("withheld_tensors", ())
+                merged[part] = base[part] if is_withheld else merge_run_codes(entry, run, base[part], sums)
             return merged
         for _, begin, end, shape in self._tensors:
             for start in range(0, len(base), _SLICE_LENGTH):
