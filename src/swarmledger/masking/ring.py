@@ -104,11 +104,9 @@ class RoundRing:
         previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups)
         if (scale := self._fitter.predict_scale(previous_updates, self._previous_scale)) is None:
             return b""
-        needs_extended_codes = self._previous_scale.needs_extended_codes and self._exceeds_narrow_codes(
-            previous_updates
-        )
-        withheld = self._exposure_rule.find_withheld_tensors(scale, previous_updates)
-        return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes))
+        is_extended = self._previous_scale.needs_extended_codes and self._exceeds_narrow_codes(previous_updates)
+        withheld = {name: item for name, item in self._previous_scale.withheld_tensors.items() if item != "inaccurate"}
+        return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
 
     def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:
         """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
