@@ -83,20 +83,35 @@ def test_vote_without_a_model_is_reported_until_the_absent_member_returns():
     assert_scenario_passes(run_scenario, 3)
 
 
+async def run_original_after_its_copy(study):
+    """The second site's block-level copy and the third site stop during an all-member ballot."""
+    trusted, moved, rebooted = study.sites
+    await wait_for_more_rounds(study, 1)
+    moved.stop_process(loses_power=False)
+    original = moved.disk.create_snapshot()
+    for site in (moved, rebooted):
+        reboot_site(study, site)
+    while not trusted.peer.replica.voter.create_report().has_promised_all_member_ballot:
+        await wait_for_phase(study, "promised")
+    for site in (moved, rebooted):
+        site.stop_process(loses_power=False)
+    moved.disk = original
+    study.start_site(moved)
+
+
+@pytest.mark.xfail(strict=True, reason="the copy and the absent member may have committed the round")
+def test_majority_with_the_original_of_a_copy_commits():
+    async def run_scenario(study):
+        await run_original_after_its_copy(study)
+        await wait_for_more_rounds(study, 1)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 def test_original_whose_copy_may_have_voted_is_reported_and_cannot_be_confirmed():
     async def run_scenario(study):
         trusted, moved, rebooted = study.sites
-        await wait_for_more_rounds(study, 1)
-        moved.stop_process(loses_power=False)
-        original = moved.disk.create_snapshot()
-        for site in (moved, rebooted):
-            reboot_site(study, site)
-        while not trusted.peer.replica.voter.create_report().has_promised_all_member_ballot:
-            await wait_for_phase(study, "promised")
-        for site in (moved, rebooted):
-            site.stop_process(loses_power=False)
-        moved.disk = original
-        study.start_site(moved)
+        await run_original_after_its_copy(study)
         await asyncio.sleep(20)
         assert f"directory of {moved.name} may have voted" in get_warnings(trusted)["undecidable_round"]
 
