@@ -1,0 +1,28 @@
+"""One member's slow link in a group that is too small for its receivers to tell which end is slow."""
+
+import pytest
+
+from swarmledger.ledger.entry import ExclusionReason
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="in a group of two, the leader can blame the healthy end of a slow link")
+def test_slow_link_costs_no_other_member_its_update():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        slow_site = study.sites[0]
+        study.fabric.set_bandwidth(slow_site.host, 10_000)
+        await wait_for_more_rounds(study, 4, timeout_seconds=300)
+        dropped_keys = {
+            study.checker.state.members.keys[index]
+            for entry in study.checker.entries.values()
+            for index, reason in entry.excluded
+            if reason is ExclusionReason.UPLOAD_TOO_SLOW
+        }
+        assert dropped_keys <= {slow_site.key}
+
+    # About one schedule in four shows it.
+    for seed in range(48):
+        settings = {"max_group_size": 4, "min_updates": 1, "close_early": True}
+        assert_scenario_passes(run_scenario, 8, seed=seed, parameter_count=40_000, **settings)
