@@ -10,6 +10,8 @@ Found by a model acting as tester of the data path and disks.
 
 After damage at run time the peer also discards its snapshot, so that the restart replays every entry, and finds or rebuilds what is missing.
 
-**Cost.** Two queries per read instead of one.
+A second tester cleared a bit in a page's cell count. That drops entries and leaves their neighbors intact, so a read returned an older version of a row. The history now records the version of each row and reads exactly that one, and the offline commands compare the sizes of the index and the table.
+
+**Cost.** Two queries per read instead of one, about 100 more bytes of memory per scored round, and one scan of the table when an offline command starts.
 
 **Test.** `tests/storage/test_damaged_index.py` flips a bit in every used byte of the index.

@@ -46,3 +46,22 @@ def test_bit_flip_in_the_index_gives_no_wrong_value_and_fails_the_check(tmp_path
                 with pytest.raises(CorruptDatabaseError):
                     database.check_integrity()
     assert damage_count > 100
+
+
+def test_entry_that_the_index_has_lost_gives_no_older_version(tmp_path):
+    with contextlib.closing(Database(LocalDisk(tmp_path))) as database:
+        database.write_rows(100, {"scores": b"outdated"}, {})
+        database.write_rows(200, {"scores": b"corrected"}, {})
+        database.check_index_size()
+    path = tmp_path / DATABASE_NAME
+    content = bytearray(path.read_bytes())
+    # The third page is the table of the named values, and the fourth is its index.
+    cell_count_offset = 3 * 4096 + 4
+    assert content[cell_count_offset - 4 : cell_count_offset + 1] == bytes([10, 0, 0, 0, 2])
+    content[cell_count_offset] = 1
+    path.write_bytes(content)
+    with contextlib.closing(Database(LocalDisk(tmp_path, read_only=True), read_only=True)) as database:
+        with pytest.raises(CorruptDatabaseError, match="scores is missing"):
+            database.read_row("scores", 200)
+        with pytest.raises(CorruptDatabaseError, match="1 entries for 2 values"):
+            database.check_index_size()

@@ -49,6 +49,7 @@ class SiteReader:
         try:
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
+            self._database.check_index_size()
             self.fork = self._database.read_value(FORK_NAME, Fork)
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
             self.is_current = is_directory_current(self.disk, self._database)

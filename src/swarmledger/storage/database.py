@@ -84,6 +84,14 @@ class Database:
             for subject, content in self._connection.execute(statement) if self._has_schema else ():
                 self._check_content(content, subject)
 
+    def check_index_size(self) -> None:
+        """Find a value that the index has lost, which no read can notice. This is far faster than `check_integrity`."""
+        counts = "(SELECT count(name) FROM named_values INDEXED BY sqlite_autoindex_named_values_1)"
+        counts += ", (SELECT count(rowid) FROM named_values NOT INDEXED)"
+        for index_count, row_count in self._query(f"SELECT {counts}"):
+            if index_count != row_count:
+                raise CorruptDatabaseError(f"the index has {index_count} entries for {row_count} values")
+
     def read_entries(self, first_round: int, last_round: int, max_bytes: int = 2**62) -> list[CommittedEntry]:
         """Return the stored entries of the inclusive range, ending with the one that exceeds `max_bytes`."""
         return _limit_entries(self._iterate_sized_entries(first_round, last_round), max_bytes)
@@ -114,10 +122,10 @@ class Database:
                 first_round += 1
 
     def read_row(self, name: str, saved_round: int) -> bytes:
-        """Return the newest version up to `saved_round` of a row of the history, which must have one."""
-        bounds = _get_row_name(name, 0), _get_row_name(name, saved_round)
+        """Return a row of the history, which must have been saved at `saved_round`."""
+        row_name = _get_row_name(name, saved_round)
         for table in self._row_tables:
-            if contents := self._select_contents(table, *bounds, max_count=1):
+            if contents := self._select_contents(table, row_name, row_name, max_count=1):
                 return self._decode_content(contents[0], bytes, name)
         raise CorruptDatabaseError(f"{name} is missing")
 

@@ -21,6 +21,7 @@ from swarmledger.storage.database import CorruptDatabaseError, Database
 
 CHECKPOINT_NAME = "checkpoint"
 SNAPSHOT_NAME = "snapshot"
+_ROW_VERSIONS_NAME = "row_versions"
 
 
 def create_history(database: Database, genesis: Genesis) -> History:
@@ -48,8 +49,12 @@ def load_snapshot(database: Database, genesis: Genesis) -> History:
     history = create_history(database, genesis)
     with contextlib.suppress(msgspec.DecodeError, LedgerError):
         snapshot = msgspec.msgpack.decode(database.read_value(SNAPSHOT_NAME, bytes) or b"", type=Snapshot)
-        for committed in database.read_entries(snapshot.checkpoint.round + 1, snapshot.checkpoint.round + 1):
-            history.restore_snapshot(snapshot, committed.entry)
+        saved_round, versions = database.read_value(_ROW_VERSIONS_NAME, tuple[int, dict[str, int]]) or (0, {})
+        # The rounds differ if a running peer has stored its next snapshot between the two reads.
+        if saved_round == snapshot.checkpoint.round + 1:
+            for committed in database.read_entries(saved_round, saved_round):
+                history.restore_snapshot(snapshot, committed.entry)
+                history.rows.versions = versions
     return history
 
 
@@ -87,5 +92,7 @@ def is_snapshot_due(history: History) -> bool:
 
 def prepare_snapshot(database: Database, history: History) -> Callable[[], None]:
     """Return a function that stores `history` as it is now. Any thread may call it."""
-    values = {SNAPSHOT_NAME: history.encode_snapshot()}
-    return functools.partial(database.write_rows, history.state.round, history.rows.unsaved.copy(), values)
+    saved_round, rows = history.state.round, history.rows.unsaved.copy()
+    versions = saved_round, history.rows.compute_versions(saved_round, rows)
+    values = {SNAPSHOT_NAME: history.encode_snapshot(), _ROW_VERSIONS_NAME: versions}
+    return functools.partial(database.write_rows, saved_round, rows, values)
