@@ -10,6 +10,8 @@ Found by a model acting as tester of the data path and disks.
 
 Pruning by an approved but uncommitted policy was not chosen, because an approval can be withdrawn. Keeping a spare model's space does not help if another program fills the disk.
 
+The first version also exempted round 1. A tester committed such an entry while only one founder had the initial model, and lost it with that disk. Round 1 now always needs its model.
+
 **Still open.** A tester stopped the third site between the second site's vote for a merge and its own. That merge may have been committed, so it must be decided before any change, and the full peer must store its model to vote. It can make room only by deleting a copy, and with a bare majority online no copy is known to be surplus. The round waits for the absent site, or for the space of one model.
 
 **Cost.** For such an entry, the majority that holds the entry may differ from the one that holds the model. Each still survives any minority. The simulator's durability check counts them separately for these entries, as the history checker does for all. A full peer gives up copies above the majority, and downloads them again when it has room.

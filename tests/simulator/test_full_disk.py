@@ -6,7 +6,9 @@ import pytest
 
 from simulator.operators import apply_change
 from simulator.stored_models import holds_model
+from swarmledger.archive.model_server import ModelServer
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.storage.models import get_model_name
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 
@@ -59,6 +61,29 @@ def test_full_peer_votes_for_a_retention_policy_without_the_newest_model():
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_retention_policy_in_round_1_waits_until_a_majority_has_the_initial_model():
+    async def run_scenario(study):
+        open_model, is_serving = ModelServer._open_model, asyncio.Event()
+
+        async def open_model_later(server, model_hash):
+            await is_serving.wait()
+            return await open_model(server, model_hash)
+
+        ModelServer._open_model = open_model_later
+        for site in study.sites[1:]:
+            site.stop_process(loses_power=False)
+            site.disk.remove_file(get_model_name(study.genesis.model_hash))
+            study.start_site(site)
+        study.is_healed = True
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 3})))
+        await asyncio.sleep(30)
+        assert study.checker.state.round == 0
+        is_serving.set()
+        await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, min_updates=2)
 
 
 @pytest.mark.xfail(strict=True, reason="the accepted merge may be committed, and its model needs a majority's disks")

@@ -168,10 +168,11 @@ class Entry(Record, frozen=True):
         """Whether a voter must hold the model. A full disk must vote for the retention policy that makes room for it.
 
         Such an entry keeps the members and the model, so a majority of its members has stored that model before.
+        That is not true of the initial model, which may be at one founder only.
         """
         changes = [proposal.change for proposal in self.proposals]
         names = [name for change in changes if isinstance(change, SetSettings) for name in change.values]
-        keeps_model = not self.updates and not any(isinstance(change, Revert) for change in changes)
+        keeps_model = self.round > 1 and not self.updates and not any(isinstance(change, Revert) for change in changes)
         return self.changes_members or not keeps_model or not any(name.startswith("retention") for name in names)
 
 
