@@ -14,6 +14,8 @@
 
 **Open.** Running later `on_step_end` hooks early was written for Hugging Face too, and removed: a callback that swaps in an average for an evaluation there would have its average submitted. For the same reason `on_evaluate` runs after the committed model has left the module.
 
+**Regressions.** A model acting as tester of this fix found three, each now with a test: `train()` raised for a module of `torch.export`, the skipped Lightning hook made the module unpicklable, and a subset that `on_merged_model` drew from NumPy was the same in every round.
+
 **Cost.** Each Lightning checkpoint swaps the weights.
 
 **Tests.** `tests/client/test_torch_side_effects.py`, `test_lightning.py` and `test_transformers.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** The trainer keeps the local tensors with which it first scored each model, until retention drops that model. It reports that first score again if the model meets later tensors, after a restart or a revert. `load_model` takes them from the checkpoint, or from the directory of `genesis_path` by the model's hash, and otherwise raises. Without a genesis, a differing local buffer in the file may be the founder's, so that raises too.
 
+**Found in the fix** by models acting as testers: the history had the tensors from before `evaluate_model`, which may fit them, and a starting peer did not sync these files after a move.
+
 **Cost.** A second write per round, and the local tensors' size per retained model. Near a full disk the copy is skipped, and `load_model` refuses that round. A script that wants its own head passes `keep_local_tensors=True`, as one existing test now does.
 
 **Tests.** The tests of `load_model` and of scores in `tests/client/test_trained_local_tensors.py`.

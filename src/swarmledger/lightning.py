@@ -19,7 +19,7 @@ from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.continuity import sample_parameters, select_sampled_parameters
 from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
-from swarmledger.torch.overrides import call_early, override_members, wrap_method
+from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
@@ -160,11 +160,16 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         if trainer.global_step != self._last_global_step or self._has_stepped:
             self._last_global_step, self._has_stepped, self._has_stepped_in_epoch = trainer.global_step, False, True
             _exit_if_terminated(trainer, self.swarm)
-            self.swarm.framework.finish_step = lambda: self._run_later_hooks(trainer, outputs, batch, batch_idx)
+            owners: list[Any] = []
+            self.swarm.framework.finish_step = lambda: owners.extend(
+                self._run_later_hooks(trainer, outputs, batch, batch_idx)
+            )
             try:
                 self.swarm.on_batch_end()
             finally:
                 self.swarm.framework.finish_step = lambda: None
+            for owner in owners:
+                skip_next_call(owner, "on_train_batch_end")
         self._update_stop_conditions(trainer, self.swarm)
 
     def on_train_epoch_end(self, trainer: Any, pl_module: Any) -> None:
@@ -214,13 +219,17 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             if hasattr(optimizer, "_optimizer_step_post_hooks"):
                 self._adapter.overrides.callback(optimizer.register_step_post_hook(record_step).remove)
 
-    def _run_later_hooks(self, trainer: Any, *arguments: Any) -> None:
-        """They may change the weights, as a clipping does. Checkpoint callbacks go on to save the merged model."""
-        module = trainer.lightning_module
-        for callback in trainer.callbacks[trainer.callbacks.index(self) + 1 :]:
-            if callback not in trainer.checkpoint_callbacks:
-                call_early(callback, "on_train_batch_end", trainer, module, *arguments)
-        call_early(module, "on_train_batch_end", *arguments)
+    def _run_later_hooks(self, trainer: Any, *arguments: Any) -> list[Any]:
+        """Run the hooks that may change the weights, as a clipping does, and return their owners.
+
+        Checkpoint callbacks go on to save the merged model.
+        """
+        module, later_callbacks = trainer.lightning_module, trainer.callbacks[trainer.callbacks.index(self) + 1 :]
+        callbacks = [callback for callback in later_callbacks if callback not in trainer.checkpoint_callbacks]
+        for callback in callbacks:
+            callback.on_train_batch_end(trainer, module, *arguments)
+        module.on_train_batch_end(*arguments)
+        return [*callbacks, module]
 
     def _discard_best_scores(self, trainer: Any, reverted_ranges: list[range]) -> None:
         """The files of undone rounds stay on the disk, but no longer count as the best."""

@@ -2,6 +2,7 @@ import contextlib
 import importlib
 import json
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -421,3 +422,15 @@ def test_checkpoint_does_not_replace_the_configuration_of_a_schedule(peer, creat
     peer.state, peer.max_rounds = "ready", 5
     create_trainer(max_epochs=4).fit(module, LOADER, ckpt_path=trainer.checkpoint_callback.best_model_path)
     assert module.rates == [0.5] * 4
+
+
+def test_module_can_be_pickled_at_a_merge(create_trainer):
+    copies = []
+
+    class PicklingCheckpoint(lightning.pytorch.callbacks.Checkpoint):
+        def on_train_batch_end(self, trainer, module, *arguments):
+            copies.append(pickle.loads(pickle.dumps(module)))
+
+    options = {"on_merged_model": lambda module, round_number: copies.append(pickle.loads(pickle.dumps(module)))}
+    create_trainer([PicklingCheckpoint()], options, max_epochs=1).fit(module := CounterModule(), LOADER)
+    assert [type(item) for item in (module, *copies)] == [CounterModule] * 21

@@ -330,3 +330,38 @@ def test_optimizer_of_a_checkpoint_from_before_a_revert_is_reset(start_study):
     optimizer.load_state_dict(checkpoint)
     SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer).on_train_begin()
     assert not optimizer.state
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_exported_module_without_modes_trains(start_study):
+    model = torch.export.export(nn.Linear(1, 1), (torch.ones(1),)).module()
+    peer = start_study(model)
+    train_model(model, peer.site_directory, lambda module: module(torch.ones(1)).sum())
+    assert len(set(peer.models)) == 4
+
+
+def test_merged_model_hook_draws_new_numbers_from_numpy_and_python(start_study):
+    model, draws = nn.Linear(1, 1), []
+    options = {"on_merged_model": lambda *arguments: draws.extend([random.random(), np.random.rand()])}
+    train_model(model, start_study(model).site_directory, lambda module: module.bias.sum(), **options)
+    assert len(set(draws)) == 6
+
+
+def test_repeated_round_does_not_repeat_the_merged_model_hook(start_study, monkeypatch):
+    model, rounds, get_status = nn.Linear(1, 1), [], Client.get_status
+    peer = start_study(model)
+    options = {"sync_frequency": 1, "on_merged_model": lambda module, round_number: rounds.append(round_number)}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    callback.on_train_begin()
+    callback.on_batch_end()
+
+    def interrupt_wait(*arguments):
+        monkeypatch.setattr(Client, "get_status", get_status)
+        raise KeyboardInterrupt
+
+    peer.auto_commit = False
+    monkeypatch.setattr(Client, "get_status", interrupt_wait)
+    with pytest.raises(KeyboardInterrupt):
+        callback.on_batch_end()
+    callback.on_batch_end()
+    assert (rounds, callback.round) == ([1], 2)

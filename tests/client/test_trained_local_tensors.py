@@ -11,6 +11,7 @@ import safetensors.torch  # noqa: E402
 from torch import nn  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
+from swarmledger.site.directory import Site  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, local_state, save_model  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
@@ -280,3 +281,23 @@ def test_committed_state_has_a_large_parameter_that_was_just_unfrozen(start_trai
     callback = start_trainer(model)
     train_step(model.requires_grad_(True), callback)
     assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)
+
+
+def test_history_has_the_local_tensors_that_evaluate_model_has_fitted(peer):
+    model, values = create_model(), iter(range(1, 100))
+
+    def fit_prototypes(module):
+        return {"value": module.head.prototypes.fill_(next(values))[0].item()}
+
+    train_model(model, peer.site_directory, compute_loss, PATTERNS, evaluate_model=fit_prototypes)
+    tensors = safetensors.torch.load_file(next(peer.site_directory.glob("local-tensor-history/*/*-2.safetensors")))
+    assert tensors["head.prototypes"][0] == peer.evaluations[2]["metrics"]["value"]
+
+
+def test_starting_peer_syncs_the_local_tensors_of_a_moved_site(found_study, tmp_path, monkeypatch):
+    save_model(create_model(), tmp_path / "initial", PATTERNS)
+    site, synced_paths = found_study(tmp_path / "initial")[0].path, []
+    train_model(create_model(), site, compute_loss, PATTERNS)
+    monkeypatch.setattr("swarmledger.site.directory.sync_files", synced_paths.extend)
+    Site(site).sync_files()
+    assert {next(site.glob("local-tensors-*")), next(site.glob("local-tensor-history/*/*"))} < set(synced_paths)

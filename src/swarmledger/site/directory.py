@@ -121,7 +121,8 @@ class Site:
 
     def sync_files(self) -> None:
         """Make the files outside data/ durable, which a copy of the directory has left in the page cache."""
-        sync_files([*(self.path / name for name in _FILE_NAMES), self.path, self.path / ".."])
+        trainer_paths = [*self.path.glob("local-tensor*"), *self.path.glob("local-tensor-history/**/*")]
+        sync_files([*(self.path / name for name in _FILE_NAMES), *trainer_paths, self.path, self.path / ".."])
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

@@ -408,6 +408,9 @@ class SwarmCallback:
             self.base_model_metrics = self._compute_metrics()
             # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
             self._load_seconds = time.monotonic() - start_time
+            if self._evaluate_model is not None:
+                # It may have fitted the local tensors that it scored.
+                self._adopt_local_changes()
             self._reported_metrics = self._run_session(lambda session: self._record_score(plan))
             self._announce_model(plan)
         self._adopt_local_changes()
@@ -480,7 +483,8 @@ class SwarmCallback:
             self._set_progress(0.0)
             if self._proximal_term is not None:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
-        if plan.model_round > 0:
+        # A round is trained again after an interrupted wait, or if the peer has lost the update.
+        if plan.model_round not in (0, self._loaded_round):
             self._run_script_hook(self._on_merged_model, plan.model_round)
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:

@@ -4,7 +4,7 @@ import logging
 import math
 import random
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 import numpy as np
 import torch
@@ -14,13 +14,19 @@ from swarmledger.client.update import Metrics, convert_metrics, create_evaluatio
 logger = logging.getLogger("swarmledger.torch")
 
 
-@contextmanager
-def preserve_random_state(module: torch.nn.Module) -> Iterator[None]:
+def preserve_random_state(module: torch.nn.Module) -> AbstractContextManager[None]:
     """Even a `DataLoader` that does not shuffle draws a seed, which would change the training's batches and dropout."""
     devices = {parameter.device for parameter in module.parameters() if parameter.is_cuda}
+    scope: AbstractContextManager[None] = torch.random.fork_rng(list(devices), device_type="cuda")
+    return scope
+
+
+@contextmanager
+def _preserve_all_random_states(module: torch.nn.Module) -> Iterator[None]:
+    """Not for `on_merged_model`, which may draw the next round's samples from NumPy or Python."""
     python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
     try:
-        with torch.random.fork_rng(list(devices), device_type="cuda"):
+        with preserve_random_state(module):
             yield
     finally:
         random.setstate(python_state)
@@ -34,7 +40,9 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
     Weights are read and written in training mode, where no layer holds values that it has derived from them.
     """
     training_modes = {submodule: submodule.training for submodule in module.modules()}
-    module.train(is_training)
+    # A module of `torch.export` has no modes to switch, so its weights can move but it cannot be evaluated.
+    with suppress(NotImplementedError) if is_training else nullcontext():
+        module.train(is_training)
     try:
         yield
     finally:
@@ -50,7 +58,7 @@ def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     """Inside the script's `autocast` block, a cached copy of a weight would be outdated, or lack its gradient."""
     torch.clear_autocast_cache()
     try:
-        with use_mode(module, is_training=False), torch.no_grad(), preserve_random_state(module):
+        with use_mode(module, is_training=False), torch.no_grad(), _preserve_all_random_states(module):
             yield
     finally:
         torch.clear_autocast_cache()

@@ -64,17 +64,15 @@ def skip_repeated_calls(target: object, name: str, get_key: Callable[..., object
     return override_members(target, **{name: call_if_key_changed})
 
 
-def call_early(target: object, name: str, *arguments: object, **options: object) -> None:
-    """Call the method `name` of `target` now, and make the framework's next call of it do nothing."""
-    getattr(target, name)(*arguments, **options)
-    attributes = vars(target)
-    own_method = attributes.get(name)
+def skip_next_call(target: object, name: str) -> None:
+    """Make the next call of the method `name` of `target` do nothing. It may be an attribute of the instance."""
+    base_class, own_method = type(target), vars(target).pop(name, None)
 
-    def skip_call(*arguments: object, **options: object) -> None:
-        del attributes[name]
-        attributes.update({} if own_method is None else {name: own_method})
+    def restore_method(*arguments: object, **options: object) -> None:
+        target.__class__ = base_class
+        vars(target).update({} if own_method is None else {name: own_method})
 
-    attributes[name] = skip_call
+    replace_class(target, **{name: restore_method})
 
 
 def _create_instance(base_class: type[object]) -> object:
