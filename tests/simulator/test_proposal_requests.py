@@ -407,3 +407,53 @@ def test_random_requests_expose_a_planted_bug(plant_bug):
     seeds = range(FIRST_REQUEST_SEED, FIRST_REQUEST_SEED + 200)
     results = (result for seed in seeds for result in run_simulations([functools.partial(run_with_bug, seed)]))
     assert any(result.invariant in ("request", "lost_approval") for result in results)
+
+
+def test_repeated_revert_withdraws_the_approval_of_another():
+    async def run_scenario(study):
+        await open_round(study)
+        earlier_revert = create_revert(study, 1)
+        await apply_change(study, earlier_revert)
+        await open_round(study)
+        mistake_id = (await propose_at_sites(study, study.sites[:1], create_revert(study, 0)))[0]["proposal_id"]
+        (response,) = await propose_at_sites(study, study.sites[:1], earlier_revert)
+        assert (response["state"], response["withdrawn_proposal_ids"]) == ("applied", [mistake_id])
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_change_that_an_approved_one_makes_invalid_is_refused():
+    async def run_scenario(study):
+        await open_round(study)
+        first, second, third = study.sites
+        median_id = (await propose_at_sites(study, [third], SetSettings({"merge": "median"})))[0]["proposal_id"]
+        await propose_at_sites(study, [first], SetSettings({"secure_aggregation": True}))
+        assert (await send_request(study, second, approvals.approve_all_proposals))["proposal_ids"] == []
+        assert (await send_request(study, first, approvals.approve_proposal, median_id))["state"] == "invalid_proposal"
+        await propose_at_sites(study, [second], SetSettings({"secure_aggregation": True}))
+        responses = await propose_at_sites(study, [second], RemoveMember(third.name, third.key))
+        assert list_states(responses) == ["invalid_proposal"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_site_removes_itself_while_its_replacement_waits():
+    async def run_scenario(study):
+        await open_round(study)
+        *approvers, site, replacement = study.sites
+        await propose_at_sites(study, approvers, ReplaceMember(site.name, site.key, replacement.member))
+        await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
+        await wait_for_more_rounds(study, 2)
+        assert study.members == approvers
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1)
+
+
+def test_finished_study_refuses_to_resume():
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, FINISH)
+        await asyncio.sleep(1)
+        assert list_states(await propose_at_sites(study, study.sites[:1], RESUME)) == ["invalid_proposal"]
+
+    assert_scenario_passes(run_scenario, 3)

@@ -7,14 +7,16 @@ import pytest
 from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
 from swarmledger.api.warnings import find_warnings
-from swarmledger.ledger.entry import MAX_METRIC_COUNT
+from swarmledger.ledger.entry import MAX_METRIC_COUNT, Evaluation
 from swarmledger.ledger.governance import SetLifecycle
+from swarmledger.ledger.signing import Signer
 from swarmledger.peer import gossip, record_quorum
+from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.evaluations import create_scoreboard, submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol import proposals
-from swarmledger.protocol.messages import ProposalSyncRequest
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest
+from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_evaluations import report_score
 from tests.simulator.test_proposal_requests import send_request
@@ -121,10 +123,12 @@ def test_site_whose_disk_was_replaced_earlier_reports_with_a_bare_majority():
 def test_concurrent_evaluations_respect_the_metric_limit():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
+        await send_request(study, study.sites[0], submit_evaluation, 0, 40, {"auc": 0.5})
+        study.sites[0].hardware.job_seconds = 0.1
         tables = [{f"{prefix}_{index}": 0.5 for index in range(MAX_METRIC_COUNT - 2)} for prefix in "abc"]
         requests = (send_request(study, study.sites[0], submit_evaluation, 1, 40, metrics) for metrics in tables)
         states = [response.get("state") for response in await asyncio.gather(*requests)]
-        assert states == [None, "invalid_evaluation", "invalid_evaluation"]
+        assert (states.count(None), states.count("invalid_evaluation")) == (1, 2)
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -145,3 +149,43 @@ def test_outbound_only_sites_report_while_the_first_relays_are_offline():
             assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
 
     assert_scenario_passes(run_scenario, 16, outbound_only_indices=tuple(range(4, 16)), max_group_size=4)
+
+
+def test_replaced_disk_of_a_finished_study_can_be_confirmed_after_a_reboot():
+    async def run_scenario(study):
+        await stop_rounds(study, "finish")
+        site, _, offline_site = study.sites
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        for item in (offline_site, site):
+            item.stop_process(loses_power=True)
+        study.start_site(site)
+        await asyncio.sleep(5)
+        assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "recovering"}
+        assert await send_request(study, site, confirm_disk) is None
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_correction_follows_an_unreserved_score_that_a_missed_entry_has_recorded():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        site, *others = study.sites
+        # Release 0.3.0 took its sequence numbers from the wall clock.
+        unsigned = Evaluation(b"", b"", 1, study.checker.states[1].model_hash, 2**40, 40, {"auc": 0.1}, True)
+        records = ProposalRecords(
+            (), (), (Signer(site.private_key, study.checker.state.study_id).sign_record(unsigned),)
+        )
+        paths = isolate_site(study, site)
+        for other in others:
+            await study.loop.start_task(other.process, other.peer.gossip.store_records(records))
+        await wait_for_more_rounds(study, 1)
+        correction = study.loop.start_task(site.process, report_score(site, 0.9))
+        await asyncio.sleep(0.1)
+        study.fabric.unblock_paths(paths)
+        await correction
+        await wait_for_more_rounds(study, 2)
+        assert [get_score(item.peer, site) for item in study.sites] == [0.9] * 3
+
+    assert_scenario_passes(run_scenario, 3)

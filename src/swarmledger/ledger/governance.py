@@ -223,8 +223,10 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
             return model_hash == change.model_hash
         case SetLifecycle("finish"):
             return configuration.is_finished
+        case SetLifecycle("resume"):
+            return not (configuration.is_paused or configuration.is_finished)
         case _:
-            return configuration.is_paused == (change.action == "pause")
+            return configuration.is_paused
 
 
 def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:

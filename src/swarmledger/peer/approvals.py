@@ -30,7 +30,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum, require_recovery
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
-from swarmledger.protocol.conflicts import is_contradiction
+from swarmledger.protocol.conflicts import find_incompatibility, is_combination_valid, is_contradiction
 from swarmledger.protocol.proposals import create_proposal
 
 MAX_PENDING_PROPOSALS = 256
@@ -70,15 +70,21 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
 
     If an entry ends the proposal before the answer, the request applies to the state after that entry.
     """
-    history, replaced = peer.history, dict[bytes, Proposal]()
+    history, pending, replaced = peer.history, peer.gossip.pending, dict[bytes, Proposal]()
     while True:
         if isinstance(change, Revert) and (applied_id := _find_applied_id(peer, change)):
             await require_history(peer, change.round)
-            return {**_describe_state(peer, applied_id), "applied_round": history.applied_proposal_rounds[applied_id]}
+            if not history.state.is_finished and _find_contradiction(
+                peer, change, pending.select_approved_by(peer.key)
+            ):
+                replaced |= await _change_approvals(peer, confirm=[change])
+            applied_round = history.applied_proposal_rounds[applied_id]
+            return {**_describe_state(peer, applied_id, replaced), "applied_round": applied_round}
         _check_may_approve(peer)
         proposal = create_proposal(history, change)
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
         if _needs_proposal(peer, proposal_id, proposal):
+            _check_compatibility(peer, proposal_id, change)
             replaced |= await _change_approvals(peer, approve=[proposal])
             if proposal_id in history.applied_proposal_rounds:
                 return _describe_state(peer, proposal_id, replaced)
@@ -105,6 +111,7 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if not _has_ended(peer, proposal):
         if proposal_id not in peer.gossip.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
+        _check_compatibility(peer, proposal_id, proposal.change)
         replaced = await _change_approvals(peer, approve=[proposal])
     if proposal_id not in peer.history.applied_proposal_rounds:
         _check_unfinished(peer)
@@ -119,15 +126,22 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
 
 
 async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
-    """Skip the proposals that contradict each other, unless this site has chosen one of them."""
+    """Skip the proposals that contradict or exclude each other, unless this site has chosen one of them."""
     _check_may_approve(peer)
     await peer.gossip.synchronize_records()
     history, pending = peer.history, peer.gossip.pending
     proposals = {} if history.state.is_finished else dict(pending.proposals)
+    configuration, changes = history.state.configuration, [proposal.change for proposal in proposals.values()]
+    is_valid = is_combination_valid(configuration, changes)
+
+    def is_conflicting(change: Change) -> bool:
+        is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
+        return bool(is_incompatible or _find_contradiction(peer, change, proposals))
+
     selected = [
         proposal
         for proposal_id, proposal in proposals.items()
-        if peer.key in pending.approvers[proposal_id] or not _find_contradiction(peer, proposal.change, proposals)
+        if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
     ]
     if selected:
         await _change_approvals(peer, approve=selected)
@@ -158,6 +172,9 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
 async def confirm_disk(peer: Peer) -> None:
     """Return once the statement that this disk was not rolled back is durable."""
     voter = peer.replica.voter
+    # No entry of a finished study records a replaced disk, so only its records can be confirmed.
+    if peer.history.state.is_finished and not voter.may_hold_votes and await peer.gossip.confirm_records():
+        return
     if peer.key in peer.replica.table.counter.list_possible_originals():
         raise RequestError(
             "lost_state", "another copy of this data directory has run and may have voted, so it cannot be confirmed"
@@ -246,6 +263,20 @@ def _check_proposal(peer: Peer, proposal: Proposal) -> None:
             check_proposal_placement(change.values, configuration.settings)
     except LedgerError as error:
         raise RequestError("invalid_proposal", str(error)) from error
+
+
+def _check_compatibility(peer: Peer, proposal_id: bytes, change: Change) -> None:
+    """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
+    pending = peer.gossip.pending
+    own_proposals = pending.select_approved_by(peer.key)
+    others = [proposal.change for proposal in (pending.approved | own_proposals).values()]
+    if proposal_id not in own_proposals and proposal_id not in pending.approved:
+        if reason := find_incompatibility(peer.history.state.configuration, change, others):
+            raise RequestError(
+                "invalid_proposal",
+                f"after the pending changes that this site or a majority approves, {reason}; "
+                "`swarmledger proposal list` shows them, and `swarmledger proposal withdraw` withdraws one",
+            )
 
 
 def _check_target(peer: Peer, change: Change) -> None:

@@ -125,6 +125,12 @@ class Gossip:
                 self._leader_pull_keys.add(key)
                 self._context.tasks.start_task(self._pull_for_ballot(leadership.builder, key))
 
+    async def confirm_records(self) -> bool:
+        """Take the statement that this disk was not rolled back. Return False if it never had all records."""
+        if self._recovered_incarnation is not None:
+            await self._store_recovered_incarnation(self._replica.voter.state.incarnation)
+        return self.has_records
+
     def create_report(self, caller: Key) -> RecordReport:
         leadership, leader_report = self._replica.election.leadership, None
         if leadership is not None and leadership.builder.has_all_approvals:
@@ -244,11 +250,13 @@ class Gossip:
                 await self.pull_all_records(key, is_approvals_only=is_approvals_only)
                 known_digests.add(digest)
         if not is_approvals_only:
-            await self._context.runtime.run_blocking(
-                lambda: self._database.write({_RECOVERED_INCARNATION_NAME: incarnation})
-            )
-            self._recovered_incarnation = incarnation
+            await self._store_recovered_incarnation(incarnation)
         self._approvals_read_at = started_at
+
+    async def _store_recovered_incarnation(self, incarnation: bytes) -> None:
+        values = {_RECOVERED_INCARNATION_NAME: incarnation}
+        await self._context.runtime.run_blocking(lambda: self._database.write(values))
+        self._recovered_incarnation = incarnation
 
     def _list_leader_sources(self) -> list[Key]:
         leadership = self._replica.election.leadership

@@ -125,8 +125,10 @@ class OwnRecords:
         """`check_limits` runs once this peer has all of the site's earlier evaluations."""
         history, key = self._history, self._signer.key
         async with self._lock:
-            recorded = history.scoreboard.list_site_reports(key, round_number)
-            await self._reserve_sequences(max((item.sequence for item in recorded), default=0))
+            await self._reserve_sequences()
+            # That may have fetched an entry with a record of release 0.3.0, which no reservation covers.
+            while (recorded_sequence := self._get_recorded_sequence(round_number)) > self._sequence:
+                await self._reserve_sequences(recorded_sequence)
             check_limits()
             self._sequence += 1
             model_hash = history.model_hashes[round_number]
@@ -137,6 +139,10 @@ class OwnRecords:
             records = ProposalRecords((), (), (self._signer.sign_record(unsigned),))
             await self._store_records(records)
             return records
+
+    def _get_recorded_sequence(self, round_number: int) -> int:
+        reports = self._history.scoreboard.list_site_reports(self._signer.key, round_number)
+        return max((report.sequence for report in reports), default=0)
 
     async def _store_records(self, records: ProposalRecords) -> None:
         try:

@@ -208,12 +208,18 @@ def _check_reachability(pending: PendingProposals, members: MemberSet, online: M
 def _iterate_contradicting_ids(state: StudyState, pending: PendingProposals, proposal: Proposal) -> Iterator[bytes]:
     """Two contradicting proposals both have a majority only if it was signed under format 3, in an unknown order.
 
-    A member's own removal needs no majority, so it does not delay a majority's change.
+    A member's own removal neither waits for a majority's change nor delays it.
     """
+    if _is_own_removal(pending, proposal):
+        return
     for other_id, other in pending.approved.items():
-        if len(pending.approvers[other_id]) >= state.members.majority:
-            if is_contradiction(state.settings, proposal.change, other.change):
-                yield other_id
+        if is_contradiction(state.settings, proposal.change, other.change) and not _is_own_removal(pending, other):
+            yield other_id
+
+
+def _is_own_removal(pending: PendingProposals, proposal: Proposal) -> bool:
+    change = proposal.change
+    return isinstance(change, RemoveMember) and proposal in pending.select_approved_by(change.key).values()
 
 
 def _find_claim(members: MemberSet, status: Status) -> IncarnationClaim | None:

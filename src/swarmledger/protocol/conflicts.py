@@ -1,8 +1,48 @@
 """Which changes contradict each other. A site approves at most one of two such changes, so only one has a majority."""
 
+import contextlib
+from collections.abc import Collection
+
 from swarmledger.ledger.encoding import LedgerError, encode_value
-from swarmledger.ledger.governance import Change, SetSettings, count_common_subjects
+from swarmledger.ledger.governance import (
+    Change,
+    Configuration,
+    MembershipChange,
+    SetSettings,
+    apply_change,
+    count_common_subjects,
+)
 from swarmledger.ledger.settings import StudySettings, update_settings
+
+
+def find_incompatibility(configuration: Configuration, change: Change, others: Collection[Change]) -> str | None:
+    """Return why `change`, which is valid in `configuration`, is invalid after `others`.
+
+    The others that contradict it do not count, because an approval of `change` replaces theirs.
+    """
+    if not isinstance(change, SetSettings | MembershipChange):
+        return None
+    combined = configuration
+    for other in others:
+        is_relevant = isinstance(other, SetSettings | MembershipChange) and other != change
+        if is_relevant and not is_contradiction(configuration.settings, change, other):
+            with contextlib.suppress(LedgerError):
+                combined = apply_change(combined, other)
+    try:
+        apply_change(combined, change)
+    except LedgerError as error:
+        return str(error)
+    return None
+
+
+def is_combination_valid(configuration: Configuration, changes: Collection[Change]) -> bool:
+    try:
+        for change in changes:
+            if isinstance(change, SetSettings | MembershipChange):
+                configuration = apply_change(configuration, change)
+    except LedgerError:
+        return False
+    return True
 
 
 def is_contradiction(settings: StudySettings, first: Change, second: Change) -> bool:
