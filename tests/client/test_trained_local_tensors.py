@@ -301,3 +301,14 @@ def test_starting_peer_syncs_the_local_tensors_of_a_moved_site(found_study, tmp_
     monkeypatch.setattr("swarmledger.site.directory.sync_files", synced_paths.extend)
     Site(site).sync_files()
     assert {next(site.glob("local-tensors-*")), next(site.glob("local-tensor-history/*/*"))} < set(synced_paths)
+
+
+def test_block_that_changes_a_trained_buffer_keeps_the_training_of_the_round(start_trainer):
+    model = create_model()
+    callback = start_trainer(model)
+    for _ in range(2):
+        model.head.prototypes[0] += 1
+        with callback.use_committed_model():
+            model.head.prototypes[1] += 10
+    assert model.head.prototypes.tolist() == [2, 20]
+    assert callback.get_committed_state_dict()["head.prototypes"].tolist() == [0, 20]

@@ -99,10 +99,13 @@ class Replica:
         finally:
             with use_mode(self._module, is_training=True):
                 if not self._is_holding:
-                    # The block's values stay, except in a parameter that this round's training has changed too.
-                    kept_names = self.local_state.adopt_changes(changed_names - committed_state.keys()).keys()
-                    for name in kept_names - (changed_names & self.selection.parameter_names):
-                        trained_state.pop(name, None)
+                    changes = self.local_state.adopt_changes(changed_names - committed_state.keys())
+                    for name in changes.keys() & trained_state.keys():
+                        value, trained_value = changes[name], trained_state[name]
+                        # The block's values stay, except in the elements that this round's training has changed.
+                        if name in changed_names and value.shape == trained_value.shape:
+                            value = torch.where(trained_value == committed_state[name], value, trained_value)
+                        trained_state[name] = value
                 load_tensors(self._module, trained_state)
 
     def get_committed_state_dict(self) -> dict[str, Any]:
