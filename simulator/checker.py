@@ -113,7 +113,8 @@ class Checker:
             if voter.state is not seen_vote:
                 previous_vote, seen_vote = seen_vote, voter.state
                 # A stored approval or score raises only the sequence.
-                is_increment = msgspec.structs.replace(previous_vote, sequence=seen_vote.sequence) == seen_vote
+                raised_vote = msgspec.structs.replace(previous_vote, sequence=seen_vote.sequence)
+                is_increment = raised_vote == seen_vote and seen_vote.sequence > previous_vote.sequence
                 if seen_vote.sequence != previous_vote.sequence and not is_increment:
                     self._check_vote(site, seen_vote)
                 elif seen_vote.incarnation != previous_vote.incarnation:

@@ -84,6 +84,7 @@ def test_overlapping_settings_that_agree_are_applied_by_one_entry():
     ("applied_changes", "leftover"),
     [
         ([SetSettings({"max_rounds": 40, "min_updates": 2})], SetSettings({"max_rounds": 40})),
+        ([SetSettings({"retention.keep_last": 10})], SetSettings({"retention.keep_last": 1})),
         ([AddMember(JOINER)], ReplaceMember(MEMBER.name, MEMBER.key, JOINER)),
         ([AddMember(JOINER)], AddMember(replace(OTHER_JOINER, name=JOINER.name))),
         ([AddMember(JOINER), REMOVAL], AddMember(replace(JOINER, address="other:1"))),
@@ -99,6 +100,14 @@ def test_upgrade_ends_the_leftover_proposals_of_format_3_and_keeps_the_others(ap
     assert list(pending.approved.values()) == [second_pause] == [create_proposal(study.history, second_pause.change)]
     assert not pending.learners
     study.commit_entry(study.create_entry((), [second_pause], (0, 1, 2)))
+
+
+def test_setting_that_format_3_has_changed_can_be_proposed_again():
+    study, change = Study(), SetSettings({"retention.keep_last": 1})
+    commit_format_3_change(study, SetSettings({"retention.keep_last": 10}))
+    proposals = [create_proposal(study.history, change), Proposal(SetSettings({"retention.keep_every": 5}), 0)]
+    assert len(create_pending(study, proposals).approved) == 2
+    study.commit_entry(study.create_entry((), proposals, (0, 1)))
 
 
 def test_site_that_left_under_format_3_can_be_admitted_again():

@@ -457,3 +457,29 @@ def test_finished_study_refuses_to_resume():
         assert list_states(await propose_at_sites(study, study.sites[:1], RESUME)) == ["invalid_proposal"]
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def test_correction_to_the_value_in_effect_is_renewed():
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(1))
+        await open_round(study)
+        first, *others = study.sites
+        await propose_at_sites(study, [first], set_rate(9))
+        assert list_states(await propose_at_sites(study, [first], set_rate(1))) == ["applied"]
+        await propose_at_sites(study, others, set_rate(9))
+        await open_round(study)
+        assert list_states(await propose_at_sites(study, others[:1], set_rate(1))) == ["approved"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_deferred_own_removal_does_not_block_the_finish():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
+        await propose_at_sites(study, others, FINISH)
+        await wait_until(study, lambda: study.checker.state.is_finished, "the finish")
+
+    assert_scenario_passes(run_scenario, 3, outbound_only_indices=(1, 2))

@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 from collections.abc import Container
 
+import msgspec
+
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.governance import (
     AddMember,
@@ -13,10 +15,13 @@ from swarmledger.ledger.governance import (
     Proposal,
     RemoveMember,
     ReplaceMember,
+    SetSettings,
     apply_change,
     check_difference,
+    count_common_subjects,
     is_in_effect,
 )
+from swarmledger.ledger.settings import StudySettings, flatten_table
 from swarmledger.ledger.signing import Key
 
 
@@ -28,6 +33,19 @@ def apply_proposal(configuration: Configuration, proposal: Proposal, format_vers
     check_difference(configuration, proposal.change, format_version)
     generations = {**configuration.generations, change_hash: proposal.generation + 1}
     return dataclasses.replace(next_configuration, generations=generations)
+
+
+def has_changed_setting(initial_settings: StudySettings, configuration: Configuration, change: Change) -> bool:
+    """Return whether only entries of these formats have changed a setting of `change`, before or after its proposal."""
+    if not isinstance(change, SetSettings):
+        return False
+    if configuration.get_generation(change) != configuration.generations.get(hash_value(change), 0):
+        return False
+    initial, current = (
+        dict(flatten_table(msgspec.to_builtins(item))) for item in (initial_settings, configuration.settings)
+    )
+    changed_keys = (key for key in initial | current if initial.get(key) != current.get(key))
+    return count_common_subjects(SetSettings(dict.fromkeys(changed_keys)), change) > 0
 
 
 def is_leftover(configuration: Configuration, model_hash: bytes, former_keys: Container[Key], change: Change) -> bool:

@@ -55,9 +55,9 @@ Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle |
 
 
 class Proposal(Record, frozen=True):
-    """`is_deliberate` marks a change that is in effect already, or that admits a former member.
+    """`is_deliberate` marks a change that `ledger/format_3_proposals.py` would take for a leftover of format 3.
 
-    Without it, such a proposal is a leftover of format 3. One that is in effect serves to end a contradicting one.
+    Such a change may admit a former member, or be in effect already and serve to end a contradicting proposal.
     """
 
     change: Change

@@ -16,6 +16,7 @@ from swarmledger.ledger.entry import Evaluation
 from swarmledger.ledger.governance import (
     Change,
     Proposal,
+    Revert,
     SignedApprovals,
     apply_proposal,
     compute_proposal_id,
@@ -36,10 +37,14 @@ _RESERVED_SEQUENCE_COUNT = 2**20
 
 
 class _Correction(NamedTuple):
-    """A proposal of this site, and its earlier ones that it contradicts, by ID."""
+    """A request of this site, and its earlier proposals that it contradicts, by ID.
+
+    If `is_confirmation`, the change was in effect, and `proposal` was not approved.
+    """
 
     proposal: Proposal
     replaced: dict[bytes, Proposal]
+    is_confirmation: bool
 
 
 class OwnRecords:
@@ -98,16 +103,25 @@ class OwnRecords:
                 for proposal_id, proposal in approved.items()
                 if not (proposal_id in replaced or proposal_id in withdraw or proposal.change in withdrawn_changes)
             }
-            for proposal in approve:
-                approved[proposal_id := compute_proposal_id(state.study_id, proposal)] = proposal
-                earlier = [corrections[key].replaced for key in (*replaced, proposal_id) if key in corrections]
-                if overridden := {key: item for items in (replaced, *earlier) for key, item in items.items()}:
-                    corrections[proposal_id] = _Correction(proposal, overridden)
+            approved |= {compute_proposal_id(state.study_id, proposal): proposal for proposal in approve}
+            overridden = dict(replaced)
+            for key, item in list(corrections.items()):
+                if any(is_contradiction(state.settings, item.proposal.change, change) for change in changes):
+                    overridden |= corrections.pop(key).replaced
+            # A repeated revert must not lead to a second one.
+            confirmed = [create_proposal(self._history, change) for change in confirm if not isinstance(change, Revert)]
+            for proposal in (*approve, *confirmed):
+                proposal_id = compute_proposal_id(state.study_id, proposal)
+                earlier = corrections[proposal_id].replaced if proposal_id in corrections else {}
+                if earlier or overridden:
+                    corrections[proposal_id] = _Correction(proposal, earlier | overridden, proposal_id not in approved)
             self._sequence += 1
             unsigned = SignedApprovals(b"", b"", self._sequence, self._address, tuple(sorted(approved)))
             records = ProposalRecords((self._signer.sign_record(unsigned),), tuple(approved.values()))
             await self._store_records(records)
-            self._corrections = {key: item for key, item in corrections.items() if key in approved}
+            self._corrections = {
+                key: item for key, item in corrections.items() if key in approved or item.is_confirmation
+            }
             return replaced
 
     def get_approval_records(self) -> ProposalRecords:
@@ -192,8 +206,14 @@ class OwnRecords:
         key, quorum = self._signer.key, self._replica.quorum
         if key not in self._history.state.members or not (quorum.is_recovered and self._gossip.has_records):
             return False
-        has_ended_correction = not self._corrections.keys() <= self._pending.proposals.keys()
+        has_ended_correction = not all(map(self._is_current, self._corrections))
         return self._pending.get_address(key) != self._address or has_ended_correction
+
+    def _is_current(self, correction_id: bytes) -> bool:
+        proposal, _, is_confirmation = self._corrections[correction_id]
+        if is_confirmation:
+            return proposal.generation == self._history.state.configuration.get_generation(proposal.change)
+        return correction_id in self._pending.proposals
 
     async def _renew_approval_record(self) -> None:
         try:
@@ -215,8 +235,8 @@ class OwnRecords:
         correction, which is the site's newer request. Any other change of its subjects does.
         """
         history, renewals, corrections = self._history, {}, {}
-        for proposal_id, (proposal, replaced) in self._corrections.items():
-            if proposal_id in self._pending.proposals:
+        for proposal_id, (proposal, replaced, _) in self._corrections.items():
+            if self._is_current(proposal_id):
                 corrections[proposal_id] = self._corrections[proposal_id]
             elif not (proposal_id in history.applied_proposal_rounds or history.state.is_finished):
                 applied = [item.change for key, item in replaced.items() if key in history.applied_proposal_rounds]

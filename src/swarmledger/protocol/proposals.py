@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
-from swarmledger.ledger.format_3_proposals import is_leftover
+from swarmledger.ledger.format_3_proposals import has_changed_setting, is_leftover
 from swarmledger.ledger.governance import (
     Change,
     JoinChange,
@@ -276,7 +276,9 @@ def get_evaluation_id(evaluation: Evaluation) -> bytes:
 
 
 def _needs_deliberate_proposal(history: History, change: Change) -> bool:
-    return is_leftover(history.state.configuration, history.state.model_hash, history.departures, change)
+    configuration = history.state.configuration
+    is_doubtful = has_changed_setting(history.genesis.settings, configuration, change)
+    return is_doubtful or is_leftover(configuration, history.state.model_hash, history.departures, change)
 
 
 def _supersedes(
