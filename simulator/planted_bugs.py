@@ -16,7 +16,7 @@ import msgspec
 
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import Proposer, VoterReport
-from swarmledger.ledger import contributions, keep_best
+from swarmledger.ledger import contributions
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.keep_best import BestModels
@@ -198,8 +198,6 @@ def plant_prune_before_scores() -> None:
 
 def plant_worst_model_kept() -> None:
     """`keep_best` ranks the models in the opposite direction."""
-    # A short run of real peers then prunes nearly all of its models. A simulation sets its own timeouts.
-    keep_best.SCORE_TIMEOUT_MERGES = keep_best.MAX_SCORE_TIMEOUT_MERGES = 2
 
     @_wrap_function(BestModels, "add_entry")
     def swap_mode(add_entry: Any, best: Any, entry: Any, policy: Any) -> Any:

@@ -72,9 +72,21 @@ def test_planted_chain_of_differences_fails(tmp_path, capfd):
 KEEP_BEST_OPTIONS = ["--study", 'retention.keep_best={metric="score",mode="max",count=3}', "--interval", 0.5]
 
 
+# `keep_best` holds a model for up to 100 merges, so only a run with twice as many prunes most models.
+KEEP_BEST_DURATION = ["--seconds", 120]
+
+
 @pytest.mark.slow
 def test_keep_best_passes(tmp_path):
-    options = ["--peers", 3, "--seconds", 30, "--faults", "kill,wipe,membership", "--study", "retention.keep_last=2"]
+    options = [
+        "--peers",
+        3,
+        *KEEP_BEST_DURATION,
+        "--faults",
+        "kill,wipe,membership",
+        "--study",
+        "retention.keep_last=2",
+    ]
     assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 0
 
 
@@ -84,7 +96,7 @@ def test_keep_best_passes(tmp_path):
 )
 def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
     command = f"{sys.executable} -m simulator.planted_bugs {bug_name} --"
-    options = ["--peers", 3, "--seconds", 30, "--faults", "", "--peer-command", command]
+    options = ["--peers", 3, *KEEP_BEST_DURATION, "--faults", "", "--peer-command", command]
     assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 1
     assert f"VIOLATION {check} " in capfd.readouterr().out
 

@@ -1,5 +1,6 @@
 """The client and the lease beside a real peer that is paused, restarted or restored."""
 
+import select
 import subprocess
 import sys
 
@@ -117,10 +118,14 @@ threading.Thread(target=train).start()
 def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
     connection = client_module.ApiConnection.from_site(peer.path)
     lease = TrainerLease(connection)
-    lease.renew()
-    selector = lease._selector
-    assert selector.select(60)
-    lease.renew()
+    with connection.open_response("POST", "/v1/trainer/lease") as unnamed_lease:
+        lease.renew()
+        selector = lease._selector
+        for _ in range(2):
+            assert selector.select(60)
+            lease.renew()
+        # A client of release 0.3.0 would take data for the end of its lease.
+        assert not select.select([unnamed_lease], [], [], 0)[0]
     assert lease._selector is selector and peer.get_status()["trainer"] == "training"
     lease.close()
     wait_for_trainer_state(peer, "lost")

@@ -118,6 +118,9 @@ def test_lease_is_renewed_after_a_restart_of_the_peer(cluster):
     next(tasks)
     cluster[2].kill()
     cluster[2].start()
+    # The round waits only for the sites that its leader hears.
+    cluster[2].wait_for_state("ready")
+    cluster.wait_for_all_voters()
     submit_updates(cluster, 1)
     assert next(tasks).round == 2
     tasks.close()

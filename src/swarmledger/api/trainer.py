@@ -11,7 +11,8 @@ from swarmledger.peer.peer import Peer
 
 # A proxy closes a connection without data. The trainer's kernel acknowledges the data also while its process is busy.
 _KEEPALIVE_SECONDS = 2
-_UNACKNOWLEDGED_MILLISECONDS = 98_000
+# The lease closes after 100 s without an acknowledgement, of that data or of the probes that replace it.
+_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 9, "TCP_USER_TIMEOUT": 98_000}
 _LEASE_HEADER = "X-Lease"
 
 
@@ -42,15 +43,19 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
         await peer.trainer.record_training()
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
-            while True:
+            # A client of release 0.3.0 sends no such header, and takes any byte for the end of its lease.
+            while _LEASE_HEADER in request.headers:
                 await asyncio.sleep(_KEEPALIVE_SECONDS)
                 await response.write(b"\n")
+            await asyncio.Future()
     return response
 
 
 def _enable_keepalive(request: web.Request) -> None:
-    if (stream := request.get_extra_info("socket")) is not None and hasattr(socket, "TCP_USER_TIMEOUT"):
-        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MILLISECONDS)
+    if (stream := request.get_extra_info("socket")) is not None:
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        for name in _KEEPALIVE_OPTIONS.keys() & vars(socket).keys():
+            stream.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _KEEPALIVE_OPTIONS[name])
 
 
 def _create_state_response(peer: Peer) -> web.Response:
