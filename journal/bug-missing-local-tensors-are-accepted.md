@@ -8,6 +8,8 @@
 
 **Fix.** `/v1/tensor-catalog` answers 503 until the history is complete, and the trainer waits for an answer that covers its model's round. Every trainer with `local_tensors` writes a file, even an empty one, so in a study founded with format 4 a missing file raises. In an older study it raises once a tensor changes. A key inherits the merged rounds of the one that it replaces, under any name. A file of another key or study raises and names the path. A predecessor's file must reach the round that the successor continues from.
 
+A first version wrote the empty file only with `local_tensors`. A model acting as tester of the clients showed that a loss's weights which first changed after a restart then raised for a file that had never existed. Now a module with any local tensor gets the file.
+
 **Not covered.** In a study of format 3 or older, a lost file goes unnoticed if no local tensor is trainable at the start or changes in the first round.
 
 **Cost.** After a disk loss, a callback starts only once its peer has all entries. A site with only frozen tensors needs a `.reset` file after losing its empty one.

@@ -6,7 +6,7 @@
 
 **Cause.** "Trained" meant `requires_grad` at one moment, or a BatchNorm's buffer name. The snapshot was taken before the hooks.
 
-**Fix.** `LocalState` compares the bytes of every tensor that is not shared with its snapshot. What has changed once is stored, checked for NaN and restored. A change under the committed model becomes part of the committed state, on all ranks. If both the round's training and a validation hook change an element, the training's value continues. A first version kept a hook's whole buffer, and a model acting as tester showed that this dropped the round's training of it.
+**Fix.** `LocalState` compares the bytes of every tensor that is not shared with its snapshot. What has changed once is stored, checked for NaN and restored. A change under the committed model becomes part of the committed state, on all ranks. If both the round's training and a validation hook change an element, the training's value continues. A first version kept a hook's whole buffer, and a model acting as tester showed that this dropped the round's training of it. The tester also showed that an EMA loaded inside `use_committed_model` replaced the trained head. A block that leaves other values in most trainable shared parameters has loaded another model, so its local tensors are restored too. That costs one comparison of those parameters per block, in a module with local tensors.
 
 **Rejected.** `_version` misses writes to `.data`. A copy of every tensor would double the host memory of a large backbone, so frozen parameters beyond 256 MiB have only a hash. In the round in which such a parameter first changes, `use_committed_model` shows its current value, and a NaN in it raises.
 

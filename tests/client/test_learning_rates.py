@@ -75,3 +75,26 @@ def test_warm_up_without_max_rounds_follows_the_round(start_fake_peer, serialize
         rates.append(optimizer.param_groups[0]["lr"])
         assert (rates[-1] > initial_rate) == (step_count > 0)
     assert rates[0] == pytest.approx(rates[1], rel=1e-4)
+
+
+@pytest.mark.parametrize("added_options", [{}, {"initial_lr": 0.01}])
+@pytest.mark.parametrize("checkpoint_step", [5, 6, 12])
+def test_added_group_keeps_its_rate_in_a_replay(added_options, checkpoint_step):
+    """The group is added at step 5 of 20. A replay follows a restart, or a raised `max_rounds`."""
+
+    def create_schedule():
+        return StudySchedule(lr_scheduler.ExponentialLR(create_optimizer(), 0.5), 20)
+
+    def add_group(schedule):
+        schedule.optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01} | added_options)
+
+    running, restarted = create_schedule(), create_schedule()
+    running.advance(5 / 20)
+    add_group(running)
+    running.advance(checkpoint_step / 20)
+    add_group(restarted)
+    restarted.optimizer.load_state_dict(running.optimizer.state_dict())
+    for step in (14, 8, 2, 9):
+        for schedule in (running, restarted):
+            schedule.advance(step / 20)
+            assert schedule.optimizer.param_groups[1]["lr"] == 0.01 * 0.5 ** max(0, step - 5)

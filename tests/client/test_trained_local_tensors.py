@@ -312,3 +312,53 @@ def test_block_that_changes_a_trained_buffer_keeps_the_training_of_the_round(sta
             model.head.prototypes[1] += 10
     assert model.head.prototypes.tolist() == [2, 20]
     assert callback.get_committed_state_dict()["head.prototypes"].tolist() == [0, 20]
+
+
+@pytest.mark.parametrize("is_in_hook", [False, True])
+def test_block_that_loads_another_model_restores_the_local_tensors(start_trainer, is_in_hook):
+    model, states = create_model(), []
+
+    def score_other_model(module, round_number):
+        before = copy.deepcopy((module.state_dict(), callback.get_committed_state_dict()))
+        with callback.use_committed_model():
+            module.load_state_dict({name: value + 1 for name, value in module.state_dict().items()})
+        states.extend(
+            zip(before, copy.deepcopy((module.state_dict(), callback.get_committed_state_dict())), strict=True)
+        )
+
+    callback = start_trainer(model, on_merged_model=score_other_model if is_in_hook else None)
+    for _ in range(3):
+        train_step(model, callback)
+    if not is_in_hook:
+        score_other_model(model, 1)
+    assert len(states) == 2
+    for expected_state, state in states:
+        assert_same_state(state, expected_state)
+
+
+def test_block_that_renormalizes_one_shared_parameter_keeps_its_local_change(start_trainer):
+    model = create_model()
+    with start_trainer(model).use_committed_model():
+        model.body.weight.data.renorm_(2, 0, 0.01)
+        model.head.prototypes.fill_(7)
+    assert model.head.prototypes.tolist() == [7, 7]
+
+
+def test_loss_weights_may_first_change_after_a_restart(start_fake_peer, serialize_model):
+    def create_model_with_loss():
+        return nn.ModuleDict({"layer": nn.Linear(4, 2), "loss": nn.CrossEntropyLoss(weight=torch.ones(2))})
+
+    peer = start_fake_peer(serialize_model(create_model_with_loss()), auto_commit=True, max_rounds=4)
+    peer.max_steps, peer.seconds_left, initial_weights = 1, 10**6, []
+    # The empty file of another study is not refused.
+    safetensors.torch.save_file({}, peer.site_directory / "local-tensors-ab-00.safetensors")
+    for class_weight in (1.0, 5.0, 5.0):
+        model = create_model_with_loss()
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+        callback.on_train_begin()
+        initial_weights.append(model.loss.weight[0].item())
+        model.loss.weight.fill_(class_weight)
+        model.layer.weight.data += 1
+        callback.on_batch_end()
+        callback.close()
+    assert initial_weights == [1, 1, 5]

@@ -250,8 +250,8 @@ class SwarmCallback:
     def use_committed_model(self) -> Iterator[None]:
         """Hold the last committed model in the module for a `with` block, and then restore the local training.
 
-        What the block writes to local tensors is kept. Inside `evaluate_model`, the module keeps the weights that are
-        to be scored.
+        What the block writes to local tensors is kept, unless it leaves other values in most shared parameters, as by
+        loading an EMA. Inside `evaluate_model`, the module keeps the weights that are to be scored.
         """
         self._get_training()
         with nullcontext() if self._is_evaluating else self._replica.use_committed_state():

@@ -61,12 +61,13 @@ class LocalFiles:
         self.path = directory / f"local-tensors-{identifier}.safetensors"
         self.history_directory = directory / _HISTORY_DIRECTORY_NAME / identifier
 
-    def find_copied_file(self, former_identifiers: Collection[str]) -> Path | None:
+    def find_copied_file(self, former_identifiers: Collection[str], include_empty: bool) -> Path | None:
         """Return a file of another key or study. A state directory may also have those of unrelated trainers."""
         prefixes = tuple(f"local-tensors-{identifier}" for identifier in former_identifiers)
         paths = sorted(self.path.parent.glob("local-tensors-*.safetensors"))
         is_shared = bool(os.environ.get(STATE_DIRECTORY_VARIABLE))
-        return next((path for path in paths if not is_shared or path.name.startswith(prefixes)), None)
+        paths = [path for path in paths if not is_shared or path.name.startswith(prefixes)]
+        return next((path for path in paths if include_empty or read_tensor_file(path, "delete it")[0]), None)
 
     def read_history(self, model_hash: str) -> tuple[Tensors, dict[str, str]] | None:
         path = next(self.history_directory.glob(f"{model_hash}-*.safetensors"), None)

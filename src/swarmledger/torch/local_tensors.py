@@ -129,7 +129,8 @@ class LocalTensorKeeper:
             raise _create_missing_file_error(self._get_writable_path())
         self._may_have_lost_tensors = False
         # An empty file records that nothing is trained, for a later restart in which something is.
-        if not self._stored_names and not (self._selection.matched_names and self._is_writable()):
+        has_local_tensors = bool(self._selection.matched_names or local_state.snapshot)
+        if not self._stored_names and not (has_local_tensors and self._is_writable()):
             return
         path = self._get_writable_path()
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
@@ -253,7 +254,10 @@ class LocalTensorKeeper:
         study, files = self._study, self._files
         identifiers = [format_identifier(study["study_id"], key) for key in study["former_keys"]]
         identifiers += [format_identifier(study["predecessor"]["study_id"])] if study["predecessor"] else []
-        if files is not None and not self._dry_run and (copied_path := files.find_copied_file(identifiers)):
+        if files is None or self._dry_run:
+            return
+        # Only a trainer with `local_tensors` is required to have a file, even an empty one.
+        if copied_path := files.find_copied_file(identifiers, include_empty=bool(self._selection.matched_names)):
             history = "this site has contributed before, but " if study["has_contributed"] else ""
             raise SwarmLedgerError(
                 f"{history}{files.path} does not exist, and {copied_path.name} is of another key or study; if that is "

@@ -91,6 +91,8 @@ class Replica:
         with use_mode(self._module, is_training=True):
             state, committed_state = self._get_current_state(), self._get_committed_state()
             trained_state = copy_to_cpu({name: state[name] for name in committed_state})
+            other_names = (self.local_state.snapshot.keys() & state.keys()) - committed_state.keys()
+            other_local_state = copy_to_cpu({name: state[name] for name in other_names})
             changed_names = set() if self._is_holding else self.local_state.list_changed_names()
             load_tensors(self._module, committed_state)
         try:
@@ -98,7 +100,10 @@ class Replica:
                 yield
         finally:
             with use_mode(self._module, is_training=True):
-                if not self._is_holding:
+                if self.local_state.snapshot and self._has_other_model():
+                    # The local tensors belong to the model that the block has loaded, such as an EMA.
+                    load_tensors(self._module, other_local_state, allow_resize=True)
+                elif not self._is_holding:
                     changes = self.local_state.adopt_changes(changed_names - committed_state.keys())
                     for name in changes.keys() & trained_state.keys():
                         value, trained_value = changes[name], trained_state[name]
@@ -138,6 +143,13 @@ class Replica:
         values = self._match.values
         names = map_parameters_to_state_names(self._module)
         return {parameter: values[name].to(parameter.device) for parameter, name in names.items() if name in values}
+
+    def _has_other_model(self) -> bool:
+        """A forward pass may change single parameters, such as an embedding with `max_norm`, so most must differ."""
+        state, values = get_state(self._module), self._match.values
+        parameter_names = self.selection.parameter_names & values.keys() & state.keys()
+        names = (parameter_names & self.selection.trainable_names) or parameter_names
+        return 2 * sum(not are_identical(state[name], values[name]) for name in names) > len(names)
 
     def _check_local_parameter_names(self) -> None:
         """Whether a local tensor is frozen or trained is looked up by its name in `named_parameters`."""

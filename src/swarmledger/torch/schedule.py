@@ -22,6 +22,8 @@ _POSITION_TOLERANCE = 1e-6
 _MAX_SCHEDULE_LENGTH = 10**7
 # Without `max_rounds`, a scheduler's own length spans this many steps, since it may follow from the site's size.
 _OWN_LENGTH_STEP_COUNT = 1000
+# The position and the rate at which a parameter group was added. As a key of the group, it is in each checkpoint.
+_ORIGIN_KEY = "swarmledger_origin"
 
 
 def is_step_scheduler(scheduler: object) -> bool:
@@ -61,6 +63,7 @@ class StudySchedule:
     """Spreads the schedulers of one optimizer over the study. Until `release`, the script's `step()` does nothing.
 
     The rates depend only on the arguments of the last `advance`, and not on earlier calls or on loaded checkpoints.
+    A parameter group that is added later keeps its first rate up to the position at which it was added.
     """
 
     def __init__(self, scheduler: LRScheduler, total_steps: float | None) -> None:
@@ -69,6 +72,7 @@ class StudySchedule:
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
         self._is_holding = False
+        self._group_count = 0
         self._overrides = ExitStack()
         self.add_scheduler(scheduler, total_steps)
 
@@ -86,6 +90,7 @@ class StudySchedule:
         targets = [
             track.compute_position(step_count if progress is None else progress, has_end) for track in self._tracks
         ]
+        self._record_added_groups(sum(targets))
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
@@ -101,6 +106,7 @@ class StudySchedule:
                 rates = self._get_rates()
                 for _, index in simultaneous_steps:
                     self._tracks[index].step_scheduler()
+                self._restore_added_rates()
                 if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
                     self._hold_rates(rates)
 
@@ -122,7 +128,28 @@ class StudySchedule:
             _set_rate(group, group.get("initial_lr", group["lr"]))
         for track in self._tracks:
             track.restart_scheduler()
+        self._restore_added_rates()
         self._is_holding = False
+
+    def _get_total_position(self) -> int:
+        return sum(track.position for track in self._tracks)
+
+    def _record_added_groups(self, target_position: int) -> None:
+        """A scheduler's constructor sets `initial_lr`, which tells its own groups before the first `advance`."""
+        groups, has_started = self._get_groups(), self._has_end is not None
+        position = self._get_total_position() if has_started else target_position
+        for index, group in enumerate(groups):
+            if "initial_lr" not in group or (has_started and index >= self._group_count):
+                group.setdefault(_ORIGIN_KEY, (position, float(group["lr"])))
+        self._group_count = len(groups)
+
+    def _restore_added_rates(self) -> None:
+        """Undo the replayed steps that precede the addition of a group."""
+        for group in self._get_groups():
+            if _ORIGIN_KEY in group and self._get_total_position() <= group[_ORIGIN_KEY][0]:
+                _set_rate(group, group[_ORIGIN_KEY][1])
+                for track in self._tracks:
+                    track.scheduler._last_lr = self._get_rates()
 
     def _hold_rates(self, rates: list[float]) -> None:
         self._is_holding = True
