@@ -175,6 +175,7 @@ class ManualCounterModule(CounterModule):
     [
         (CounterModule("step"), {"max_epochs": 8}),
         (CounterModule("step"), {"max_epochs": 1000}),
+        (CounterModule("step"), {}),
         (CounterModule("epoch"), {"max_steps": 8}),
         (CounterModule("epoch"), {}),
         (ManualCounterModule(), {"max_epochs": 2}),

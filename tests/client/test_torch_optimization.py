@@ -78,6 +78,15 @@ def test_study_without_an_end_holds_the_rate_after_the_warm_up(peer, caplog):
     assert caplog.text.count("the learning rate stays at 1") == 1
 
 
+def test_own_length_spans_1000_steps_of_a_study_without_an_end():
+    optimizer = torch.optim.SGD(create_model().parameters(), lr=1.0)
+    schedule, rates = StudySchedule(SCHEDULERS["one_cycle"](optimizer), None), []
+    for step_count in range(0, 2000, 50):
+        schedule.advance(None, step_count)
+        rates.append(optimizer.param_groups[0]["lr"])
+    assert rates == pytest.approx(list_reference_rates("one_cycle")[:6] + [1.0] * 34)
+
+
 @pytest.mark.parametrize("name", sorted(set(workload.SCHEDULER_NAMES) - {"ReduceLROnPlateau"}))
 @pytest.mark.parametrize("earlier_progress", [[0.9], [None] * 12])
 def test_rate_depends_only_on_the_current_progress(name, earlier_progress):
