@@ -149,7 +149,7 @@ class StudySchedule:
             if _ORIGIN_KEY in group and self._get_total_position() <= group[_ORIGIN_KEY][0]:
                 _set_rate(group, group[_ORIGIN_KEY][1])
                 for track in self._tracks:
-                    track.scheduler._last_lr = self._get_rates()
+                    track.scheduler._last_lr = list(self._get_rates())
 
     def _hold_rates(self, rates: list[float]) -> None:
         self._is_holding = True
