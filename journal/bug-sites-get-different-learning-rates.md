@@ -12,6 +12,6 @@ A model acting as tester of the clients then showed that a group from `add_param
 
 **Cost.** A length that depends on the site is now refused without `max_rounds` too. There, `OneCycleLR` counts as 1,000 steps unless `total_steps` is passed, since its own length usually follows from the data. Lightning's default of 1,000 epochs cannot be told from a script's own, which hid such a length, so it counts as a limit. Four existing tests changed with these rules.
 
-**Open.** A plateau scheduler follows the site's own validation. Driving it from the ledger's mean score would need that metric in `evaluate_model`, and scores that no longer change; late and corrected ones do.
+**Open.** A plateau scheduler follows the site's own validation. Driving it from the ledger's mean score would need that metric in `evaluate_model`, and scores that no longer change; late and corrected ones do. A replay of an attached scheduler on the same optimizer also undoes its reductions (a tester's lead, confirmed in a unit test; no fix was tried).
 
 **Tests.** `tests/client/test_learning_rates.py`, the schedule tests in `test_lightning.py` and `test_transformers.py`, and `tests/differential/test_study_changes.py`.

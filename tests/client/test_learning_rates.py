@@ -98,3 +98,15 @@ def test_added_group_keeps_its_rate_in_a_replay(added_options, checkpoint_step):
         for schedule in (running, restarted):
             schedule.advance(step / 20)
             assert schedule.optimizer.param_groups[1]["lr"] == 0.01 * 0.5 ** max(0, step - 5)
+
+
+@pytest.mark.xfail(strict=True, reason="a replay starts from initial_lr and has only the attached schedulers")
+def test_restart_keeps_a_plateau_reduction_beside_an_attached_warm_up():
+    running, restarted = (StudySchedule(lr_scheduler.LinearLR(create_optimizer()), 20) for _ in range(2))
+    running.advance(0.5)
+    plateau_scheduler = lr_scheduler.ReduceLROnPlateau(running.optimizer, patience=0)
+    for loss in (1, 2):
+        plateau_scheduler.step(loss)
+    restarted.optimizer.load_state_dict(running.optimizer.state_dict())
+    restarted.advance(0.5)
+    assert restarted.optimizer.param_groups[0]["lr"] == running.optimizer.param_groups[0]["lr"]
