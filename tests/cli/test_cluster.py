@@ -95,7 +95,12 @@ def test_memory_and_disk_shortages_are_named(create_cluster, monkeypatch):
 
 
 def measure_used_bytes(peer):
-    """Include the files that are deleted, but still open."""
+    """Include the files that are deleted, but still open.
+
+    The peer is paused, because a sample of a running one adds up files that never existed at the same time.
+    """
+    peer.pause()
+    wait_until(lambda: psutil.Process(peer.process.pid).status() == psutil.STATUS_STOPPED, poll_seconds=0.001)
     descriptors = Path(f"/proc/{peer.process.pid}/fd").iterdir()
     sizes = {}
     for path in (*peer.data_path.rglob("*"), *descriptors):
@@ -103,6 +108,7 @@ def measure_used_bytes(peer):
             if path.resolve().is_relative_to(peer.data_path.resolve()):
                 status = path.stat()
                 sizes[status.st_ino] = 512 * status.st_blocks
+    peer.resume()
     return sum(sizes.values())
 
 

@@ -270,3 +270,10 @@ def test_successor_of_a_damaged_ledger_needs_a_statement_about_its_settings(cli,
     genesis = "genesis", "study.toml", *members, "--output", "genesis.json", "--continue-from", "site", "--round", 3
     assert "the settings after round 3 are unknown" in cli.get_error(*genesis)
     assert "unknown after round 3" in cli.get_json(*genesis, "--allow-setting-changes")["changed_settings"][-1]
+
+
+def test_export_does_not_replace_the_local_tensors_of_an_earlier_round(cli, entries):
+    (path := Path("site/local-tensor-history/1.safetensors")).parent.mkdir()
+    path.write_bytes(b"trained")
+    assert "belong to a site's local tensors" in cli.get_error("export", "site", "--output", path)
+    assert path.read_bytes() == b"trained"

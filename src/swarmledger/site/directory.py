@@ -116,8 +116,10 @@ class Site:
         if any(real_path.is_relative_to(os.path.realpath(self.path / name)) for name in (*names, _LOCK_NAME)):
             raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.path}")
         # These may be in another directory, which SWARMLEDGER_STATE_DIRECTORY names.
-        if any(item.name.startswith("local-tensors-") for item in (path, real_path)):
-            raise SwarmLedgerError(f"cannot write {path}: the names local-tensors-* belong to a site's local tensors")
+        if any(
+            item.name.startswith("local-tensors-") or "local-tensor-history" in item.parts for item in (path, real_path)
+        ):
+            raise SwarmLedgerError(f"cannot write {path}: the names local-tensor* belong to a site's local tensors")
 
     def sync_files(self) -> None:
         """Make the files outside data/ durable, which a copy of the directory has left in the page cache."""
