@@ -161,7 +161,13 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
         return (-(-sums // len(entry["updates"]))).astype(base.dtype)
     scale, total_sample_count = entry["ring_scale"], sum(fields["sample_count"] for fields in entry["updates"])
     if run.segment is None:
-        return add_difference(base, sums.astype(np.float64) * (_get_vector_step(scale, run) / total_sample_count))
+        factor = _get_vector_step(scale, run) / total_sample_count
+        mean = sums.astype(np.float64) * factor
+        value = base.astype(np.float64) + mean
+        is_zero = (mean > 0) & (value < 0) & (-value <= len(entry["updates"]) * factor + mean * 2.0**-47)
+        return np.where(
+            is_zero & (scale.get("format_version", 3) >= 4), np.zeros_like(base), add_difference(base, mean)
+        )
     values = sums[: base.size].astype(np.float32)
     for window, multipliers in reversed(_list_windows(entry["parent_hash"], values.size)):
         values[window] = _apply_hadamard(values[window]) * multipliers

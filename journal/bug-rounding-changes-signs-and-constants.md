@@ -13,3 +13,5 @@
 **Still open.** In a secure round, unchanged elements of a changed run get the rounding noise, unless the `int8` download rounds it away. An exact answer needs the OR of the sites' changes for each element. An additive mask gives it either as a count, which marks the elements whose sum is one site's value, or as a sum of random 48-bit lanes, which quadruples the upload. A threshold on the noise is not exact: the rotation bounds the error of an element only by the L2 error of its run.
 
 **Tests.** `tests/merge/test_invariants.py`.
+
+A model acting as tester of this fix found a vector that every site had clamped at 0 and that was committed at -9e-16 in a secure round, because codes are truncated toward a negative base. A result within that error of zero is now zero.

@@ -25,6 +25,12 @@ A model acting as tester of this fix found four more cases.
 | Only keys that had left were matched | A site that was added before its lost key was removed leaked as before | A new key matches any update |
 | A plain round compared distances for the site's own key too | New sign steps counted as repeats, and nothing merged | It hashes the unencoded chunks |
 
+A second tester found three more:
+
+- The plain repeats were still merged alone if the hidden site missed that round. They never are now.
+- A round that had withheld every tensor counted as an earlier sum, so the remedy for a dominant site stalled the study. A merge that keeps the base model is no earlier sum.
+- The difference of two sums reveals a matrix that only one of the absent sites trains. That is open, and no fix has been tried. The earlier list's amplitudes are in the ledger, so the rule for single sums could apply to the difference.
+
 ## Options that failed on paper
 
 - Reweighting after a plain round. The owners saw parts of each plain update, so they can subtract the repeats one by one, whatever the weights.

@@ -147,3 +147,11 @@ def test_truncated_flags_are_refused():
             codec.decode_merged(
                 1, (2**31 + len(flags)).to_bytes(4, "little") + flags + encoded[4 + flag_size :], base_chunk
             )
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_vector_that_every_site_clamps_at_zero_is_non_negative_in_a_secure_round(dtype):
+    generator = np.random.default_rng(0)
+    base = {"bias": generator.normal(0, 0.1, 512).astype(dtype)}
+    updates = [{"bias": (base["bias"] + generator.normal(0, 0.001, 512)).clip(0).astype(dtype)} for _ in SAMPLE_COUNTS]
+    assert merge_updates(SECURE_ENCODINGS[0], base, updates)["bias"].min() == 0

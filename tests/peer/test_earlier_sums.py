@@ -168,3 +168,39 @@ def test_added_keys_with_ambiguous_distances_count_as_repeats_at_any_weight(crea
         cluster[index].request("POST", "/v1/trainer/end")
     entry = submit_sign_steps(cluster, [cluster[5], cluster[6], cluster[2]], range(3), [100, 200, 400])
     assert list_reasons(entry).count("repeated_update") == 3
+
+
+def test_round_that_withheld_every_tensor_is_no_earlier_sum(create_cluster):
+    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    assert submit_sign_steps(cluster, cluster.peers, range(3), [20_000, 100, 100])["ring_scale"]["withheld_tensors"]
+    assert len(submit_sign_steps(cluster, cluster.peers, range(3), [400, 100, 100])["updates"]) == 3
+
+
+def test_plain_repeats_are_not_merged_alone_in_a_secure_round(create_cluster):
+    """Their model would nearly equal the plain round's, and so hide the next round's repeats."""
+    cluster = create_cluster(3, weights=WEIGHTS, min_updates=3, **SETTINGS)
+    run_round(cluster, cluster.peers)
+    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": True})
+    revert_to_initial_model(cluster, cluster.peers)
+    assert list_reasons(run_round(cluster, cluster.peers)[0]) == ["repeated_update"] * 3
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a difference of two sums is checked for whole updates, not for each matrix")
+def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
+    base = {"weight": WEIGHTS["weight"], "head": WEIGHTS["weight"]}
+    cluster = create_cluster(7, weights=base, secure_aggregation=True, **SETTINGS)
+    updates = [compute_update(base, peer.name, 0) for peer in cluster]
+    for update in updates[4:]:
+        update["head"] = base["head"]
+    for peer, update in zip(cluster, updates, strict=True):
+        submit_weights(peer, 1, update)
+    cluster.wait_for_round(1)
+    revert_to_initial_model(cluster, cluster.peers)
+    for index in (3, 5, 6):
+        cluster[index].request("POST", "/v1/trainer/end")
+    for index in (0, 1, 2, 4):
+        submit_weights(cluster[index], 3, updates[index])
+    cluster.wait_for_round(3)
+    entry = cluster[0].get_entry(3)
+    assert not entry["updates"] or "head" in entry["ring_scale"].get("withheld_tensors", ())

@@ -77,3 +77,18 @@ def test_punctual_sites_of_a_group_that_lost_a_site_have_too_few_updates():
         }
 
     assert_scenario_passes(run_scenario, 12, **GROUP_SETTINGS)
+
+
+def test_outage_that_postpones_nothing_leaves_the_postponement_for_a_later_one():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1, 200)
+        absent, flapping, stable = study.sites
+        absent.stop_process(loses_power=False)
+        for outage_seconds in (12, 100):
+            paths = isolate_site(study, flapping)
+            await asyncio.sleep(outage_seconds)
+            study.fabric.unblock_paths(paths)
+            await asyncio.sleep(15)
+        assert study.checker.state.round == 1 and stable.peer.replica.clock.deadline > study.loop.time()
+
+    assert_scenario_passes(run_scenario, 3, round_interval_seconds=100.0)

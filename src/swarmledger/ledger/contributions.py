@@ -125,8 +125,8 @@ class ContributionRule:
                 else:
                     earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
         contributors -= unmasked_keys
-        has_hidden_update = any(update.distance and update.signer not in unmasked_keys for update in updates)
-        if unmasked_keys and has_hidden_update and len(contributors) < self.min_group_updates:
+        # A merge of only such repeats would nearly recreate the plain round's model, under a hash that hides that.
+        if unmasked_keys and len(contributors) < self.min_group_updates:
             return Shortfall(
                 ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
             )

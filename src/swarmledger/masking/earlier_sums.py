@@ -89,6 +89,9 @@ def list_earlier_sums(
         )
         return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
     masked_list = find_masked_list(entry.decisions)
+    if masked_list and entry.updates and entry.model_hash == header.base_model_hash:
+        # The round has withheld every tensor that the sites changed, so its sum was zero.
+        return []
     updates = masked_list.updates if masked_list else ()
     changed = [update for update in updates if update.distance]
     rounded_distances = tuple(map(round_up_distance, distances))

@@ -79,9 +79,8 @@ class RoundClock:
         """Trainers get a whole interval after the start, and half of one after the round's first stall."""
         interval_seconds, online = self._history.state.settings.round_interval_seconds, self._table.detector.online
         if self._quorum_gained_at is not None:
-            if not self.was_postponed:
-                self.deadline = max(self.deadline, now + interval_seconds / 2)
-            self.was_postponed = True
+            if not self.was_postponed and self.deadline < now + interval_seconds / 2:
+                self.deadline, self.was_postponed = now + interval_seconds / 2, True
         elif keys := [key for key in self._table.current if online[key].heartbeat.was_deadline_postponed]:
             self._copy_deadline(keys)
             self.was_postponed = True

@@ -198,7 +198,9 @@ class RingCodec:
                 merged = vectors.merge_integers(run_sums, run_base, update_count)
             else:
                 factor = scale.vector_steps[vector_run.vector] / total_sample_count
-                merged = vectors.merge_floats(run_sums, run_base, factor)
+                merged = vectors.merge_floats(
+                    run_sums, run_base, factor, update_count if scale.format_version >= 4 else None
+                )
             exact.append(merged.tobytes())
         non_negative_runs = (non_negative_counts == update_count).tolist()
         return self._merged_codec.encode_merged(index, b"".join(exact), differences, non_negative_runs, base)

@@ -19,6 +19,7 @@ from swarmledger.merge.validation import compute_value_limit
 
 # Outweighs the rounding of the products, which could otherwise move a code past the site's value.
 _SHRINK_FACTOR = 1 - 2.0**-48
+_MAX_SHRINK_ERROR = 2.0**-47
 # The dither spans just under one spacing, so that a value which no site changed keeps its bits.
 _DITHER_WIDTH = 1 - 2.0**-16
 # A float takes two lanes, because the variances in one tensor can differ by a factor of 10^10.
@@ -57,11 +58,15 @@ def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np
     return np.concatenate([high_lanes, codes - high_lanes * _HIGH_LANE_UNIT]).astype(np.int64)
 
 
-def merge_floats(sums: NDArray[np.int64], base: NDArray[Any], factor: float) -> NDArray[Any]:
-    """`factor` is the vector's step divided by the total sample count."""
+def merge_floats(sums: NDArray[np.int64], base: NDArray[Any], factor: float, update_count: int | None) -> NDArray[Any]:
+    """`factor` is the vector's step divided by the total sample count. Format 3 has None for `update_count`."""
     differences = (sums[: len(base)] * _HIGH_LANE_UNIT + sums[len(base) :]) * factor
     limit = compute_value_limit(base.dtype, 1)
     merged = (base.astype(np.float64) + differences).clip(-limit, limit)
+    if update_count is not None:
+        # From a negative base, the codes of updates that are 0 stop short of it by up to this error.
+        max_error = update_count * factor + differences * _MAX_SHRINK_ERROR
+        merged[(differences > 0) & (merged < 0) & (-merged <= max_error)] = 0
     return np.where(differences == 0, base, round_once(merged, base.dtype))
 
 
