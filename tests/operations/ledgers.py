@@ -62,6 +62,7 @@ def _create_entry(state, signers, excluded):
     metrics = {"loss": round_number**-0.5}, {"auc": 0.95 - 0.4 / round_number}
     header = UpdateHeader(b"", b"", round_number, state.model_hash, bytes(32), bytes(32), 100, None, *metrics, 0.0)
     updates = [signer.sign_record(header) for index, signer in enumerate(signers) if index not in excluded]
+    change = SetSettings({"training.epoch": round_number})
     entry = Entry(
         format_version=LEDGER_FORMAT_VERSION,
         round=round_number,
@@ -72,7 +73,7 @@ def _create_entry(state, signers, excluded):
         excluded=tuple(sorted(excluded.items())),
         model_hash=state.model_hash,
         manifest_hash=state.manifest_hash,
-        proposals=() if round_number % 2 else (Proposal(SetSettings({"training.epoch": round_number}), 0),),
+        proposals=() if round_number % 2 else (Proposal(change, state.configuration.get_generation(change)),),
         approvals=(),
         incarnation_claims=(),
         next_leader=leader,
