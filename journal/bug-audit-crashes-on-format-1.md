@@ -8,4 +8,6 @@
 
 **Fix.** It starts with the history's own first round.
 
+**Cost.** None: the same retention starts from another round.
+
 **Test.** `test_history_can_start_before_any_entry_of_format_1` in `tests/ledger/test_retention.py`.

@@ -14,4 +14,6 @@ Found by a model acting as tester of the manual's caveats.
 
 The first is unsafe, and the others move the stall from reboots to plain restarts, which are more common. No variant was built. The warning and its remedy are correct, and the README now says "a majority of voters".
 
+**Cost.** No code changed. The stall lasts until `confirm-disk` runs at b, or c returns.
+
 **Test.** `test_bare_majority_resumes_after_a_clean_reboot`, which is expected to fail.

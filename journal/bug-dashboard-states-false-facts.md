@@ -12,4 +12,6 @@
 
 Smaller ones: a stopped trainer under a green "Merged", a reverted headline, an ended or lost trainer drawn as "no merge" or "late", an invalid round that showed the newest, times without a zone, a badge that flickered with slow answers, backticks dropped from a name, and names hidden on a phone.
 
+**Cost.** The history holds up to five causes for each absent member, and each score has the count of its estimates. Not measured.
+
 **Tests.** `tests/dashboard/test_statements.py`, with 70 members in several groups, and `tests/api/test_exclusion_warning.py`.

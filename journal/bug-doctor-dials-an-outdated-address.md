@@ -6,4 +6,6 @@
 
 **Fix.** `SiteReader` reads those records, and their addresses override the ledger's.
 
+**Cost.** `doctor` also reads the stored approval records, at most one per member. Not measured.
+
 **Test.** `test_doctor_of_a_stopped_site_dials_the_announced_address` in `tests/cli/test_incomplete_ledgers.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** The names come from the members before and after that round only.
 
+**Cost.** A learner that a later round admits stays a fingerprint in that entry's description.
+
 **Test.** `test_admission_of_a_learner_changes_no_earlier_description` in `tests/cli/test_incomplete_ledgers.py`.

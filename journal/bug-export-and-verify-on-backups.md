@@ -14,6 +14,8 @@ Found by models acting as testers of the operator's tools and of leads.
 
 `export --round` still refuses that round, so the tester's script, which expects it to work, still fails. A vote does not show that the round committed with this model, and exporting it under the round's number could be a wrong answer.
 
+**Cost.** No output may be named `local-tensors-*` or lie in a `local-tensor-history/`, and `verify` fails at a site whose peer has never run. If models are missing, it opens the ledger a second time. Not measured.
+
 **Tests.** `tests/cli/test_records.py`, `tests/storage/test_read_only_backup.py`
 
 A later tester saw that `local-tensor-history/` was not protected. It is now.

@@ -2,6 +2,8 @@
 
 A known limit of the manual.
 
+**Symptom.** `init` and `run` accepted a `data/` on `9p` or `virtiofs`.
+
 **Cause.** `9p` and `virtiofs` were left off the list of network file systems, because sandboxes present private disks that way. But the host of a share has other locks and another page cache, so two peers can vote with one incarnation.
 
 **Fix.** Those types and the shares of VirtualBox, VMware, Parallels, WSL and Docker Desktop are refused, unless they are the root file system.

@@ -10,4 +10,6 @@
 
 **Failed attempt.** The first retry asked `iter_tasks` for another task, and waited forever for the update of the one that it had. The new test hung, so a retry now keeps that task. A model acting as tester then found that a round which is trained again repeated `on_merged_model`; it runs once per round.
 
+**Cost.** After such an exception, the load and the evaluation run again, and `on_train_end` sends no last update or score. Not measured.
+
 **Tests.** `test_interrupted_synchronization_sends_nothing_of_the_previous_round` and `test_steps_after_sigterm_are_undone_at_the_end` in `tests/client/test_torch_side_effects.py`.

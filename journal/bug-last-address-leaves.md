@@ -8,4 +8,6 @@
 
 **Fix.** A change of members waits, with a `deferral_reason`, until an online next member has an address, unless one member is left (`protocol/changes.py`).
 
+**Cost.** That member cannot leave until another one has an address.
+
 **Test.** `test_last_member_with_an_address_stays_until_another_has_one` in `tests/simulator/test_proposal_requests.py`.

@@ -12,4 +12,5 @@
 - **Failed attempt:** the timer that ends an abandoned task's lease first hung the exit of a failed DDP rank, because a generator can be closed while the interpreter finalizes.
 - **Regression:** a model acting as tester of this fix found that a 0.3.0 trainer took those bytes for a closed lease, and was lost in every round. Only a lease with `X-Lease` gets them now.
 - **Open:** a child that native code forks keeps the lease. No handler of Python runs in it, and a process ID means nothing across containers.
+- **Cost:** one byte and one wake-up of the peer every 2 s per lease. Not measured.
 - **Test:** `tests/client/test_client_outages.py`

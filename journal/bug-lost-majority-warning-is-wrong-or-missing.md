@@ -8,4 +8,6 @@ Found by models acting as testers of forks and of large studies.
 
 **Fix.** A peer cannot know that its ledger is outdated, so the warning names the round whose members it counts, and gives `seeds` as the first remedy. It hides `model_lost`, which counts the same members. A candidate reports a lost majority in its status, and the receivers keep the warning until they have a quorum.
 
+**Cost.** One flag in each status. With several groups, the warning stays until the peer has a quorum again.
+
 **Test.** `test_every_member_of_several_groups_reports_a_lost_majority`.

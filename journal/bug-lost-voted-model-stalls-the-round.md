@@ -2,11 +2,15 @@
 
 Found by a model acting as tester of the manual's caveats.
 
+**Symptom.** A voter lost the file of its vote, and the open round did not commit, although a restarted member had that file.
+
 **Cause.** After a restart, a peer verified and announced only the newest model and that of its own vote. So the leader took the voted model for unobtainable, and phase 1 did not complete.
 
 **Fix.** While phase 1 is open, the directive lists the models of the reported votes, and a member that has such a file verifies it.
 
 **What remains.** If no online member has the file, the voter and the absent members may have committed it. Merging the round again could fork it, so it waits for them, with the new warning `undecidable_round`.
+
+**Cost.** While phase 1 is open, the directive is longer by the voted models, and a member that has one reads it once. Not measured. The stall below is a further cost.
 
 **Tests.** `test_model_of_a_vote_is_taken_from_a_restarted_member_that_did_not_vote` and `test_vote_without_a_model_is_reported_until_the_absent_member_returns`.
 

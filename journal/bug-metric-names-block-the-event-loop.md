@@ -8,4 +8,6 @@
 
 **Fix.** It decodes each sampled model once, and visits only the names that it has.
 
+**Cost.** None from this fix. The same change makes the warning read the 32 newest scored models after each commit, besides its sample. Not measured.
+
 **Test.** `test_work_per_commit_is_independent_of_the_number_of_metric_names` in `tests/api/test_score_warning.py`.

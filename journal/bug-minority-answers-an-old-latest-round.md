@@ -2,6 +2,8 @@
 
 A known limit, which a model acting as tester of histories reproduced on real peers.
 
+**Symptom.** Until it noticed the cut, the peer answered `/v1/rounds/latest` with a round that the majority had already passed.
+
 **Cause.** Only the first answer of a process waited for a poll of a majority.
 
 **Fix.** Every request waits for a poll that started after it. Concurrent requests share one. A vote in another member's heartbeat no longer delays the poll, because the replies alone prove the result.

@@ -8,4 +8,6 @@
 
 **Fix.** The API refuses an unknown key in `retention` and `retention.keep_best`. The ledger's rule is unchanged, because stored entries may have such keys.
 
+**Cost.** None: only a request with an unknown key is refused.
+
 **Test.** `tests/api/test_retention_keys.py`.

@@ -2,6 +2,8 @@
 
 Found by a model acting as tester of other testers' leads.
 
+**Symptom.** After 1,000 decisions in one round, a rebooted member did not vote again, so rounds could stall.
+
 **Cause.** The limit bounds the entry's size, and a paused study commits no entry that would reset the count.
 
 **Fix.** At the limit, a waiting claim makes a paused or overdue round commit an entry without updates, which records it.

@@ -8,4 +8,6 @@ Found by a model acting as tester of large studies.
 
 **Fix.** A candidate that hears an ordinary quorum and cannot lead it nominates a voter, which campaigns at once. All such candidates choose the same one. If every voter campaigned, all members would send heartbeats to all of them.
 
+**Cost.** One optional key in each status. Not measured.
+
 **Test.** `test_voter_leads_without_waiting_for_the_turns_of_non_voters`, with 41 members. Without the fix it takes 37 s.

@@ -1,6 +1,6 @@
 # Open bugs of the merge and of secure aggregation
 
-**Found by** models that read the code for the list of known bugs, or acted as testers of the caveats. No fix for these was written; each section says what stands in the way. The expected failures are in `tests/peer/test_known_leaks.py`, and the one of sign updates in `tests/merge/test_withheld_tensors.py`.
+**Found by** models that read the code for the list of known bugs, or acted as testers of the caveats. No fix for these was written; each section says what stands in the way. No code changed, so there is no cost. The expected failures are in `tests/peer/test_known_leaks.py`, and the one of sign updates in `tests/merge/test_withheld_tensors.py`.
 
 ## Exactly *k* sites stall after a revert: no fix is possible
 

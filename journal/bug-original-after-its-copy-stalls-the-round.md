@@ -10,4 +10,6 @@ Found by a model acting as tester of the manual's caveats.
 
 **Why that stall stays.** The online disks are the same whether or not the copy and c committed. It could end only if an all-member ballot needed the votes of all members, which would change what a certificate is. That was not tried.
 
+**Cost.** `confirm-disk` now fails at such an original. The linked fix has the cost of its own rule.
+
 **Test.** `test_original_whose_copy_may_have_voted_is_reported_and_cannot_be_confirmed`. `test_majority_with_the_original_of_a_copy_commits` is expected to fail.

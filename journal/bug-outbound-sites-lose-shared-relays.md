@@ -8,4 +8,6 @@
 
 **Fix.** A relay whose dial fails does not count, so all sites move on to the same next ones, among the first 64 with an address (`Peer._list_shared_relays`).
 
+**Cost.** While relays are offline, such a site keeps dialing them and further ones, up to 64 members. Not measured.
+
 **Test.** `test_outbound_only_sites_report_while_the_first_relays_are_offline` in `tests/simulator/test_score_copies.py`.

@@ -16,4 +16,6 @@
 
 A change that becomes invalid only after its approval still waits, with its reason in `proposal list`, and applies once it is valid again.
 
+**Cost.** The upgrade also ends current proposals about a changed key, which must be repeated. Each request is validated together with the approved changes. Not measured.
+
 **Tests.** The last six of `tests/simulator/test_proposal_requests.py`, the last two of `test_score_copies.py`, and the upgrade cases of `tests/ledger/test_generations.py`.

@@ -10,4 +10,6 @@ A known limit, which a model acting as tester of the manual's caveats reproduced
 
 **Still open.** A leaver that was stopped before its release stays `leaving` if all of those members have left. The later members could prove themselves with the certified changes of members, but a former member gets no entry after its last round. `leaving` errs on the safe side: it asks the operator to keep the disk.
 
+**Cost.** One more database write before a leaver reports `removed`. Not measured.
+
 **Test.** `test_removed_site_is_released_after_all_members_that_it_knows_were_replaced`, whose second case is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** One definition: the same body and the same parameters. Any other request gets `conflicting_update`, or `stale_round` after the commit.
 
+**Cost.** A program that repeats an update with other metadata, another tensor order or other parameters now gets 409.
+
 **Test.** `test_same_values_with_another_body_or_score_are_no_repeat` in `tests/api/test_updates.py`.

@@ -8,4 +8,6 @@ Found by a model acting as tester of large studies.
 
 **Fix.** Both stay owners if their group has no other candidate.
 
+**Cost.** Such a leader also merges its group's chunks, and such a slow machine can delay the round. Not measured.
+
 **Test.** `test_leader_that_is_alone_in_its_group_owns_its_chunks`.

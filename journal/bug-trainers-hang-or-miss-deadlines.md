@@ -12,4 +12,6 @@
 
 The first round can still be late, because nothing has been measured by then.
 
+**Cost.** The reserve for storing local tensors comes out of the training time, and a last update that needs more than 5 s after SIGTERM is lost. Not measured.
+
 **Tests.** `tests/client/test_torch_side_effects.py`, `test_lightning.py` and `test_transformers.py`.

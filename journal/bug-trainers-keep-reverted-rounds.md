@@ -10,4 +10,6 @@
 
 **Open.** An average in plain tensors cannot be told from any other tensor, so only `on_revert` can reset it. A plain script that loads a checkpoint from before a revert, after a later update of the site was merged, is not noticed.
 
+**Cost.** A starting trainer asks its peer for those reverts, and a Trainer's checkpoint also holds its round. Not measured.
+
 **Tests.** The revert tests in `tests/client/test_torch_side_effects.py`, `test_lightning.py` and `test_transformers.py`.

@@ -12,4 +12,6 @@ The first version left out every founder's address. A tester replaced the founde
 
 **Remaining.** A site that is restored from its key alone, or that was away while all of those members left, cannot know any address. It needs `join --seed`.
 
+**Cost.** One more file in the site directory, which is written when the addresses change, and up to eight more addresses to dial. Not measured.
+
 **Test.** `tests/faults/test_stored_seeds.py`
