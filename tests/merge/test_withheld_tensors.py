@@ -178,3 +178,21 @@ def test_sum_of_sign_updates_is_not_solvable():
     merged = secure_round.arithmetic.merge_updates(secure_round.scale)["body.weight"] - BASE["body.weight"]
     # The first member subtracts its own update, and the larger of the other two decides the sign.
     assert np.mean(np.sign(600 * merged - 100 * 0.01 * signs[0]) == signs[1]) < 0.9
+
+
+@pytest.mark.xfail(strict=True, reason="a vector is withheld only with the matrices of its layer")
+def test_vector_that_one_site_changes_is_hidden():
+    updates = [*map(create_update, range(3))]
+    for update in updates[1:]:
+        update["head.bias"] = BASE["head.bias"]
+    secure_round = SecureRound(create_study(3), updates, [100] * 3)
+    merged = secure_round.arithmetic.merge_updates(secure_round.scale)["head.bias"] - BASE["head.bias"]
+    assert estimate_relative_error(3 * merged, updates[0]["head.bias"] - BASE["head.bias"]) > 0.1
+
+
+@pytest.mark.xfail(strict=True, reason="a lower limit would refuse consortia of very unequal sites")
+def test_matrix_that_one_site_dominates_below_the_limit_is_hidden():
+    updates = [*map(create_update, range(3))]
+    secure_round = SecureRound(create_study(3), updates, [6000, 100, 100])
+    merged = secure_round.arithmetic.merge_updates(secure_round.scale)["head.weight"] - BASE["head.weight"]
+    assert estimate_relative_error(62 / 60 * merged, updates[0]["head.weight"] - BASE["head.weight"]) > 0.1
