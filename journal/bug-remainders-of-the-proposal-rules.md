@@ -12,7 +12,7 @@
 | One member's deferred removal of itself blocked a majority's `finish`. | `finish` waited for every approved proposal. | It does not wait for that one. |
 | A site could not remove itself while its replacement waited. | Its removal counted as one of two contradicting majorities. | A member's own removal is exempt. |
 | `resume` in a finished study answered `applied`. | "Not paused" counted as resumed. | A finished study is not resumed. |
-| In a finished study, a replaced disk refused scores after a reboot while a member was away. | No entry records that disk, so `confirm-disk` refused it. | There, `confirm-disk` at the running peer confirms a disk that has once read all records. |
+| In a finished study, a replaced disk refused scores after a reboot while a member was away. | No entry records that disk, so `confirm-disk` refused it. | There, `confirm-disk` at the running peer confirms a disk that has read all records, and was only rebooted or moved since. |
 
 A change that becomes invalid only after its approval still waits, with its reason in `proposal list`, and applies once it is valid again.
 

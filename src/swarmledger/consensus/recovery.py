@@ -28,6 +28,10 @@ class DistrustCause(enum.Enum):
     MISSING_VOTE = "another peer has seen a vote that this data directory lacks"
     SKIPPED_CERTIFICATES = "a checkpoint skips certificates that may have votes of this site"
 
+    @property
+    def shows_lost_state(self) -> bool:
+        return self not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED)
+
 
 class VoteWitness(Record, frozen=True):
     """The highest vote sequence that a peer, or the volatile marker, has seen from a data directory."""
@@ -40,7 +44,7 @@ def renew_incarnation(
     voter: VoterState, state: StudyState, key: Key, cause: DistrustCause, incarnation: bytes
 ) -> VoterState:
     """Return `voter` under a new incarnation. It keeps its votes, which an all-member ballot needs."""
-    has_lost_state = cause not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED) or is_known_lost(voter, state, key)
+    has_lost_state = cause.shows_lost_state or is_known_lost(voter, state, key)
     is_copy = cause is DistrustCause.COPIED or is_unrecorded_copy(voter, state, key)
     return msgspec.structs.replace(
         voter, incarnation=incarnation, has_lost_state=has_lost_state, confirmed_incarnation=b"", is_copy=is_copy

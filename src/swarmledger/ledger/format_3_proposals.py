@@ -44,6 +44,10 @@ def has_changed_setting(initial_settings: StudySettings, configuration: Configur
     initial, current = (
         dict(flatten_table(msgspec.to_builtins(item))) for item in (initial_settings, configuration.settings)
     )
+    # A key may have returned to its initial value. `generations` shows that only by the hash of the whole change.
+    for keys in (change.values, *([key] for key in change.values)):
+        if hash_value(SetSettings({key: current.get(key) for key in keys})) in configuration.generations:
+            return True
     changed_keys = (key for key in initial | current if initial.get(key) != current.get(key))
     return count_common_subjects(SetSettings(dict.fromkeys(changed_keys)), change) > 0
 

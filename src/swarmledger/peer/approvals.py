@@ -3,7 +3,7 @@
 A site's request replaces its approvals of contradicting proposals. Each answer follows `publish_approvals`.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 from swarmledger.errors import RequestError
@@ -84,8 +84,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
         proposal = create_proposal(history, change)
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
         if _needs_proposal(peer, proposal_id, proposal):
-            _check_compatibility(peer, proposal_id, change)
-            replaced |= await _change_approvals(peer, approve=[proposal])
+            replaced |= await _approve_if_compatible(peer, proposal)
             if proposal_id in history.applied_proposal_rounds:
                 return _describe_state(peer, proposal_id, replaced)
             if not _has_ended(peer, proposal):
@@ -111,8 +110,7 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if not _has_ended(peer, proposal):
         if proposal_id not in peer.gossip.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
-        _check_compatibility(peer, proposal_id, proposal.change)
-        replaced = await _change_approvals(peer, approve=[proposal])
+        replaced = await _approve_if_compatible(peer, proposal)
     if proposal_id not in peer.history.applied_proposal_rounds:
         _check_unfinished(peer)
         if _has_ended(peer, proposal):
@@ -172,13 +170,13 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
 async def confirm_disk(peer: Peer) -> None:
     """Return once the statement that this disk was not rolled back is durable."""
     voter = peer.replica.voter
-    # No entry of a finished study records a replaced disk, so only its records can be confirmed.
-    if peer.history.state.is_finished and not voter.may_hold_votes and await peer.gossip.confirm_records():
-        return
     if peer.key in peer.replica.table.counter.list_possible_originals():
         raise RequestError(
             "lost_state", "another copy of this data directory has run and may have voted, so it cannot be confirmed"
         )
+    # No entry of a finished study records a replaced disk, so only its records can be confirmed.
+    if peer.history.state.is_finished and not voter.may_hold_votes and await peer.gossip.confirm_records():
+        return
     voter.request_confirmation()
     peer.stepper.wake()
     await peer.stepper.wait_until(lambda: not voter.is_confirming)
@@ -213,15 +211,23 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     return descriptions
 
 
+async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
+    return await _change_approvals(peer, approve=[proposal], check_request=lambda: _check_compatibility(peer, proposal))
+
+
 async def _change_approvals(
-    peer: Peer, approve: Collection[Proposal] = (), withdraw: Collection[bytes] = (), confirm: Collection[Change] = ()
+    peer: Peer,
+    approve: Collection[Proposal] = (),
+    withdraw: Collection[bytes] = (),
+    confirm: Collection[Change] = (),
+    check_request: Callable[[], None] = lambda: None,
 ) -> dict[bytes, Proposal]:
     """Return the contradicting proposals whose approvals this has withdrawn."""
     known = peer.gossip.pending.ended | peer.gossip.pending.proposals
     withdrawn_changes = [known[proposal_id].change for proposal_id in withdraw if proposal_id in known]
     if not peer.history.state.is_finished:
         require_quorum(peer)
-    replaced = await peer.own_records.sign_approvals(approve, withdraw, confirm)
+    replaced = await peer.own_records.sign_approvals(approve, withdraw, confirm, check_request)
     await publish_approvals(peer, approve, [*confirm, *withdrawn_changes, *(item.change for item in replaced.values())])
     return replaced
 
@@ -265,18 +271,24 @@ def _check_proposal(peer: Peer, proposal: Proposal) -> None:
         raise RequestError("invalid_proposal", str(error)) from error
 
 
-def _check_compatibility(peer: Peer, proposal_id: bytes, change: Change) -> None:
+def _check_compatibility(peer: Peer, proposal: Proposal) -> None:
     """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
-    pending = peer.gossip.pending
-    own_proposals = pending.select_approved_by(peer.key)
-    others = [proposal.change for proposal in (pending.approved | own_proposals).values()]
-    if proposal_id not in own_proposals and proposal_id not in pending.approved:
-        if reason := find_incompatibility(peer.history.state.configuration, change, others):
-            raise RequestError(
-                "invalid_proposal",
-                f"after the pending changes that this site or a majority approves, {reason}; "
-                "`swarmledger proposal list` shows them, and `swarmledger proposal withdraw` withdraws one",
-            )
+    state, pending = peer.history.state, peer.gossip.pending
+    proposals = pending.approved | (own_proposals := pending.select_approved_by(peer.key))
+    if compute_proposal_id(state.study_id, proposal) in proposals or _has_ended(peer, proposal):
+        return
+    # One member's deferred removal of itself must not veto a majority's change.
+    if minority_ids := {key for key in proposals if key not in own_proposals and not pending.has_majority(key)}:
+        statuses = {key: observation.status for key, observation in peer.replica.detector.online.items()}
+        for key in minority_ids.intersection(select_changes(peer.history, pending, statuses).deferral_reasons):
+            del proposals[key]
+    others = [item.change for item in proposals.values()]
+    if reason := find_incompatibility(state.configuration, proposal.change, others):
+        raise RequestError(
+            "invalid_proposal",
+            f"after the pending changes that are approved or have this site's approval, {reason}; "
+            "`swarmledger proposal list` shows them, and `swarmledger proposal withdraw` withdraws one",
+        )
 
 
 def _check_target(peer: Peer, change: Change) -> None:

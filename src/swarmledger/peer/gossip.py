@@ -37,11 +37,17 @@ from swarmledger.replica.entry_builder import EntryBuilder
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import Job
-from swarmledger.storage.data_directory import APPROVALS_PREFIX, EVALUATION_PREFIX, PROPOSAL_PREFIX, StoredState
+from swarmledger.storage.data_directory import (
+    APPROVALS_PREFIX,
+    CONFIRMABLE_INCARNATION_NAME,
+    EVALUATION_PREFIX,
+    PROPOSAL_PREFIX,
+    RECOVERED_INCARNATION_NAME,
+    StoredState,
+)
 from swarmledger.transport.rpc import Rpc, RpcError
 
 _RESERVATION_PREFIX = "reservation/"
-_RECOVERED_INCARNATION_NAME = "records_incarnation"
 
 
 class Gossip:
@@ -83,8 +89,9 @@ class Gossip:
         self._pulled_at: dict[int, float] = {}
         self._synchronized_inputs: object = None
         """The reports and the digest with which no source had other records."""
-        self._recovered_incarnation = stored.database.read_value(_RECOVERED_INCARNATION_NAME, bytes)
+        self._recovered_incarnation = stored.database.read_value(RECOVERED_INCARNATION_NAME, bytes)
         """The incarnation for which this disk has read all records."""
+        self._confirmable_incarnation = stored.database.read_value(CONFIRMABLE_INCARNATION_NAME, bytes)
         self._approvals_read_at = -math.inf
         self._leader_pull_keys: set[Key] = set()
 
@@ -126,9 +133,9 @@ class Gossip:
                 self._context.tasks.start_task(self._pull_for_ballot(leadership.builder, key))
 
     async def confirm_records(self) -> bool:
-        """Take the statement that this disk was not rolled back. Return False if it never had all records."""
-        if self._recovered_incarnation is not None:
-            await self._store_recovered_incarnation(self._replica.voter.state.incarnation)
+        """Take the statement that this disk was not rolled back. Return False if it is known to lack records."""
+        if (incarnation := self._replica.voter.state.incarnation) == self._confirmable_incarnation:
+            await self._store_recovered_incarnation(incarnation)
         return self.has_records
 
     def create_report(self, caller: Key) -> RecordReport:
@@ -254,7 +261,7 @@ class Gossip:
         self._approvals_read_at = started_at
 
     async def _store_recovered_incarnation(self, incarnation: bytes) -> None:
-        values = {_RECOVERED_INCARNATION_NAME: incarnation}
+        values = {RECOVERED_INCARNATION_NAME: incarnation}
         await self._context.runtime.run_blocking(lambda: self._database.write(values))
         self._recovered_incarnation = incarnation
 

@@ -14,6 +14,7 @@ from swarmledger.errors import RequestError, TransientError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Evaluation
 from swarmledger.ledger.governance import (
+    AddMember,
     Change,
     Proposal,
     Revert,
@@ -82,11 +83,19 @@ class OwnRecords:
             self._job.start(self._renew_approval_record())
 
     async def sign_approvals(
-        self, approve: Collection[Proposal] = (), withdraw: Collection[bytes] = (), confirm: Collection[Change] = ()
+        self,
+        approve: Collection[Proposal] = (),
+        withdraw: Collection[bytes] = (),
+        confirm: Collection[Change] = (),
+        check_request: Callable[[], None] = lambda: None,
     ) -> dict[bytes, Proposal]:
-        """Withdraw also the approvals that contradict `approve` or `confirm`, and return their proposals."""
+        """Withdraw also the approvals that contradict `approve` or `confirm`, and return their proposals.
+
+        `check_request` runs once this peer has all of the site's earlier approvals.
+        """
         async with self._lock:
             await self._reserve_sequences()
+            check_request()
             state = self._history.state
             changes = [*confirm, *(proposal.change for proposal in approve)]
             approved = self._pending.select_approved_by(self._signer.key)
@@ -108,8 +117,9 @@ class OwnRecords:
             for key, item in list(corrections.items()):
                 if any(is_contradiction(state.settings, item.proposal.change, change) for change in changes):
                     overridden |= corrections.pop(key).replaced
-            # A repeated revert must not lead to a second one.
-            confirmed = [create_proposal(self._history, change) for change in confirm if not isinstance(change, Revert)]
+            # A renewal would repeat a revert, or readmit a member whose own removal has the ID of the mistaken one.
+            renewable = (change for change in confirm if not isinstance(change, Revert | AddMember))
+            confirmed = [create_proposal(self._history, change) for change in renewable]
             for proposal in (*approve, *confirmed):
                 proposal_id = compute_proposal_id(state.study_id, proposal)
                 earlier = corrections[proposal_id].replaced if proposal_id in corrections else {}

@@ -186,7 +186,7 @@ def _check_order(state: StudyState, pending: PendingProposals, change: Change, w
     """Nothing follows the final entry, and a revert after a resume would undo the resumed rounds."""
     for proposal_id in waiting_ids:
         # One member must not be able to veto the finish.
-        if _is_own_removal(pending, pending.approved[proposal_id]):
+        if not pending.has_majority(proposal_id):
             continue
         is_revert = isinstance(pending.approved[proposal_id].change, Revert)
         if is_final_change(state, change) or (is_revert and change == SetLifecycle("resume")):

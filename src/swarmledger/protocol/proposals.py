@@ -147,6 +147,10 @@ class PendingProposals:
     def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
         return {proposal_id: item for proposal_id, item in self.proposals.items() if key in self.approvers[proposal_id]}
 
+    def has_majority(self, proposal_id: bytes) -> bool:
+        """A member's own removal is in `approved` without one."""
+        return len(self.approvers[proposal_id]) >= self._history.state.members.majority
+
     def get_last_sequence(self, key: Key) -> int:
         """Return the highest sequence number that `key` has reserved, or has used for its approval record."""
         records = self.reservations.get(key), self.approval_records.get(key)

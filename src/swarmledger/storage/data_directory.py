@@ -24,6 +24,9 @@ from swarmledger.storage.scratch import clear_scratch
 from swarmledger.storage.votes import find_identity_index, read_marker, read_voter, write_voter
 
 WITNESSES_NAME = "witnesses"
+RECOVERED_INCARNATION_NAME = "records_incarnation"
+CONFIRMABLE_INCARNATION_NAME = "confirmable_records_incarnation"
+"""The newest incarnation that only reboots and moves separate from one that has read all records."""
 DECISIONS_NAME = "decisions"
 FORK_NAME = "fork"
 APPROVALS_PREFIX = "declaration/"
@@ -75,14 +78,18 @@ def open_data_directory(
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
     state = stored.history.state
+    values: dict[str, object] = {}
     if stored.distrust_cause is not None:
-        stored.voter = renew_incarnation(
-            stored.voter, state, key, stored.distrust_cause, create_token(INCARNATION_SIZE)
-        )
+        incarnation = create_token(INCARNATION_SIZE)
+        names = RECOVERED_INCARNATION_NAME, CONFIRMABLE_INCARNATION_NAME
+        had_records = any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
+        if had_records and not stored.distrust_cause.shows_lost_state:
+            values[CONFIRMABLE_INCARNATION_NAME] = incarnation
+        stored.voter = renew_incarnation(stored.voter, state, key, stored.distrust_cause, incarnation)
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
         # The marker must also be ahead of the same snapshot after a second rollback.
         stored.voter = msgspec.structs.replace(stored.voter, sequence=marker.sequence)
-    values = {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)}
+    values |= {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)}
     # A killed process may have left a vote unsynced or its marker behind. This write completes both.
     write_voter(disk, stored.database, stored.voter, values, is_start=True)
     stored.database.refill_reserve()
