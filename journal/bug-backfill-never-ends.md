@@ -10,3 +10,5 @@ Found by a model acting as tester of the data path and disks.
 **Cost.** A backfill can now fill the disk up to the space that the open round needs. Not measured.
 
 **Tests.** `tests/simulator/test_backfill.py`
+
+The tester's script copies every site onto a new volume, so its setup now stalls until `confirm-disk` has run.

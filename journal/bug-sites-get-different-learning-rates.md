@@ -8,7 +8,9 @@
 
 **Fix.** The length comes from the script's shared settings or the genesis alone. The position is a function of the round, also without `max_rounds`. Each process replays all schedulers of an optimizer from their initial state, after undoing what a Trainer's checkpoint loaded into them.
 
-A model acting as tester of the clients then showed that a group from `add_param_group` decayed twice in a replay: it has no `initial_lr` to start from. Such a group now records its first rate and position under a key of its own, which the optimizer's checkpoint carries. A script that adds the group anew after a restart, or loads a checkpoint without that key, continues from the rate that it gives the group.
+A model acting as tester of the clients then showed that a group from `add_param_group` decayed twice in a replay: it has no `initial_lr` to start from. Such a group now records its first rate and position under a key of its own, which the optimizer's checkpoint carries. The first version started a group without that key at the current position. A model acting as tester showed that a group which every site adds before the training then lost its decay at a restart, so such a group starts at position 0.
+
+Still open, from the same tester: a checkpoint that is saved before the step after `add_param_group` lacks the key. A `state_dict` pre-hook that recorded it passed the tester's script, but many existing tests then failed or hung. It was removed, and the cause was not examined.
 
 **Cost.** A length that depends on the site is now refused without `max_rounds` too. There, `OneCycleLR` counts as 1,000 steps unless `total_steps` is passed, since its own length usually follows from the data. Lightning's default of 1,000 epochs cannot be told from a script's own, which hid such a length, so it counts as a limit. Four existing tests changed with these rules.
 

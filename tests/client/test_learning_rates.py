@@ -100,6 +100,25 @@ def test_added_group_keeps_its_rate_in_a_replay(added_options, checkpoint_step):
             assert schedule.optimizer.param_groups[1]["lr"] == 0.01 * 0.5 ** max(0, step - 5)
 
 
+def test_group_that_is_added_before_the_training_follows_the_whole_schedule():
+    restarted = StudySchedule(lr_scheduler.ExponentialLR(create_optimizer(), 0.5), 20)
+    restarted.optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})
+    for step in (8, 3):
+        restarted.advance(step / 20)
+        assert restarted.optimizer.param_groups[1]["lr"] == 0.01 * 0.5**step
+
+
+@pytest.mark.xfail(strict=True, reason="an added group's position is recorded at the next step")
+def test_checkpoint_before_the_next_step_has_the_position_of_an_added_group():
+    running, restarted = (StudySchedule(lr_scheduler.ExponentialLR(create_optimizer(), 0.5), 20) for _ in range(2))
+    running.advance(5 / 20)
+    for schedule in (running, restarted):
+        schedule.optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})
+    restarted.optimizer.load_state_dict(running.optimizer.state_dict())
+    restarted.advance(8 / 20)
+    assert restarted.optimizer.param_groups[1]["lr"] == 0.01 * 0.5**3
+
+
 @pytest.mark.xfail(strict=True, reason="a replay starts from initial_lr and has only the attached schedulers")
 def test_restart_keeps_a_plateau_reduction_beside_an_attached_warm_up():
     running, restarted = (StudySchedule(lr_scheduler.LinearLR(create_optimizer()), 20) for _ in range(2))

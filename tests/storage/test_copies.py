@@ -124,6 +124,17 @@ def test_marker_from_another_device_shows_a_rollback(study, tmp_path, sequence, 
     assert load_state(data_path, study).distrust_cause is expected
 
 
+def test_newer_marker_from_another_device_overrides_a_matching_one(study, tmp_path):
+    data_path = tmp_path / "data"
+    if not read_birth_time(data_path):
+        pytest.skip("the file system has no birth times")
+    incarnation = study.records[0].incarnation
+    LocalDisk(data_path).write_marker(encode_value(VoteWitness(incarnation, 1)))
+    get_marker_path(data_path).rename(f"{get_marker_path(data_path)}-other-device")
+    LocalDisk(data_path).write_marker(encode_value(VoteWitness(incarnation, 0)))
+    assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
+
+
 def test_model_file_that_cannot_be_opened_does_not_prevent_the_start(study, tmp_path):
     (tmp_path / "data" / "models" / "loop.safetensors").symlink_to("loop.safetensors")
     assert load_state(tmp_path / "data", study).distrust_cause is None

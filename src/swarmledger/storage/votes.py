@@ -32,10 +32,11 @@ def read_voter(database: Database) -> VoterState | None:
 
 def read_marker(disk: Disk) -> VoteWitness | None:
     """A marker from another device can show a rollback, but names no incarnation, so it makes no disk trusted."""
-    if content := disk.read_marker():
-        return msgspec.msgpack.decode(content, type=VoteWitness)
     witnesses = [msgspec.msgpack.decode(item, type=VoteWitness) for item in disk.read_displaced_markers() if item]
-    return VoteWitness(b"", max(witness.sequence for witness in witnesses)) if witnesses else None
+    displaced = [VoteWitness(b"", witness.sequence) for witness in witnesses]
+    # Those include this device's marker. It is read last, because a running peer may advance it, and wins a tie.
+    own = [msgspec.msgpack.decode(content, type=VoteWitness)] if (content := disk.read_marker()) else []
+    return max([*own, *displaced], key=lambda witness: witness.sequence, default=None)
 
 
 def find_identity_index(disk: Disk, database: Database) -> int | None:

@@ -90,7 +90,7 @@ class StudySchedule:
         targets = [
             track.compute_position(step_count if progress is None else progress, has_end) for track in self._tracks
         ]
-        self._record_added_groups(sum(targets))
+        self._record_added_groups()
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
@@ -134,10 +134,10 @@ class StudySchedule:
     def _get_total_position(self) -> int:
         return sum(track.position for track in self._tracks)
 
-    def _record_added_groups(self, target_position: int) -> None:
+    def _record_added_groups(self) -> None:
         """A scheduler's constructor sets `initial_lr`, which tells its own groups before the first `advance`."""
         groups, has_started = self._get_groups(), self._has_end is not None
-        position = self._get_total_position() if has_started else target_position
+        position = self._get_total_position() if has_started else 0
         for index, group in enumerate(groups):
             if "initial_lr" not in group or (has_started and index >= self._group_count):
                 group.setdefault(_ORIGIN_KEY, (position, float(group["lr"])))
