@@ -72,6 +72,12 @@ class UpdateCollector:
         self._set_outlier_inputs(self._table.announced | {update.signer: update for update in directive.updates})
         self._seal_updates(update for update in directive.updates if update.signer not in self.outliers)
 
+    def adopt_extension(self, awaited_keys: tuple[Key, ...], extended_at: float) -> None:
+        """Continue the previous leader's extension of the deadline, if any, so that the round has only one."""
+        if awaited_keys:
+            self._awaited_keys = set(awaited_keys)
+            self._extended_until = extended_at + self._state.settings.round_interval_seconds
+
     def adopt_decision(self, decided_list: MaskedList) -> None:
         self.mergeable = {update.signer: update for update in decided_list.updates}
         self._set_outlier_inputs(self.mergeable | {update.signer: update for update in decided_list.excluded_updates})

@@ -100,6 +100,12 @@ class Planner:
             self._table.record_changes(now)
             self._collector.adopt_directive(directive)
 
+    def adopt_extension(self, awaited_keys: tuple[Key, ...], extended_at: float) -> None:
+        self._collector.adopt_extension(awaited_keys, extended_at)
+
+    def request_resignation(self, reason: str) -> None:
+        self._draft.request_resignation(reason)
+
     def update_plan(self, deadline: float, now: float) -> RoundPlan:
         draft = self._draft
         if self.phase is Phase.ABANDONED:

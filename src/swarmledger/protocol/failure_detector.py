@@ -129,7 +129,7 @@ class FailureDetector:
         return self._get_age_seconds(key, now - self.heartbeat_seconds) <= self.timeout_seconds / 2
 
     def encode_heard_columns(self, members: MemberSet) -> bytes:
-        keys = members.get_group(members.get_group_index(self.key)) if members.group_count > 1 else ()
+        keys = members.get_group(members.get_group_index(self.key))
         failed_indices = {*self.silent_members, *self.disconnected_members}
         return bytes([key in self.online and members.indices[key] not in failed_indices for key in keys])
 

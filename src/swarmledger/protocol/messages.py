@@ -206,7 +206,7 @@ class Progress(DataProgress, frozen=True, kw_only=True):
     proposal_digest: int
     proposal_sequence_sum: float
     heard_columns: bytes = b""
-    """With several groups, one byte for each member of the sender's group: 1 if the sender hears it."""
+    """One byte for each member of the sender's group: 1 if the sender hears it."""
 
 
 class Heartbeat(Record, frozen=True, tag=0):
@@ -260,6 +260,8 @@ class Directive(Record, frozen=True, tag=1):
     """Whether phase 1 has shown that no lower ballot of the instance can commit."""
     voted_model_hashes: tuple[bytes, ...] = ()
     """Those in the promises of an unfinished phase 1. A member that has such a file verifies and announces it."""
+    awaited_keys: tuple[Key, ...] = ()
+    """The recovering peers for which the round's deadline was extended."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

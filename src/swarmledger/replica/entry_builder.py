@@ -21,6 +21,7 @@ from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.proposals import has_read_quorum
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
+from swarmledger.replica.reachability import ReachabilityMonitor
 
 # Bounds the entry's size if two data directories of one member keep superseding each other.
 _MAX_DECISION_COUNT = 1000
@@ -51,6 +52,7 @@ class EntryBuilder:
         self._environment = environment
         self._started_at = now
         self._unseen_keys = list(history.state.members.keys)
+        self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
         self._handover_started_at: float | None = None
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
@@ -153,9 +155,13 @@ class EntryBuilder:
         return now - self._revert_started_at < tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds
 
     def _run_merge(self, deadline: float, now: float) -> Entry | None:
-        if self._has_unseen_members(now):
+        state, previous = self._history.state, self.planner.plan
+        round_number, is_collecting = state.round + 1, state.is_training and not (previous.updates or state.masked_list)
+        if is_collecting and self._reachability.should_resign(state.members, now, is_stalled=bool(previous.stall)):
+            self.planner.request_resignation("it has no route to a member that the others hear")
             return None
-        previous, round_number = self.planner.plan, self._history.state.round + 1
+        if self._has_unseen_members(now, is_collecting=is_collecting):
+            return None
         plan = self.planner.update_plan(deadline, now)
         if plan.updates != previous.updates:
             log_phase(round_number, f"sealed {len(plan.updates)} updates")
@@ -168,7 +174,7 @@ class EntryBuilder:
         entry = self._build_entry(plan.model, None, now)
         return entry if entry and (entry.updates or is_base_model_due or entry.proposals) else None
 
-    def _has_unseen_members(self, now: float) -> bool:
+    def _has_unseen_members(self, now: float, *, is_collecting: bool) -> bool:
         """A reachable member gets one failure timeout to report to a new leader, so that the plan includes it."""
         detector, keys = self._detector, self._unseen_keys
 
@@ -178,7 +184,8 @@ class EntryBuilder:
 
         while keys and (keys[-1] in detector.observations or not is_reachable(keys[-1])):
             keys.pop()
-        return bool(keys) and now - self._started_at <= detector.timeout_seconds
+        may_resign = is_collecting and bool(keys) and keys[-1] in self._reachability.unreachable_since
+        return may_resign or (bool(keys) and now - self._started_at <= detector.timeout_seconds)
 
     def _build_entry(self, model: ModelId, revert: Revert | None, now: float) -> Entry | None:
         """Return None while the next members are storing `model`: a majority now can be a minority of those."""

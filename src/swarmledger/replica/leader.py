@@ -162,6 +162,7 @@ class Leader:
             max_predicted_distance=plan.max_predicted_distance,
             is_unconstrained=self._proposer.is_unconstrained,
             voted_model_hashes=self._list_voted_models() if is_review else previous.voted_model_hashes,
+            awaited_keys=self.builder.planner.awaited_keys,
             successor=self.builder.choose_successor() if is_review else previous.successor,
         )
         if directive != previous:

@@ -374,6 +374,7 @@ class Replica:
         planner = Planner(history, policy, self.detector, has_address)
         if self.election.directive is not None:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
+            planner.adopt_extension(self.election.directive.awaited_keys, self.clock.extended_at or now)
         builder = EntryBuilder(history, self.table, planner, environment, now)
         return Leader(prepare, history, self.detector, builder, self.is_participant, self._actions)
 

@@ -32,6 +32,8 @@ class RoundClock:
         """Omits the rounds without a merge, and those that this peer only learned of afterwards."""
         self.was_postponed = False
         """Whether a stall has postponed the deadline. That happens once, or short outages would stop the round."""
+        self.extended_at: float | None = None
+        """When a directive first showed that the deadline is extended for a recovering peer."""
         self._history = history
         self._table = table
         self._quorum_gained_at: float | None = None
@@ -51,10 +53,12 @@ class RoundClock:
         overrun_seconds = now - self.deadline if entry.updates and not settings.close_early else 0
         self.deadline = now + interval_seconds - min(max(overrun_seconds, 0), interval_seconds / 2)
         self.opened_at, self._collection_ended_at = now, None
-        self.was_postponed = False
+        self.was_postponed, self.extended_at = False, None
 
     def update_deadline(self, quorum: Quorum, election: Election, now: float) -> None:
         reporters = self._table.reporters
+        if self.extended_at is None and election.directive and election.directive.awaited_keys:
+            self.extended_at = now
         if quorum.has_quorum and quorum.gained_at != self._quorum_gained_at:
             self._postpone_deadline(now)
             self._quorum_gained_at = quorum.gained_at

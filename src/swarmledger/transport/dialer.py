@@ -80,17 +80,24 @@ class Dialer:
             self.close_surplus_links(keys)
         usable_keys = {key for key, link in self._links.by_key.items() if not link.needs_replacement}
         targets: dict[str, Key | None] = dict.fromkeys(seeds)
-        for key in (*keys, *self._requested_keys, *self._links.by_key):
+        missing_keys: dict[str, list[Key]] = {}
+        for key in dict.fromkeys((*keys, *self._requested_keys, *self._links.by_key)):
             if key not in usable_keys and key != self._links.key and (address := self._get_address(key)):
-                targets.setdefault(address, key)
+                missing_keys.setdefault(address, []).append(key)
+        # A member may have moved to the address of another one, so the attempts expect each of them in turn.
+        expected_keys = {
+            address: items[self._count_attempts(address) % len(items)] for address, items in missing_keys.items()
+        }
+        targets |= {address: key for address, key in expected_keys.items() if address not in targets}
         requested_keys, self._requested_keys = self._requested_keys, {}
         self._request_delay_seconds = max_retry_seconds
         self._request_times = {
             key: times for key, times in self._request_times.items() if now - times[1] < 2 * max_retry_seconds
         }
-        for state in self.states.values():
+        for address, state in self.states.items():
             remote_key = state.remote_key
-            if state.task and remote_key in usable_keys and self._is_deferring(remote_key):
+            is_linked = remote_key in usable_keys and address not in expected_keys
+            if state.task and remote_key is not None and is_linked and self._is_deferring(remote_key):
                 if not self._links.by_key[remote_key].connection.is_outbound:
                     state.task.cancel()
                     state.task = None
@@ -109,7 +116,10 @@ class Dialer:
                 delay_seconds = is_deferred * self._generator.random() * max_retry_seconds / 4
                 self.states[address] = DialState(now + delay_seconds, expected_key)
             state = self.states[address]
-            if state.task or state.remote_key in usable_keys:
+            if state.remote_key in usable_keys:
+                # Accepting any key could duplicate the link to the last owner of the address.
+                expected_key = expected_keys.get(address)
+            if state.task or (expected_key is None and state.remote_key in usable_keys):
                 continue
             if now < state.next_attempt_at:
                 self.next_dial_at = min(self.next_dial_at, state.next_attempt_at)
