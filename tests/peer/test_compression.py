@@ -77,9 +77,9 @@ def test_proposal_changes_the_compression_of_the_next_round(create_cluster):
             expected = change["settings"]["compression"]
 
 
-@pytest.mark.parametrize(("compression", "max_model_fraction"), [("int8", 0.56), ("int4", 0.31), ("int2", 0.19)])
-def test_peer_two_rounds_behind_fetches_the_merged_differences(create_cluster, compression, max_model_fraction):
-    """Two differences take 0.51, 0.26 or 0.14 of a model. One lossless delta of this model takes more than 0.6."""
+@pytest.mark.parametrize("compression", ["int8", "int4", "int2"])
+def test_peer_two_rounds_behind_fetches_the_merged_differences(create_cluster, compression):
+    """A late reply is requested again, so tests/simulator/test_model_download.py limits the bytes, in virtual time."""
     cluster = create_cluster(3, weights=create_matrices(1000), compression=compression, min_updates=2, **SETTINGS)
     commit_round(cluster, 1)
     (returning_peer := cluster[2]).stop()
@@ -90,5 +90,4 @@ def test_peer_two_rounds_behind_fetches_the_merged_differences(create_cluster, c
     for round_number in (2, 3):
         model = wait_until(lambda round_number=round_number: returning_peer.get_model(round_number))
         assert model == cluster[0].get_model(round_number)
-    assert returning_peer.get_status()["bytes_received"] < max_model_fraction * len(model)
     check_invariants(cluster)

@@ -6,10 +6,13 @@ import pytest
 
 from simulator.operators import apply_change
 from simulator.stored_models import holds_model
+from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.peer.view import create_view
 from swarmledger.storage.models import get_model_name
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
+from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 
 
@@ -86,18 +89,45 @@ def test_retention_policy_in_round_1_waits_until_a_majority_has_the_initial_mode
     assert_scenario_passes(run_scenario, 3, min_updates=2)
 
 
+async def stop_site_after_a_vote(study):
+    """Leave one vote for a merge, and a majority that needs the full disk. Return the started change of `retention`."""
+    await wait_for_more_rounds(study, 6)
+    full_site, stopped_site, voter_site = study.sites
+    full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+    await wait_for_more_rounds(study, 3)
+    stopped_site.peer.replica.voter.record_valid_value = lambda value: None
+    await wait_until(study, lambda: voter_site.peer.replica.voter.current.accepted_entry, "a vote")
+    stopped_site.stop_process(loses_power=False)
+    study.is_healed = True
+    return asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+
+
 @pytest.mark.xfail(strict=True, reason="the accepted merge may be committed, and its model needs a majority's disks")
 def test_full_peer_votes_for_a_retention_policy_after_an_undecided_merge():
     async def run_scenario(study):
-        await wait_for_more_rounds(study, 6)
-        full_site, stopped_site, voter_site = study.sites
-        full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
-        await wait_for_more_rounds(study, 3)
-        stopped_site.peer.replica.voter.record_valid_value = lambda value: None
-        await wait_until(study, lambda: voter_site.peer.replica.voter.current.accepted_entry, "a vote")
-        stopped_site.stop_process(loses_power=False)
-        study.is_healed = True
-        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        change = await stop_site_after_a_vote(study)
         await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+@pytest.mark.parametrize("frees_space", [False, True])
+def test_undecided_merge_on_a_full_disk_has_a_warning_whose_remedies_work(frees_space):
+    def list_subjects(site):
+        return [alert.subjects for alert in find_warnings(create_view(site.peer)) if alert.code == "undecidable_round"]
+
+    async def run_scenario(study):
+        full_site, stopped_site, voter_site = study.sites
+        change = await stop_site_after_a_vote(study)
+        await asyncio.sleep(30)
+        for _ in range(30):
+            await asyncio.sleep(1)
+            assert list_subjects(full_site) == list_subjects(voter_site) == [[full_site.name]]
+        if frees_space:
+            full_site.disk.capacity_bytes += create_view(full_site.peer).model_bytes + FREE_SPACE_MARGIN_BYTES
+        else:
+            study.start_site(stopped_site)
+        await wait_until(study, change.done, "the change")
+        assert list_subjects(full_site) == list_subjects(voter_site) == []
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)

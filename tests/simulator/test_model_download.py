@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from swarmledger import tuning
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.protocol.messages import ModelChunkRequest, ModelManifestRequest
@@ -108,6 +110,22 @@ def test_tail_is_hedged_to_a_responsive_holder_while_late_replies_keep_arriving(
         assert set(hedged_keys) <= replied_keys
 
     assert_scenario_passes(run_scenario, 16, **SETTINGS)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("compression", "max_model_fraction"), [("int8", 0.56), ("int4", 0.31), ("int2", 0.19)])
+def test_peer_two_rounds_behind_receives_only_two_differences(compression, max_model_fraction):
+    """Two differences take 0.51, 0.26 or 0.14 of a model. One lossless delta takes more than 0.6."""
+
+    async def run_scenario(study):
+        site = await stop_for_rounds(study, 2)
+        for other in study.sites:
+            other.trainer_task.cancel()
+        study.start_site(site)
+        await wait_until(study, lambda: has_newest_model(study, site) and not site.peer.store.missing, "both models")
+        assert site.peer.network.traffic.bytes_received < max_model_fraction * site.peer.layout.file_size
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=1_000_000, compression=compression, min_updates=2)
 
 
 def test_quantized_model_that_is_mostly_downloaded_becomes_the_base_of_the_next():

@@ -7,7 +7,6 @@ from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_roun
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="in a group of two, the leader can blame the healthy end of a slow link")
 def test_slow_link_costs_no_other_member_its_update():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)

@@ -143,7 +143,7 @@ class SlowMemberHandler:
         grace_seconds = max(get_grace_seconds(self._state.settings), tuning.MIN_GRACE_TIMEOUTS * timeout_seconds)
         grace_seconds += self._queue_seconds
         bottlenecks = find_bottlenecks(reports)
-        uploaders = find_lagging_sources(report.inputs for report in reports)
+        uploaders = self._remove_healthy_ends(find_lagging_sources(report.inputs for report in reports), bottlenecks)
         if congested := self._list_congested_members():
             awaited = find_awaited_sources(report.inputs for report in reports)
             bottlenecks = congested
@@ -164,6 +164,13 @@ class SlowMemberHandler:
             self._collector.drop_slow_sites(members.get_group(index % members.group_count))
             delays[index] = math.inf
         self._move_chunks(delays)
+
+    def _remove_healthy_ends(self, uploaders: list[int], bottlenecks: list[int]) -> list[int]:
+        """With few owners in a group, one slow receiver makes the other sites of the group look like slow uploaders."""
+        group_count, owner_counts = self._members.group_count, self._draft.owners.group_counts
+        groups = {index % group_count for index in bottlenecks if index in self._draft.owners.indices}
+        small_groups = {group for group in groups if owner_counts[group] < tuning.MIN_REPORTING_OWNER_COUNT}
+        return [index for index in uploaders if index in bottlenecks or index % group_count not in small_groups]
 
     def _list_congested_members(self) -> list[int]:
         """Return those whose groups have too few owners for the reports to tell which end of a transfer is slow."""

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
-from swarmledger.text import format_list
+from swarmledger.text import format_bytes, format_list
+from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
 
 
 def check_fork(view: PeerView) -> Iterator[Alert]:
@@ -56,6 +57,31 @@ def check_undecidable_round(view: PeerView) -> Iterator[Alert]:
             f"of {format_list(names)}, but no online member holds it; start the absent members",
             names,
         )
+    if names := view.list_names(_find_full_voters(view)):
+        yield Alert(
+            "undecidable_round",
+            f"round {view.state.round + 1} stalls, because the absent members may have committed its merge, and the "
+            f"disk is too full for that model at {format_list(names)}; start the absent members, or free "
+            f"{format_bytes(view.model_bytes + FREE_SPACE_MARGIN_BYTES)} there outside the data directory; a change of "
+            "`retention` waits too",
+            names,
+        )
+
+
+def _find_full_voters(view: PeerView) -> list[Key]:
+    """Return the members whose full disks keep a voted model from a majority. Only a leader hears several groups."""
+    members, directive = view.state.members, view.directive
+    statuses = {key: observation.status for key, observation in view.get_online_members().items()}
+    if directive is None or not view.has_quorum or len(statuses) == len(members):
+        return []
+    if members.group_count == 1 or directive.prepare.ballot.proposer == view.key:
+        for model_hash in directive.voted_model_hashes:
+            keys = [
+                key for key, item in statuses.items() if not (item.can_store_model or model_hash in item.model_hashes)
+            ]
+            if len(statuses) - len(keys) < members.majority:
+                return keys
+    return []
 
 
 def find_lost_voted_models(view: PeerView) -> dict[Key, bytes]:

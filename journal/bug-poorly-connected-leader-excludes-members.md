@@ -1,0 +1,15 @@
+# A poorly connected leader left out healthy members, or stalled the study
+
+A model acting as tester of the core saw the first symptom under partial partitions, and read the other two in the code. All three reproduced in tests.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| In its turns, a leader recorded a member as `offline` that all others heard. If `min_updates` needed that member, the round never ended. | A route has one relay at most, and a leader kept its ballot while it heard any majority. | Heartbeats say whom the sender hears, now also with one group. A leader resigns if it has had no route for one failure timeout to a member that most of its group hears. |
+| A leader that failed during a deadline extension doubled it, or the entry omitted it. | Only the leader's planner knew of it. | The directive names the awaited peers, and the successor continues from when it first saw them. |
+| After two members swapped addresses, an outbound-only site dialed only one of them. | The dialer skipped an address whose last owner was linked, and expected only the first of two members with one address. | It dials for each missing member of an address in turn. |
+
+**Limit.** In a ring no member reaches all others, and every leader would resign. So only a round's first three ballots do, and later ones only if the round cannot merge. A member that the fourth leader cannot reach, or that a leader lost less than a timeout before the seal, is still `offline`, which the manual defines as the leader's view.
+
+**Cost.** One byte per member in a heartbeat's report. In a partial partition, each resignation takes one failure timeout.
+
+**Tests.** `tests/simulator/test_partial_partitions.py`, `tests/transport/test_dialer.py`
