@@ -5,5 +5,8 @@
 - **Cause:** jobs of up to 1 MiB ran on the event loop, and some of them write the model file.
 - **Fix:** only a job that reads and writes no file runs there.
 - **Cost:** none was measurable with 40 sites and 20 MB on loopback. In three alternating runs, the median commit took 0.65, 0.71 and 0.79 s before, and 0.68, 0.64 and 0.68 s after. Smaller models and more peers were not measured.
-- **Open:** the event loop still reads score rows and past settings from SQLite, and can wait there for a frozen write. The peer then counts as paused, which is safe.
-- **Test:** `tests/peer/test_threads.py`
+- **Second cause:** the event loop reads old scores, members and settings from SQLite, and waited for the lock of a frozen write. A trace of every disk call in 24 simulated schedules found no other access that can block.
+- **Second fix:** these rows have their own connection, which reads during a write. A read after a commit also wrote a mark into the log's mapped index, so the writer now sets that mark. That costs two descriptors, 128 KiB and one read per commit.
+- **Rejected:** moving the reads to threads. Applying an entry reads rows too, and must be atomic on the event loop.
+- **Open:** a device that also hangs reads, unlike a frozen volume, still blocks the event loop at a row that the kernel has not cached. The peer then counts as paused, which is safe. The tests hold a write open; no volume was frozen for them.
+- **Tests:** `tests/peer/test_threads.py`, `tests/storage/test_row_reads.py`, `tests/simulator/test_event_loop.py`

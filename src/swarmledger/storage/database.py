@@ -6,7 +6,7 @@ import itertools
 import sqlite3
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar, cast
+from typing import NamedTuple, TypeVar, cast
 
 import msgspec
 
@@ -37,8 +37,13 @@ class CorruptDatabaseError(RestartRequiredError):
         super().__init__(f"the database is corrupt: {cause}")
 
 
+class _Reader(NamedTuple):
+    connection: sqlite3.Connection
+    lock: contextlib.AbstractContextManager[object]
+
+
 class Database:
-    """Safe to call from several threads."""
+    """Safe to call from several threads. The event loop may call `read_row`, which never waits for a write."""
 
     def __init__(self, disk: Disk, *, read_only: bool = False, may_be_truncated: bool = False) -> None:
         """With `may_be_truncated`, a file that is shorter than its header says fails only where a page is missing."""
@@ -68,9 +73,14 @@ class Database:
                 # An earlier release must refuse the directory. It would take newer values for damage, and discard them.
                 statement = f"PRAGMA user_version = {DATA_FORMAT_VERSION}"
                 retry_with_reserve(disk, lambda: self._connection.execute(statement))
+            self._row_reader = self._reader = _Reader(self._connection, self._lock)
+            if not read_only:
+                self._row_reader = self._connect_row_reader(rollback)
             rollback.pop_all()
 
     def close(self) -> None:
+        with self._row_reader.lock:
+            self._row_reader.connection.close()
         with self._lock:
             self._connection.close()
 
@@ -125,7 +135,7 @@ class Database:
         """Return a row of the history, which must have been saved at `saved_round`."""
         row_name = _get_row_name(name, saved_round)
         for table in self._row_tables:
-            if contents := self._select_contents(table, row_name, row_name, max_count=1):
+            if contents := self._select_contents(self._row_reader, table, row_name, row_name, max_count=1):
                 return self._decode_content(contents[0], bytes, name)
         raise CorruptDatabaseError(f"{name} is missing")
 
@@ -142,11 +152,11 @@ class Database:
             self._row_tables = ["temp.rows", "main.named_values"]
 
     def read_value(self, name: str, value_type: type[ValueT]) -> ValueT | None:
-        contents = self._select_contents("named_values", name, name, max_count=1)
+        contents = self._select_contents(self._reader, "named_values", name, name, max_count=1)
         return self._decode_content(contents[0], value_type, name) if contents else None
 
     def read_values(self, prefix: str, value_type: type[ValueT]) -> list[ValueT]:
-        contents = self._select_contents("named_values", prefix, prefix + "~")
+        contents = self._select_contents(self._reader, "named_values", prefix, prefix + "~")
         return [self._decode_content(content, value_type, prefix) for content in reversed(contents)]
 
     def write(self, values: Mapping[str, object | None], entries: Sequence[CommittedEntry] = ()) -> None:
@@ -169,6 +179,9 @@ class Database:
 
         with self._lock, self._detect_corruption():
             retry_with_reserve(self._disk, run_transaction, is_starting=self._is_starting)
+            # The first read after a commit writes a mark into the log's mapped index, which blocks on a frozen volume.
+            with contextlib.suppress(sqlite3.Error):
+                self._connection.execute("PRAGMA user_version").fetchall()
 
     def refill_reserve(self, min_free_bytes: int = 2 * RESERVE_BYTES) -> None:
         """By default, a nearly full disk keeps its space for models."""
@@ -180,6 +193,16 @@ class Database:
         with self._lock:
             return get_reserve_bytes(self._disk)
 
+    def _connect_row_reader(self, rollback: contextlib.ExitStack) -> _Reader:
+        """In WAL mode, a second connection reads during a write. A database in memory has no file to wait for."""
+        statement = "SELECT CAST(file AS BLOB) FROM pragma_database_list WHERE name = 'main'"
+        if not (path := self._connection.execute(statement).fetchone()[0]):
+            return self._reader
+        connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=30)
+        rollback.callback(connection.close)
+        connection.executescript("PRAGMA query_only=ON; PRAGMA cache_size=-128; PRAGMA user_version;")
+        return _Reader(connection, threading.Lock())
+
     def _iterate_sized_entries(self, first_round: int, last_round: int) -> Iterator[tuple[CommittedEntry, int]]:
         for round_number, encoded in enumerate(self.iterate_encoded_entries(first_round, last_round), first_round):
             committed = msgspec.msgpack.decode(encoded, type=CommittedEntry)
@@ -187,7 +210,9 @@ class Database:
                 raise CorruptDatabaseError(f"entry {round_number} is missing")
             yield committed, len(encoded)
 
-    def _select_contents(self, table: str, first_name: str, last_name: str, max_count: int = 2**62) -> list[object]:
+    def _select_contents(
+        self, reader: _Reader, table: str, first_name: str, last_name: str, max_count: int = 2**62
+    ) -> list[object]:
         """Return the contents of the inclusive range of names, in descending order.
 
         No checksum covers the index, so each of its entries is compared with the row that it names. The two entries
@@ -200,8 +225,8 @@ class Database:
         bounds = {"first": first_name, "last": last_name}
         contents: list[object] = []
         for condition in ("> :last ORDER BY entry.name", "<= :last ORDER BY entry.name DESC"):
-            with self._lock, self._detect_corruption():
-                cursor = self._connection.execute(f"SELECT {columns} {source} {condition}", bounds)
+            with reader.lock, self._detect_corruption():
+                cursor = reader.connection.execute(f"SELECT {columns} {source} {condition}", bounds)
                 with contextlib.closing(cursor):
                     for indexed_name, name, content in cursor:
                         if indexed_name != name or not isinstance(name, str):
