@@ -31,7 +31,17 @@ def merge_model(
         ndim = count_dimensions(entry, name, base.shape)
         model[name] = merge_slice(entry, base.reshape(-1), values, offset // base.itemsize, ndim).reshape(base.shape)
         offset += base.nbytes
+    indices = select_index_tensors(base_model)
+    if any("index_digest" in fields for fields in entry["updates"]):
+        variants = {tuple(update[name].tobytes() for name in indices) for update in updates}
+        if len(variants - {tuple(tensor.tobytes() for tensor in indices.values())}) > 1:
+            model |= indices
     return model
+
+
+def select_index_tensors(model: Mapping[str, Array]) -> dict[str, Array]:
+    names = (name for name in model if re.split(r"[._/]", name)[-1] not in ("count", "counts", "steps"))
+    return {name: model[name] for name in names if model[name].dtype.kind in "iu" and model[name].size > 1}
 
 
 def count_dimensions(entry: Mapping[str, Any], name: str, shape: Sequence[int]) -> int:

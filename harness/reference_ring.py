@@ -20,6 +20,7 @@ from harness.reference_merge import (
     merge_model,
     needs_vote,
     quantize,
+    select_index_tensors,
     sort_tensor_names,
     transform_columns,
 )
@@ -74,7 +75,13 @@ def merge_codes(
     """Return the model of `entry`, given the previous model and the codes of all listed sites, in any order."""
     if not entry["updates"]:
         return dict(base_model)
-    sums = functools.reduce(lambda total, codes: {name: total[name] + codes[name] for name in total}, site_codes)
+    indices = select_index_tensors(base_model) if entry["ring_scale"].get("index_sites") else {}
+    sums: dict[str, Array] = {}
+    variants = set()
+    for codes in site_codes:
+        sums = {name: sums.get(name, 0) + values for name, values in codes.items()}
+        if any(variant := tuple(code for name in indices for code in codes[name].tolist())):
+            variants.add(variant)
     model = {}
     for name, runs in find_runs(entry, base_model).items():
         base = base_model[name].reshape(-1)
@@ -83,7 +90,7 @@ def merge_codes(
         pairs = zip(runs, run_sums, strict=True)
         merged = [merge_run_codes(entry, run, base[run.start : run.stop], item) for run, item in pairs]
         model[name] = np.concatenate(merged).reshape(base_model[name].shape)
-    return model
+    return model | (indices if len(variants) > 1 else {})
 
 
 def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str, list[Run]]:

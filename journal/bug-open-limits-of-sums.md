@@ -18,10 +18,6 @@ A site recognizes a repeat by its hash, and keeps no earlier update. Equal publi
 
 Pair seeds and share keys are derived from the identity keys, so that a restarted peer needs no secret state. Ephemeral keys need an exchange in each round, and their deletion from disks and backups.
 
-## An index that the sites change differently becomes a mixture
-
-The rule works element by element, which a vector of counts or a pruning mask needs, and dtype and shape do not tell those from an index. A whole index could only be the base's or one site's. Neither matches the floats that the other sites trained with their own indices, and taking one site's would unmask it. The owners also see only chunks, so agreement on a whole tensor needs a digest in the header. A local tensor is the right result.
-
 ## A former member keeps relays and large frames
 
 A removed site hands over models and scores, through relays if it is outbound-only, and may do so at any later time. The ledger does not record the end of that handover, so a member cannot tell when to withdraw the rights. The key reads nothing after its last round.

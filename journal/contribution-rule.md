@@ -78,4 +78,5 @@ but one site made alike. The masked mean did the same.
 | **An element changes only if most updates change it** | Kept. It is a sum, and takes the old rule over the changed values. |
 
 An int64 scalar keeps the old rule, so BatchNorm counters advance even if most sites only evaluate, and a model without
-other integers merges to the same bytes as before. Sites that all change an index, each differently, still get a mixture.
+other integers merges to the same bytes as before. Sites that all changed an index, each differently, still got a mixture
+(bug-index-becomes-a-mixture.md).

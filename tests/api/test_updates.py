@@ -252,7 +252,8 @@ def create_mixed_state(seed):
     state = {name: (20 * generator.random((37, 11))).astype(dtype) for name, dtype in DTYPES.items()}
     state["BOOL"] = generator.random(13) < 0.3
     scalars = {"counter": np.array(2**60 + seed, np.int64), "température": np.array(seed / 3, np.float32)}
-    return state | scalars | {"empty": np.zeros((0, 4), np.float32)}
+    counts = {f"{name}.counts": values for name, values in state.items() if values.dtype.kind in "iu"}
+    return state | counts | scalars | {"empty": np.zeros((0, 4), np.float32)}
 
 
 def round_once(values, dtype):
@@ -284,6 +285,8 @@ def test_mixed_model_state_is_merged_exactly(create_cluster):
             inputs = [state[name] for state in states]
             if name == "counter":
                 expected = np.max(inputs, axis=0)
+            elif name in DTYPES and values.dtype.kind in "iu":
+                expected = base[name]
             elif values.dtype.kind in "iub":
                 changes = np.ma.masked_array(inputs, np.equal(inputs, base[name]))
                 expected = np.where(changes.count(axis=0) >= 2, changes.max(axis=0).data, base[name])

@@ -12,8 +12,6 @@ from swarmledger.masking.seeds import Keyring
 from swarmledger.peer.gateway import Gateway
 from tests.ledger.builders import Study
 from tests.ledger.test_contributions import TRAINED, create_updates, repeat_updates
-from tests.merge.ring_rounds import RingRound
-from tests.merge.test_codecs import run_round as merge_plain_updates
 from tests.peer.test_contributions import (
     SETTINGS,
     WEIGHTS,
@@ -21,15 +19,6 @@ from tests.peer.test_contributions import (
     run_round,
     submit_weights,
 )
-
-
-@pytest.mark.xfail(strict=True, reason="integers merge element by element")
-@pytest.mark.parametrize("is_secure", [False, True])
-def test_index_that_each_site_permutes_differently_stays_a_permutation(is_secure):
-    base = {"index": np.arange(50), "bias": np.zeros(2, "f4")}
-    updates = [base | {"index": np.random.default_rng(seed).permutation(50)} for seed in range(3)]
-    model = RingRound(base, updates).merge_updates() if is_secure else merge_plain_updates("lossless", base, updates)[1]
-    assert sorted(model["index"]) == list(range(50))
 
 
 @pytest.mark.xfail(strict=True, reason="some multiple of the earlier sum cancels a repeated update at any weight")

@@ -5,7 +5,7 @@ A round is a sequence of Paxos instances among its members: any number of decisi
 
 import enum
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
 from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
@@ -17,6 +17,8 @@ MAX_SAMPLE_COUNT = 2**40
 MAX_METRIC_COUNT = 32
 MAX_METRIC_NAME_BYTES = 128
 MAX_ENTRY_EVALUATION_COUNT = MAX_MEMBER_COUNT
+HIDDEN_INDEX_DIGEST = b"\0"
+"""The `index_digest` of every masked update that changes an index tensor. A real one would confirm a guess."""
 
 Position = tuple[int, int]
 """A Paxos instance: its round, and the number of decisions before it in that round."""
@@ -32,6 +34,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `earlier_sums` are the masked sums with an update of this site from the same base model.
     `evaluation_sample_count` is the number of samples behind `base_model_metrics`, if the trainer stated it.
     `sample_count` is the update's weight. It is a multiple of `reported_sample_count` if the site has reweighted it.
+    `index_digest` identifies the values of all index tensors, and is empty if they are those of the base model.
     """
 
     round: int
@@ -49,6 +52,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     earlier_sums: tuple[EarlierSum, ...] = ()
     evaluation_sample_count: int | None = None
     reported_sample_count: int | None = None
+    index_digest: bytes = b""
 
 
 class Evaluation(SignedRecord, frozen=True):
@@ -209,12 +213,19 @@ class CommittedDecision(Record, frozen=True):
         return self.decision
 
 
-def compute_merge_id(parent_hash: bytes, updates: Iterable[UpdateHeader], scale: bytes = b"") -> bytes:
+def has_index_conflict(updates: Iterable[UpdateHeader]) -> bool:
+    """Return whether the headers show that two updates change the index tensors differently."""
+    return len({update.index_digest for update in updates if update.index_digest}) > 1
+
+
+def compute_merge_id(parent_hash: bytes, updates: Sequence[UpdateHeader], scale: bytes = b"") -> bytes:
     """Return the hash of a sealed update list. Equal IDs mean bit-identical merged models.
 
     An update ID stands for one body and sample count, so the result is known before the updates are signed.
+    Only a conflict of the index tensors is not, so a list that has one differs from its prediction.
     """
-    return hash_value((parent_hash, [update.update_id or update.signature for update in updates], scale))
+    inputs = parent_hash, [update.update_id or update.signature for update in updates], scale
+    return hash_value((*inputs, True) if has_index_conflict(updates) else inputs)
 
 
 def find_masked_list(decisions: Iterable[Decision]) -> MaskedList | None:

@@ -193,6 +193,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]
         # JSON has no infinity.
         "distance": update.distance if math.isfinite(update.distance) else None,
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
+        **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }
 
 

@@ -1,13 +1,14 @@
 """The ring arithmetic of one round with secure aggregation, in the ledger's terms: headers, and the scale's bytes."""
 
 import functools
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
@@ -92,10 +93,16 @@ class RoundRing:
         """
         scale, updates = self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates)
         check_range(scale, updates)
+        if scale.index_sites != (expected := self._list_index_sites(masked_list.updates)):
+            raise SchemaError(f"the scale's index_sites are {scale.index_sites}, expected {expected}")
         if scale.format_version >= 4:
             for name, reason in self._exposure_rule.find_exposed_matrices(updates).items():
                 if name not in scale.withheld_tensors:
                     raise SchemaError(f"the sum of tensor {name!r} would expose a site ({reason}), and is not withheld")
+
+    def list_index_keys(self, scale: RingScale) -> list[Key]:
+        names = set(scale.index_sites)
+        return [member.key for member in self._members if member.name in names]
 
     def predict_scale(self) -> bytes:
         """Return the scale that suits the last decided list, so that the sites can upload before all have trained."""
@@ -108,7 +115,7 @@ class RoundRing:
         withheld = {name: item for name, item in self._previous_scale.withheld_tensors.items() if item != "inaccurate"}
         return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
 
-    def select_scale(self, data: bytes, updates: Iterable[UpdateHeader], *, is_final: bool) -> bytes:
+    def select_scale(self, data: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
         """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
         weighted_updates = self._weigh_updates(updates)
         current = decode_scale(data) if data else None
@@ -122,7 +129,13 @@ class RoundRing:
             withheld = self._exposure_rule.find_withheld_tensors(scale, weighted_updates)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
             scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
+            scale = replace(scale, index_sites=self._list_index_sites(updates))
         return encode_scale(scale)
+
+    def _list_index_sites(self, updates: Collection[UpdateHeader]) -> list[str]:
+        """A minority changes no element, so its values need no comparison."""
+        names = sorted(self._members.get_member(item.signer).name for item in updates if item.index_digest)
+        return names if 2 * len(names) > len(updates) else []
 
     def _exceeds_narrow_codes(self, updates: WeightedUpdates) -> bool:
         scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)

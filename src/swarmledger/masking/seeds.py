@@ -8,6 +8,7 @@ by the pair masks among the listed sites, and any other by its self mask. That h
 A site's seeds form a vector in the order of its group, with the self seed at its own index.
 """
 
+import hmac
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
@@ -21,6 +22,7 @@ from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.secret_sharing import SECRET_SIZE, SHARE_SIZE, combine_shares, split_secret
+from swarmledger.merge.ring.lanes import LANE_BITS
 from swarmledger.merge.schema import Buffer
 
 ShareVector = Sequence[bytes]
@@ -76,6 +78,17 @@ class Keyring:
             for index, key in enumerate(self.group)
             if index != self._own_index
         ]
+
+    def compute_index_code(self, sites: Collection[Key], index_digest: bytes) -> int:
+        """Return a lane that cancels with those of the other `sites` if all have the same `index_digest`.
+
+        The term of two sites with different digests is random to all others, so the sum confirms no guess.
+        """
+        own_key, code = self._signer.key, 0
+        for key in set(sites) - {own_key}:
+            pair_key = self._derive_key("index code", key, sorted((key, own_key)))
+            code += int.from_bytes(hmac.digest(pair_key, index_digest, "sha256")) * (1 if own_key < key else -1)
+        return code % (1 << LANE_BITS)
 
     def share_seeds(self, self_seed: bytes) -> list[ShareVector]:
         """Return the share vector of each member of the group. This site's own is the seeds themselves."""

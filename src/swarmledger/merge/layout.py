@@ -6,6 +6,7 @@ aligned to its size and a power-of-two chunk size never splits one. Chunks cover
 """
 
 import math
+import re
 from abc import ABC, abstractmethod
 from array import array
 from bisect import bisect_right
@@ -37,6 +38,7 @@ MAX_PREFERRED_CHUNK_SIZE = 512 * 1024
 TARGET_CHUNK_COUNT = 256
 MAX_CHUNK_COUNT = 16384
 
+_COUNT_NAME = re.compile(r"(^|[._/])(counts?|steps)\Z")
 _DTYPE_RANKS = {name: rank for rank, name in enumerate(NUMPY_DTYPES)}
 
 
@@ -53,6 +55,11 @@ def is_counter(spec: TensorSpec) -> bool:
     return spec.dtype == "I64" and math.prod(spec.shape) == 1
 
 
+def is_index_tensor(spec: TensorSpec) -> bool:
+    """Return whether `spec` has several integers that may be valid only together. Counts merge one by one."""
+    return spec.dtype[0] in "IU" and math.prod(spec.shape) > 1 and not _COUNT_NAME.search(spec.name)
+
+
 class ChunkLayout(ABC):
     """The dtypes of each chunk, which is all that merge rules and delta coding need."""
 
@@ -63,6 +70,10 @@ class ChunkLayout(ABC):
     @abstractmethod
     def find_counters(self, index: int) -> list[int]:
         """Return the indices of the counters among the elements of a chunk's I64 segment."""
+
+    @abstractmethod
+    def find_index_ranges(self, index: int) -> list[slice]:
+        """Return the byte ranges of the index tensors in a chunk."""
 
     def check_chunk_size(self, index: int, data: Buffer) -> None:
         _, offset, byte_count = self.get_segments(index)[-1]
@@ -118,6 +129,9 @@ class ModelLayout(ChunkLayout):
     def find_counters(self, index: int) -> list[int]:
         begins = [(spec, begin) for spec, begin, _ in self.iterate_tensor_ranges(index) if spec.dtype == "I64"]
         return [(begin - begins[0][1]) // NUMPY_DTYPES["I64"].itemsize for spec, begin in begins if is_counter(spec)]
+
+    def find_index_ranges(self, index: int) -> list[slice]:
+        return [slice(begin, end) for spec, begin, end in self.iterate_tensor_ranges(index) if is_index_tensor(spec)]
 
     def iterate_tensor_ranges(self, index: int) -> Iterator[tuple[TensorSpec, int, int]]:
         """Yield (tensor, begin, end) for each tensor with bytes in a chunk. Offsets are from the start of the chunk."""

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from swarmledger import tuning
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.entry import UpdateHeader, has_index_conflict
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk
@@ -65,6 +65,7 @@ class Merge:
         self.updates = updates
         self.difference = difference
         self.sample_count = sum(update.sample_count for update in updates)
+        self.keeps_indices = has_index_conflict(updates)
         self.group_index = state.members.get_group_index(services.signer.key)
         self.group_updates = groups.get(self.group_index, [])
         self.sum_ids = {index: hash_value([item.update_id for item in group]) for index, group in groups.items()}
@@ -83,9 +84,11 @@ class Merge:
         self._runtime = services.context.runtime
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
-        """Return whether this is the merge of `updates`. A predicted list equals the sealed one with the same IDs."""
+        """Return whether this is the merge of `updates`. A predicted list has the IDs, and no index conflict."""
         if updates is not self._equal_updates:
             if [update.update_id for update in self.updates] != [update.update_id for update in updates]:
+                return False
+            if has_index_conflict(updates) != self.keeps_indices:
                 return False
             self._equal_updates = updates
         return True

@@ -68,5 +68,5 @@ class PlainReducer:
         return self._codec.sum_inputs(index, merge_inputs, base)
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-        data = self._codec.combine_sums(index, sums, self.merge.sample_count, base)
+        data = self._codec.combine_sums(index, sums, self.merge.sample_count, base, self.merge.keeps_indices)
         return EncodedChunk(data, hash_chunk(self._codec.decode_merged(index, data, base)), self._encoding)

@@ -14,9 +14,10 @@ from collections.abc import AsyncIterator, Callable, Mapping
 
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
-from swarmledger.merge.manifest import hash_chunks, hash_manifest
+from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
@@ -69,6 +70,8 @@ class Submission:
         self._runtime = runtime
         self._body_hash = hashlib.sha256()
         self._digests: dict[int, bytes] = {}
+        self._index_digests: dict[int, bytes] = {}
+        """For each chunk that changes an index tensor, the digest of its part of these tensors."""
         self._squared_distances: list[float] = []
         self._squared_matrix_distances: list[float] = []
         self._squared_matrix_distance = 0.0
@@ -104,6 +107,7 @@ class Submission:
         ).items():
             encodings[index] = data
             self._squared_distances.append(squared_distance)
+            self._record_index_digest(index, chunks[index], bases[index])
             matrix_distances.append(
                 subtract_vector_distance(self._layout, index, chunks[index], bases[index], squared_distance)
             )
@@ -116,6 +120,12 @@ class Submission:
             {index: EncodedChunk(data, digests[index], matrix_distance=distance) for index, data in encodings.items()}
         )
         self._digests.update(digests)
+
+    def _record_index_digest(self, index: int, chunk: Buffer, base: Buffer) -> None:
+        ranges = self._layout.find_index_ranges(index)
+        values, base_values = (b"".join(memoryview(data)[item] for item in ranges) for data in (chunk, base))
+        if values != base_values:
+            self._index_digests[index] = hash_chunk(values)
 
     def _create_header(self, request: UpdateRequest) -> UpdateHeader:
         layout = self._layout
@@ -138,6 +148,7 @@ class Submission:
             update_id=self.update_id,
             matrix_distance=matrix_distance,
             evaluation_sample_count=request.evaluation_sample_count,
+            index_digest=hash_value(sorted(self._index_digests.items())) if self._index_digests else b"",
         )
 
 

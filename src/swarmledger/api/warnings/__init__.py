@@ -35,6 +35,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *(() if view.has_lost_majority else models.check_replicas(view)),
         *scores.check_score_drop(view.history),
         *training.check_withheld_tensors(view.state),
+        *training.check_index_conflict(view.history),
         *training.check_divergences(view.history),
         *training.check_step_counts(view.history),
         *members.check_best_metric(view),

@@ -5,6 +5,7 @@ import statistics
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.ledger.entry import has_index_conflict
 from swarmledger.ledger.history import History
 from swarmledger.ledger.outliers import Divergence
 from swarmledger.ledger.state import StudyState
@@ -41,6 +42,17 @@ def check_withheld_tensors(state: StudyState) -> Iterator[Alert]:
             parts.append(f"the tensors {format_list(names)} ({reason}): {description}")
     if parts:
         yield Alert("withheld_tensors", f"round {masked_list.updates[0].round} did not merge {'; nor '.join(parts)}")
+
+
+def check_index_conflict(history: History) -> Iterator[Alert]:
+    """The warning lasts until the next merge. The headers of a secure round show no conflict."""
+    if has_index_conflict(updates := history.last_updates):
+        names = history.list_names(update.signer for update in updates if update.index_digest)
+        yield Alert(
+            "withheld_tensors",
+            f"round {updates[0].round} did not merge the integer tensors with several elements, because "
+            f"{format_list(names)} changed them differently; make them local tensors, or change them alike",
+        )
 
 
 def check_divergences(history: History) -> Iterator[Alert]:

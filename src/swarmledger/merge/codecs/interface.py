@@ -46,8 +46,13 @@ class Codec(abc.ABC):
         """Return one group's partial sum. `inputs` is non-empty, in entry order, and holds encoded chunks."""
 
     @abc.abstractmethod
-    def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
-        """Return the encoded merged chunk, given the partial sums of all non-empty groups in group order."""
+    def combine_sums(
+        self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer, keeps_indices: bool = False
+    ) -> Buffer:
+        """Return the encoded merged chunk, given the partial sums of all non-empty groups in group order.
+
+        With `keeps_indices`, the index tensors keep the values of `base`.
+        """
 
     @abc.abstractmethod
     def estimate_encoded_fraction(self) -> float:

@@ -47,8 +47,14 @@ class ExactArithmetic:
             raise SchemaError(f"an update's delta of chunk {index} is malformed")
         return sums
 
-    def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
-        merged = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
+    def combine_sums(
+        self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer, keeps_indices: bool = False
+    ) -> Buffer:
+        merged: Buffer = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
+        if keeps_indices:
+            merged = bytearray(merged)
+            for byte_range in self._layout.find_index_ranges(index):
+                merged[byte_range] = memoryview(base)[byte_range]
         return encode_delta(self._layout, index, merged, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:

@@ -25,7 +25,7 @@ from swarmledger.merge.codecs.constraints import ChunkConstraints, Flags
 from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
-from swarmledger.merge.layout import ChunkLayout, ModelLayout, Segment
+from swarmledger.merge.layout import ChunkLayout, ModelLayout, Segment, is_index_tensor
 from swarmledger.merge.quantization import CODE_BITS, Quantization, is_quantized
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
@@ -62,6 +62,14 @@ class _ExactLayout(ChunkLayout):
 
     def find_counters(self, index: int) -> list[int]:
         return self._layout.find_counters(index)
+
+    def find_index_ranges(self, index: int) -> list[slice]:
+        ranges, offset = [], 0
+        for spec, begin, end in self._layout.iterate_tensor_ranges(index):
+            if is_index_tensor(spec):
+                ranges.append(slice(offset, offset + end - begin))
+            offset += 0 if is_quantized(spec) else end - begin
+        return ranges
 
     def extract_exact_part(self, index: int, chunk: Buffer) -> Buffer:
         self._layout.check_chunk_size(index, chunk)
@@ -150,12 +158,14 @@ class QuantizedCodec(Codec):
         group_flags = constraints.encode_unless_default(functools.reduce(np.bitwise_and, input_flags))
         return _prepend_flags(group_flags, _join_parts(exact_sums, sums))
 
-    def combine_sums(self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer) -> Buffer:
+    def combine_sums(
+        self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer, keeps_indices: bool = False
+    ) -> Buffer:
         runs, exact = self._split_chunk(index, base)
         group_flags, group_sums = zip(*map(_split_flags, partials), strict=True)
         exact_sums, quantized_sums = zip(*(self._split_result(index, sums) for sums in group_sums), strict=True)
         if exact:
-            exact = self._exact_codec.combine_sums(index, exact_sums, total_sample_count, exact)
+            exact = self._exact_codec.combine_sums(index, exact_sums, total_sample_count, exact, keeps_indices)
         if not runs:
             return _join_parts(exact, b"")
         differences = np.zeros(self._exact_layout.parts[index].quantized_count)

@@ -8,6 +8,7 @@ The merged chunk has the format of `merged_encoding`, int8 or int2.
 """
 
 import functools
+import logging
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -29,7 +30,7 @@ from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode
 from swarmledger.merge.rules import create_rule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
-from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError, describe_tensor
 from swarmledger.merge.validation import check_encoded_update
 
 # The grid of these is coarser than the rounding of the codes, so a sum of few sites could be solved on it.
@@ -41,6 +42,8 @@ _NON_NEGATIVE_UNIT = 2**16
 _MAX_SCALED_NORM = rotation.MAX_SCALED_DIFFERENCE / 2
 
 ValueT = TypeVar("ValueT")
+
+logger = logging.getLogger(__name__)
 
 
 class WrongMaskError(SwarmLedgerError):
@@ -95,11 +98,12 @@ class RingCodec:
         sample_count: int,
         scale: RingScale | None = None,
         distance: float = 0.0,
+        index_code: int = 0,
     ) -> dict[int, MeasuredChunk]:
         """Validate and measure `chunks`, by their indices. Each step is one native call for all of them.
 
         The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
-        at `distance` from the base model.
+        at `distance` from the base model. `index_code` is 0 unless the site is in the scale's `index_sites`.
         """
         runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
         inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
@@ -131,6 +135,7 @@ class RingCodec:
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
             if scale:
                 wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
+                wide_codes[self._list_index_lanes(index)] += index_code
                 self._clear_withheld_codes(index, codes[index], wide_codes, scale)
                 all_codes[index] = codes[index], wide_codes
         payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
@@ -194,7 +199,9 @@ class RingCodec:
         for vector_run in self._ring_layout.vector_runs[index]:
             run_sums = wide_sums[vector_run.lane_range]
             run_base = _view_vector(vector_run, base)
-            if vector_run.vector is None:
+            if vector_run.is_index and scale.index_sites:
+                merged = _merge_index_run(vector_run, run_sums, run_base, len(scale.index_sites), update_count)
+            elif vector_run.vector is None:
                 merged = vectors.merge_integers(run_sums, run_base, update_count)
             else:
                 factor = scale.vector_steps[vector_run.vector] / total_sample_count
@@ -217,6 +224,9 @@ class RingCodec:
 
     def _count_wide_lanes(self, index: int) -> int:
         return self._ring_layout.count_wide_lanes(index) + len(self._ring_layout.matrix_runs[index]) + 1
+
+    def _list_index_lanes(self, index: int) -> list[int]:
+        return [run.lane_range.start for run in self._ring_layout.vector_runs[index] if run.is_index]
 
     def _allocate_codes(self, index: int) -> NDArray[np.int32]:
         """Return an array for the codes of whole lanes. Only its padding is initialized."""
@@ -305,6 +315,17 @@ class RingCodec:
                 factor = weight / scale.vector_steps[run.vector]
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
         return wide_codes
+
+
+def _merge_index_run(
+    run: VectorRun, sums: NDArray[np.int64], base: NDArray[Any], site_count: int, update_count: int
+) -> NDArray[Any]:
+    if vectors.has_index_conflict(int(sums[0]), site_count):
+        logger.warning("%s is not merged: the sites changed the index tensors differently", describe_tensor(run.name))
+        return base
+    # The index codes of several groups cancel only modulo the size of a lane.
+    sums[0] %= 2**lanes.LANE_BITS
+    return vectors.merge_integers(sums, base, update_count)
 
 
 def _is_non_negative(run: RunInput, *, is_clipped: bool) -> bool:

@@ -31,6 +31,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     absence. `is_replacement` says that the round had another scale before. Neither affects the codes.
     `format_version` is that of the codes: a list that was decided before an upgrade has an entry of a later format.
     `withheld_tensors` get codes of 0 (withholding.py). `needs_extended_codes` selects the next round's code size.
+    `index_sites` are the sites that change the index tensors, if they are a majority of the list (vectors.py).
     """
 
     code_bits: int
@@ -41,6 +42,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     format_version: int = 3
     withheld_tensors: dict[str, WithholdingReason] = {}
     needs_extended_codes: bool = False
+    index_sites: list[str] = []
 
 
 class WeightedUpdates(NamedTuple):

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge import native
-from swarmledger.merge.layout import ModelLayout, is_counter
+from swarmledger.merge.layout import ModelLayout, is_counter, is_index_tensor
 from swarmledger.merge.quantization import is_quantized
 from swarmledger.merge.ring.vectors import count_wide_lanes
 from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, TensorSpec, compute_tensor_size
@@ -40,6 +40,7 @@ class VectorRun(NamedTuple):
     lane_range: slice
     vector: int | None
     is_counter: bool
+    is_index: bool
     name: str
 
 
@@ -106,7 +107,7 @@ class RingLayout:
             first_lane = self.count_wide_lanes(index)
             lane_range = slice(first_lane, first_lane + count_wide_lanes(dtype, _count_elements(spec, byte_range)))
             self.vector_runs[index].append(
-                VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec), spec.name)
+                VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec), is_index_tensor(spec), spec.name)
             )
         if vector is not None:
             self.vector_names.append(spec.name)

@@ -3,6 +3,9 @@
 A float's code is its dithered, weighted difference in fixed point, truncated toward zero. Neither step changes the sign
 of a value, so a variance that is non-negative at every site stays so. Integers and booleans follow the vote of
 `rules/integers.py`. A sum does not reveal a maximum, so they take the mean of the changed values, rounded up.
+
+The sites that change the index tensors add their *index codes* to the first lane of each run of these tensors. The
+codes cancel if all have the same values in all runs. Otherwise the lane is random, so every owner sees the conflict.
 """
 
 import hashlib
@@ -12,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
-from swarmledger.merge.ring.lanes import MAX_WIDE_CODE
+from swarmledger.merge.ring.lanes import LANE_BITS, MAX_WIDE_CODE
 from swarmledger.merge.rules.mean import round_once
 from swarmledger.merge.schema import FLOAT_DTYPES
 from swarmledger.merge.validation import compute_value_limit
@@ -77,6 +80,12 @@ def encode_integers(values: NDArray[Any], base: NDArray[Any], *, is_counter: boo
         return np.asarray(votes * (values.astype(np.int64) + _VOTE_UNIT))
     parts = [values >> 32, values & 0xFFFFFFFF] if values.itemsize == 8 else [values]
     return np.concatenate([votes, *(votes * part.astype(np.int64) for part in parts)])
+
+
+def has_index_conflict(first_lane_sum: int, site_count: int) -> bool:
+    """Return whether the sum is not that of `site_count` equal lanes. A random one passes with probability 2^-31."""
+    lane, remainder = divmod(first_lane_sum % 2**LANE_BITS, site_count)
+    return bool(remainder) or not (lane <= 1 or abs(lane - _VOTE_UNIT) < 2**16)
 
 
 def merge_integers(sums: NDArray[np.int64], base: NDArray[Any], update_count: int) -> NDArray[Any]:

@@ -61,7 +61,7 @@ class MaskedAggregation:
         )
         self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring)
         self._mask_job = services.context.create_job()
-        self._publisher = UpdatePublisher(ring, self._pair_masks, self._seeds, inputs, services)
+        self._publisher = UpdatePublisher(ring, keyring, self._pair_masks, self._seeds, inputs, services)
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
         self._reducer: MaskedReducer | None = None
         """The last reducer that was created at the current scale."""

@@ -12,10 +12,10 @@ from typing import Any
 import msgspec
 
 from swarmledger.archive.model_store import ModelStore
-from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
-from swarmledger.masking.seeds import Mask, round_up_distance
+from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
@@ -35,9 +35,12 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 
 class MaskedUpdate:
-    """A staged update at one scale and one `distance`, under one self seed. Its codes depend on nothing else."""
+    """A staged update at one scale, `distance` and `index_code`, under one self seed. They determine its codes."""
 
-    def __init__(self, scale: RingScale, distance: float, self_seed: bytes, pair_masks: PairMasks) -> None:
+    def __init__(
+        self, scale: RingScale, distance: float, index_code: int, self_seed: bytes, pair_masks: PairMasks
+    ) -> None:
+        self.index_code = index_code
         self.scale = scale
         self.distance = distance
         self.chunks = ChunkSet(pair_masks.scratch)
@@ -70,6 +73,8 @@ class StagedSubmission(Submission):
         super().__init__(member_name, sample_count, scratch, self._measure_chunks, store, runtime)
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
         """The distance that the codes depend on. With clipping, it is None until the update is complete."""
+        self.index_digest: bytes | None = None
+        """None until the update is complete. It must not leave the site."""
         self.masked: MaskedUpdate | None = None
         self._codec = ring.codec
         self._base_hash = b""
@@ -81,12 +86,14 @@ class StagedSubmission(Submission):
         distance = round_up_distance(header.distance)
         if self.distance is None:
             self.distance = distance
+        self.index_digest = header.index_digest
         measurements = [self._measurements[index] for index in range(self._layout.chunk_count)]
         return msgspec.structs.replace(
             header,
             distance=distance,
             amplitudes=self._codec.summarize(measurements),
             matrix_distance=round_up_distance(header.matrix_distance),
+            index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
         )
 
     async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
@@ -119,7 +126,9 @@ class StagedSubmission(Submission):
     def _mask_chunks(
         self, masked: MaskedUpdate, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
     ) -> dict[int, MeasuredChunk]:
-        results = self._codec.measure_chunks(chunks, base_chunks, self.sample_count, masked.scale, masked.distance)
+        results = self._codec.measure_chunks(
+            chunks, base_chunks, self.sample_count, masked.scale, masked.distance, masked.index_code
+        )
         # A new scale or another submission releases the masked chunks, but this submission continues.
         with contextlib.suppress(ScratchReleasedError):
             masked.store_payloads({index: item.payload for index, item in results.items() if item.payload})
@@ -143,9 +152,17 @@ class UpdatePublisher:
     """
 
     def __init__(
-        self, ring: RoundRing, pair_masks: PairMasks, seeds: SeedExchange, inputs: Inputs, services: RoundServices
+        self,
+        ring: RoundRing,
+        keyring: Keyring,
+        pair_masks: PairMasks,
+        seeds: SeedExchange,
+        inputs: Inputs,
+        services: RoundServices,
     ) -> None:
         self._ring = ring
+        self._keyring = keyring
+        self._key = services.signer.key
         self._pair_masks = pair_masks
         self._seeds = seeds
         self._inputs = inputs
@@ -166,15 +183,20 @@ class UpdatePublisher:
         self.advance_upload()
 
     def advance_upload(self) -> None:
-        """Serve the update once its distance is known, and compute its missing chunks. Call at each step."""
+        """Serve the update once its codes are determined, and compute its missing chunks. Call at each step."""
         submission = self._submission
         if submission is None or submission.distance is None or submission.scratch.is_released:
             return
         masked = submission.masked
         assert masked is not None
         if not self._is_served:
-            if submission.distance > self._ring.clip_distance >= masked.distance:
-                masked = self._replace_masked_update(submission, masked.scale)
+            index_code = 0
+            if masked.scale.index_sites and self._key in (keys := self._ring.list_index_keys(masked.scale)):
+                if submission.index_digest is None:
+                    return
+                index_code = self._keyring.compute_index_code(keys, submission.index_digest)
+            if index_code or submission.distance > self._ring.clip_distance >= masked.distance:
+                masked = self._replace_masked_update(submission, masked.scale, index_code)
             self._inputs.add_object(self._object_id, masked.chunks)
             self._is_served = True
         if self._job.is_idle and not masked.chunks.has_chunks(range(self._ring.chunk_count)):
@@ -187,10 +209,13 @@ class UpdatePublisher:
             self._submission.masked = None
         self._submission = None
 
-    def _replace_masked_update(self, submission: StagedSubmission, scale: RingScale) -> MaskedUpdate:
+    def _replace_masked_update(
+        self, submission: StagedSubmission, scale: RingScale, index_code: int = 0
+    ) -> MaskedUpdate:
         """While the distance is unknown, the codes are those of an unclipped update."""
         self.close()
-        masked = MaskedUpdate(scale, submission.distance or 0.0, self._self_seeds[self._object_id], self._pair_masks)
+        self_seed = self._self_seeds[self._object_id]
+        masked = MaskedUpdate(scale, submission.distance or 0.0, index_code, self_seed, self._pair_masks)
         # The submission's threads store chunks in both sets, and then notify only this signal.
         masked.chunks.changed = submission.chunks.changed
         submission.masked = masked
