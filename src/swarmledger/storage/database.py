@@ -195,9 +195,10 @@ class Database:
 
     def _connect_row_reader(self, rollback: contextlib.ExitStack) -> _Reader:
         """In WAL mode, a second connection reads during a write. A database in memory has no file to wait for."""
-        statement = "SELECT CAST(file AS BLOB) FROM pragma_database_list WHERE name = 'main'"
-        if not (path := self._connection.execute(statement).fetchone()[0]):
+        if self._connection.execute("PRAGMA journal_mode").fetchone() != ("wal",):
             return self._reader
+        statement = "SELECT CAST(file AS BLOB) FROM pragma_database_list WHERE name = 'main'"
+        (path,) = self._connection.execute(statement).fetchone()
         connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=30)
         rollback.callback(connection.close)
         connection.executescript("PRAGMA query_only=ON; PRAGMA cache_size=-128; PRAGMA user_version;")
