@@ -17,7 +17,8 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.continuity import sample_parameters, select_sampled_parameters
-from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
+from swarmledger.torch.frameworks import FrameworkAdapter
+from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
@@ -135,7 +136,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             swarm.framework.create_schedule_scope = self._limits.use_script_limits
         for config in trainer.lr_scheduler_configs:
             if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
-                adapter.follow_metric_scheduler(swarm, config.scheduler)
+                adapter.follow_metric_scheduler(swarm, config.scheduler, [config.monitor] if config.monitor else [])
             elif self._limits is not None:
                 adapter.attach_scheduler(swarm, config.scheduler, self._limits.infer_schedule_length(config))
         for callback in trainer.early_stopping_callbacks:

@@ -20,7 +20,8 @@ except ModuleNotFoundError as error:
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.frameworks import FrameworkAdapter, is_metric_scheduler
+from swarmledger.torch.frameworks import FrameworkAdapter
+from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
@@ -107,7 +108,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             )
         try:
             self.swarm = adapter.create_callback(context["model"], context["optimizer"])
-            self._attach_scheduler(_unwrap_scheduler(context["lr_scheduler"]))
+            self._attach_scheduler(_unwrap_scheduler(context["lr_scheduler"]), _get_metric_name(args))
             self._connect_trainer(trainer)
             self.swarm.on_train_begin()
             self._record_round(state)
@@ -194,9 +195,10 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         self._inferred_schedule_length = None if is_site_specific else step_count
         return step_count
 
-    def _attach_scheduler(self, scheduler: Any) -> None:
+    def _attach_scheduler(self, scheduler: Any, metric_name: str | None) -> None:
         if is_metric_scheduler(scheduler):
-            self._adapter.follow_metric_scheduler(self.swarm, scheduler)
+            metric_names = [] if metric_name is None else [metric_name, metric_name.removeprefix("eval_")]
+            self._adapter.follow_metric_scheduler(self.swarm, scheduler, metric_names)
         elif self._adapter.train_until_finished:
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
 

@@ -45,6 +45,8 @@ class FakePeer:
         self.evaluations = {}
         self.changes = {}
         self.queries = []
+        self.scores = {}
+        """The `sample_count` and `base_model_metrics` of the updates of each round."""
         self.trainer_requests = []
         self.download_faults = []
         self.upload_faults = []
@@ -71,6 +73,14 @@ class FakePeer:
     def wait_until(self, predicate):
         with self.changed:
             assert self.changed.wait_for(predicate, timeout=60)
+
+    def describe_entry(self, round_number):
+        updates = [
+            {"sample_count": sample_count, "base_model_metrics": metrics}
+            for sample_count, metrics in self.scores.get(round_number, [])
+        ]
+        entry = {"round": round_number, "model_hash": hash_bytes(self.models[round_number]), "updates": updates}
+        return entry | {"changes": self.changes.get(round_number, [])}
 
     def get_status(self):
         return {
@@ -137,7 +147,7 @@ class _Handler(BaseHTTPRequestHandler):
                     peer.changed.wait(0.02)
                 self.send_refusal(404, "not_committed")
             case ["rounds", number]:
-                self.send_json({"round": int(number), "changes": peer.changes.get(int(number), [])})
+                self.send_json(peer.describe_entry(int(number)))
             case ["rounds", number, "model"]:
                 self.send_model(peer, peer.models[int(number)])
 
@@ -173,7 +183,9 @@ class _Handler(BaseHTTPRequestHandler):
         with peer.changed:
             if peer.updates.setdefault(round_number, body) != body:
                 return self.send_refusal(409, "conflicting_update")
-            peer.queries.append(dict(parse_qsl(url.query)))
+            peer.queries.append(query := dict(parse_qsl(url.query)))
+            score = int(query["sample_count"]), json.loads(query.get("base_model_metrics", "{}"))
+            peer.scores.setdefault(round_number, []).append(score)
             if peer.auto_commit:
                 peer.commit()
             peer.changed.notify_all()

@@ -6,6 +6,7 @@ torch = pytest.importorskip("torch")
 
 from torch.optim import lr_scheduler  # noqa: E402
 
+from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
 from swarmledger.torch.schedule import StudySchedule  # noqa: E402
 from tests.differential import workload  # noqa: E402
@@ -108,7 +109,6 @@ def test_group_that_is_added_before_the_training_follows_the_whole_schedule():
         assert restarted.optimizer.param_groups[1]["lr"] == 0.01 * 0.5**step
 
 
-@pytest.mark.xfail(strict=True, reason="an added group's position is recorded at the next step")
 def test_checkpoint_before_the_next_step_has_the_position_of_an_added_group():
     running, restarted = (StudySchedule(lr_scheduler.ExponentialLR(create_optimizer(), 0.5), 20) for _ in range(2))
     running.advance(5 / 20)
@@ -119,13 +119,80 @@ def test_checkpoint_before_the_next_step_has_the_position_of_an_added_group():
     assert restarted.optimizer.param_groups[1]["lr"] == 0.01 * 0.5**3
 
 
-@pytest.mark.xfail(strict=True, reason="a replay starts from initial_lr and has only the attached schedulers")
-def test_restart_keeps_a_plateau_reduction_beside_an_attached_warm_up():
-    running, restarted = (StudySchedule(lr_scheduler.LinearLR(create_optimizer()), 20) for _ in range(2))
-    running.advance(0.5)
-    plateau_scheduler = lr_scheduler.ReduceLROnPlateau(running.optimizer, patience=0)
-    for loss in (1, 2):
-        plateau_scheduler.step(loss)
-    restarted.optimizer.load_state_dict(running.optimizer.state_dict())
-    restarted.advance(0.5)
-    assert restarted.optimizer.param_groups[0]["lr"] == running.optimizer.param_groups[0]["lr"]
+def test_copy_of_an_added_group_gets_its_own_position():
+    schedule = StudySchedule(lr_scheduler.ExponentialLR(optimizer := create_optimizer(), 0.5), 20)
+    for step in (2, 5):
+        schedule.advance(step / 20)
+        optimizer.add_param_group(optimizer.param_groups[-1] | {"params": [torch.nn.Parameter(torch.ones(1))], "lr": 1})
+    for step in (9, 7):
+        schedule.advance(step / 20)
+    assert [group["lr"] for group in optimizer.param_groups[1:]] == [0.5**5, 0.5**2]
+
+
+@pytest.fixture
+def peer(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(torch.nn.Linear(1, 1)), auto_commit=True, max_rounds=8)
+    peer.max_steps, peer.seconds_left = 1, 10**6
+    return peer
+
+
+def start_plateau_trainer(peer, checkpoint=None, has_warm_up=False, metrics=None, monitor="loss"):
+    """The site's own loss never improves."""
+    model = torch.nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    options = {"evaluate_model": lambda module: metrics or {"loss": 1.0}}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    warm_up = lr_scheduler.ConstantLR(optimizer, 0.25, 3) if has_warm_up else None
+    scheduler = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+    for target, state in zip((optimizer, scheduler), checkpoint or (), strict=False):
+        target.load_state_dict(state)
+    if has_warm_up:
+        callback.attach_scheduler(warm_up, 8)
+    if monitor:
+        callback.attach_scheduler(scheduler, monitor=monitor)
+    callback.on_train_begin()
+    return callback, optimizer, scheduler
+
+
+def collect_rates(callback, optimizer, scheduler, round_count):
+    rates = []
+    for _ in range(round_count):
+        rates.append(optimizer.param_groups[0]["lr"])
+        scheduler.step(100.0)
+        callback.on_batch_end()
+    return rates
+
+
+def test_plateau_scheduler_follows_the_weighted_mean_of_the_ledger(peer):
+    """The other site's loss improves the mean in rounds 2 and 4. Round 3 would improve an unweighted one."""
+    other_scores = [(1, 9.0), (1, 7.0), (99, 6.0), (1, 3.0)]
+    peer.scores = {index: [(count, {"loss": loss})] for index, (count, loss) in enumerate(other_scores, start=1)}
+    assert collect_rates(*start_plateau_trainer(peer), 5) == [1, 1, 1, 0.5, 0.5]
+
+
+@pytest.mark.parametrize("max_rounds", [8, None])
+@pytest.mark.parametrize("uses_checkpoint", [False, True])
+def test_restart_keeps_a_plateau_reduction_beside_an_attached_warm_up(peer, max_rounds, uses_checkpoint):
+    peer.max_rounds = max_rounds
+    callback, optimizer, scheduler = start_plateau_trainer(peer, has_warm_up=True)
+    assert collect_rates(callback, optimizer, scheduler, 3) == [0.25, 0.25, 0.125]
+    checkpoint = [optimizer.state_dict(), scheduler.state_dict()] if uses_checkpoint else None
+    assert collect_rates(callback, optimizer, scheduler, 2) == [0.25, 0.125]
+    assert collect_rates(*start_plateau_trainer(peer, checkpoint, has_warm_up=True), 2) == [0.0625, 0.03125]
+
+
+def test_revert_undoes_the_reductions_of_its_rounds(peer):
+    trainer = start_plateau_trainer(peer)
+    assert collect_rates(*trainer, 4) == [1, 1, 0.5, 0.25]
+    peer.changes[5] = [{"type": "revert", "round": 2}]
+    peer.models.append(peer.models[2])
+    assert collect_rates(*trainer, 3) == [0.125, 0.5, 0.25]
+    assert collect_rates(*start_plateau_trainer(peer), 1) == [0.125]
+
+
+def test_plateau_scheduler_that_cannot_follow_the_ledger_is_refused(peer):
+    with pytest.raises(SwarmLedgerError, match="attach it too"):
+        start_plateau_trainer(peer, has_warm_up=True, monitor=None)
+    with pytest.raises(SwarmLedgerError, match="an evaluate_model that returns 'auc'"):
+        start_plateau_trainer(peer, monitor="auc")
+    assert collect_rates(*start_plateau_trainer(peer, metrics={"loss": torch.nan}), 3) == [1, 1, 1]

@@ -220,7 +220,8 @@ class PlateauModule(CounterModule):
 def test_repeated_scores_of_one_model_count_once(peer, create_trainer, settings):
     peer.max_steps = 60
     module = PlateauModule()
-    create_trainer([EarlyStopping("score", mode="max")], max_epochs=1, **settings).fit(module, LOADER, LOADER)
+    options = {"train_until_finished": False}
+    create_trainer([EarlyStopping("score", mode="max")], options, max_steps=240, **settings).fit(module, LOADER, LOADER)
     assert list_committed_weights(peer) == [0, 60, 120, 180, 240]
 
 
@@ -384,21 +385,23 @@ def test_merged_model_hook_saves_a_checkpoint_with_two_ranks(create_trainer, tmp
     assert weights == [4, 8, 12, 16]
 
 
-@pytest.mark.xfail(strict=True, reason="a plateau scheduler follows the site's own validation")
-def test_plateau_scheduler_gives_all_sites_the_same_rate(start_fake_peer, serialize_model, tmp_path):
+@pytest.mark.parametrize("sign", [1, -1])
+def test_plateau_scheduler_gives_all_sites_the_same_rate(peer, create_trainer, sign):
+    """`sign` makes the site's own validation improve or worsen. The ledger's score is constant."""
+
     class SiteModule(PlateauModule):
         def validation_step(self, batch, batch_index):
-            self.log("score", self.sign * self.weight.item())
+            self.log("score", sign * self.weight.item())
 
-    rates = []
-    for sign in (1, -1):
-        peer = start_fake_peer(serialize_model(CounterModule()), f"site{sign}", auto_commit=True, max_rounds=4)
-        peer.max_steps, peer.seconds_left, module = 6, 10**6, SiteModule()
-        module.sign, callback = sign, SwarmCallback(peer.site_directory, sample_count=6)
-        settings = {"accelerator": "cpu", "logger": False, "max_epochs": 1, "default_root_dir": tmp_path}
-        lightning.Trainer(callbacks=[callback], **settings).fit(module, LOADER, LOADER)
-        rates.append(module.rates)
-    assert rates[0] == rates[1]
+    with pytest.raises(SwarmLedgerError, match="an evaluate_model that returns 'score'"):
+        create_trainer(max_epochs=1).fit(SiteModule(), LOADER, LOADER)
+    options, module = {"evaluate_model": lambda module: {"score": 1}}, SiteModule()
+    (trainer := create_trainer(options=options, max_epochs=1)).fit(module, LOADER, LOADER)
+    peer.state, peer.max_rounds, checkpoint_path = "ready", 5, trainer.checkpoint_callback.best_model_path
+    create_trainer(options=options, max_epochs=1).fit(
+        resumed := SiteModule(), LOADER, LOADER, ckpt_path=checkpoint_path
+    )
+    assert module.rates + resumed.rates == pytest.approx([rate for rate in (1, 1, 0.1, 0.01, 0.001) for _ in range(4)])
 
 
 def test_schedule_reads_the_limits_of_the_script(create_trainer):

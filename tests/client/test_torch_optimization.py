@@ -120,7 +120,7 @@ def test_scheduler_without_a_length_is_refused():
         callback.attach_scheduler(lr_scheduler.StepLR(optimizer, 3))
     with pytest.raises(SwarmLedgerError, match="the limit is 10,000,000"):
         callback.attach_scheduler(lr_scheduler.StepLR(optimizer, 3), 10**9)
-    with pytest.raises(SwarmLedgerError, match="step it yourself"):
+    with pytest.raises(SwarmLedgerError, match="pass monitor"):
         callback.attach_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), 10)
 
 

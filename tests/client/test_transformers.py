@@ -8,7 +8,7 @@ pytest.importorskip("transformers")
 
 import safetensors.torch
 import torch
-from transformers import EarlyStoppingCallback, TrainerCallback
+from transformers import EarlyStoppingCallback, SchedulerType, TrainerCallback
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.transformers import SwarmCallback
@@ -114,7 +114,8 @@ def test_two_ranks_submit_once_and_adopt(peer, tmp_path):
 def test_repeated_scores_of_one_model_count_once(peer, run_trainer):
     peer.max_steps = 30
     plateau = {"lr_scheduler_type": "reduce_lr_on_plateau", "lr_scheduler_kwargs": {"patience": 0}}
-    run_trainer(callbacks=[EarlyStoppingCallback()], eval_strategy="epoch", metric_for_best_model="loss", **plateau)
+    options = {"evaluate_model": lambda module: {"loss": -module.weight}}
+    run_trainer(options, [EarlyStoppingCallback()], eval_strategy="epoch", metric_for_best_model="loss", **plateau)
     assert list_committed_weights(peer) == [0, 30, 60, 90, 120]
 
 
@@ -242,3 +243,19 @@ def test_checkpoint_does_not_replace_the_configuration_of_a_schedule(peer, run_t
     peer.state, peer.max_rounds = "ready", 5
     run_trainer(resume=True, learning_rate=0.5)
     assert list_committed_weights(peer)[4:] == [16, 18]
+
+
+@pytest.mark.parametrize("name", ["reduce_lr_on_plateau", "greedy"])
+def test_resumed_plateau_scheduler_follows_the_ledger(peer, run_trainer, name):
+    """The Trainer's own loss improves in every round, and the ledger's does not."""
+    if name not in list(SchedulerType):
+        pytest.skip(f"this version of Transformers has no scheduler {name}")
+    settings = {"lr_scheduler_type": name, "lr_scheduler_kwargs": {"patience": 0, "factor": 0.5}}
+    settings |= {"eval_strategy": "epoch", "save_strategy": "epoch", "metric_for_best_model": "loss"}
+    with pytest.raises(SwarmLedgerError, match="an evaluate_model that returns 'eval_loss'"):
+        run_trainer(**settings)
+    options = {"evaluate_model": lambda module: {"eval_loss": 1}}
+    run_trainer(options, **settings)
+    peer.state, peer.max_rounds = "ready", 6
+    run_trainer(options, resume=True, **settings)
+    assert list_committed_weights(peer) == [0, 4, 8, 10, 11, 11.5, 11.75]

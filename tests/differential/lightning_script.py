@@ -59,11 +59,11 @@ CASES = {
     **{f"optimizer-{name}": {"optimizer": name} for name in [*workload.OPTIMIZER_NAMES, "Lookahead"]},
     **{f"epoch-scheduler-{name}": {"scheduler": name, "interval": "epoch"} for name in workload.SCHEDULER_NAMES},
     **{f"step-scheduler-{name}": {"scheduler": name} for name in workload.SCHEDULER_NAMES},
-    # The larger site's first epoch ends in round 2, so its scheduler gets one score.
+    # The scheduler counts rounds, and not epochs.
     "epoch-scheduler-ReduceLROnPlateau": {
         "scheduler": "ReduceLROnPlateau",
         "interval": "epoch",
-        "large_site_rates": [0.05] * STEP_COUNT,
+        "study_rates": [0.05] * 8 + [0.025] * 4,
     },
     # Alone, the scheduler counts each score again after every step.
     "step-scheduler-ReduceLROnPlateau": {

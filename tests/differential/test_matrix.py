@@ -116,7 +116,7 @@ def test_script_trains_as_it_does_alone_or_is_refused(workers, run_study, tmp_pa
     (small_site, large_site), models = run_study(framework, case_name, 2)
     assert (small_site.refusal, large_site.refusal) == (None, None)
     assert small_site.rates == trace.rates
-    assert list(large_site.rates.values()) == case.get("large_site_rates", list(trace.rates.values()))
+    assert large_site.rates == trace.rates
     assert small_site.weights[STEPS_PER_ROUND - 1] != large_site.weights[STEPS_PER_ROUND - 1]
     for site in (small_site, large_site):
         assert [site.weights[index] for index in range(0, STEP_COUNT, STEPS_PER_ROUND)] == models[:-1]

@@ -18,7 +18,7 @@ from tests.differential.workload import DEVICE, STEP_COUNT, STEPS_PER_ROUND
 CASES = {
     **{f"optimizer-{name}": {"optimizer": name} for name in [*workload.OPTIMIZER_NAMES, "Lookahead"]},
     **{f"scheduler-{name}": {"scheduler": name} for name in workload.SCHEDULER_NAMES},
-    "scheduler-ReduceLROnPlateau": {"scheduler": "ReduceLROnPlateau", "refusal": "step it yourself"},
+    "scheduler-ReduceLROnPlateau": {"scheduler": "ReduceLROnPlateau", "study_rates": [0.05] * 8 + [0.025] * 4},
     "optimizer-fused": {"optimizer": "AdamW", "optimizer_options": {"fused": True}},
     "optimizer-tensor-rate": {"optimizer": "Adam", "optimizer_options": {"lr": torch.tensor(0.05), "foreach": False}},
     "optimizer-master-weights": {"wrapper": "master_weights", "refusal": "updates no parameter of the model"},
@@ -87,7 +87,8 @@ def _run_loop(case, trace, site_index, site_directory, checkpoint):
     if site_directory is not None:
         options = workload.create_callback_options(site_index)
         callback = SwarmCallback(model, site_directory, optimizer=optimizer, **options)
-        callback.attach_scheduler(scheduler, STEP_COUNT)
+        monitor = "loss" if case.get("scheduler") == "ReduceLROnPlateau" else ()
+        callback.attach_scheduler(scheduler, STEP_COUNT, monitor=monitor)
         callback.on_train_begin()
     batches_per_step = case.get("accumulation", 1)
     batches = _repeat_epochs(DataLoader(workload.create_dataset(site_index), workload.BATCH_SIZE, shuffle=True))

@@ -133,5 +133,8 @@ def create_callback_options(site_index):
 
     The mean of one float64 update is exact only for a `sample_count` that is a power of 2.
     """
-    options = {"sample_count": (16, 28)[site_index], "evaluate_model": lambda module: {"noise": torch.rand(())}}
+    options = {
+        "sample_count": (16, 28)[site_index],
+        "evaluate_model": lambda module: dict.fromkeys(("loss", "validation_loss"), 1 + torch.rand(())),
+    }
     return options | EXTRA_CALLBACK_OPTIONS

@@ -24,6 +24,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode, use_mode
 from swarmledger.torch.local_tensors import LocalTensorKeeper
+from swarmledger.torch.metric_schedule import MetricTrack, RoundScore, check_unattached_schedulers
 from swarmledger.torch.optimization import ProximalTerm, reset_averaged_models, reset_optimizer_state, unwrap_optimizers
 from swarmledger.torch.pacing import GapPredictor
 from swarmledger.torch.ranks import RankGroup
@@ -148,6 +149,8 @@ class SwarmCallback:
         self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._dry_run = dry_run
         self._schedules: list[StudySchedule] = []
+        self._are_schedulers_checked = False
+        self._metric_names: set[str] = set()
         self._training: _Training | None = None
         self._step_limit: int | None = None
         self._steps_per_round = _NOMINAL_STEPS_PER_ROUND
@@ -167,14 +170,25 @@ class SwarmCallback:
         self._termination = TerminationGuard()
         self._session: StudySession | None = None  # Only rank 0 has one.
 
-    def attach_scheduler(self, scheduler: LRScheduler, total_steps: float | None = None) -> None:
-        """Spread the `total_steps` of `scheduler` over the study. The script's `scheduler.step()` then does nothing."""
+    def attach_scheduler(
+        self, scheduler: LRScheduler, total_steps: float | None = None, *, monitor: str | Sequence[str] = ()
+    ) -> None:
+        """Spread the `total_steps` of `scheduler` over the study. The script's `scheduler.step()` then does nothing.
+
+        A plateau scheduler instead follows the ledger's mean of the metric `monitor`, which may have several spellings.
+        """
+        metric_names = [monitor] if isinstance(monitor, str) else monitor
+        if metric_names and self._evaluate_model is None:
+            raise _create_metric_error(scheduler, metric_names)
         optimizer = getattr(scheduler, "optimizer", None)
         if schedule := next((item for item in self._schedules if item.optimizer is optimizer), None):
-            schedule.add_scheduler(scheduler, total_steps)
+            schedule.add_scheduler(scheduler, total_steps, metric_names)
         else:
-            self._schedules.append(StudySchedule(scheduler, total_steps))
+            self._schedules.append(StudySchedule(scheduler, total_steps, metric_names))
         if self.round is not None:
+            if metric_names:
+                with self._stop_on_termination():
+                    self._set_scores(self._fetch_scores())
             self._set_progress(self._round_fraction)
 
     def on_train_begin(self) -> None:
@@ -186,6 +200,7 @@ class SwarmCallback:
         self._ranks.collective_functions = self.framework.collective_functions
         self._replica = Replica(self._model, self._local_tensors)
         self._continuity = ContinuityCheck(self._model, self._optimizers)
+        self._check_schedulers()
         self._ranks.run_on_rank_zero(self._create_session)
         with self._stop_on_termination():
             self._begin_round()
@@ -315,6 +330,7 @@ class SwarmCallback:
             return
         if not training.has_trained:
             self._replica.check_tensor_names()
+            self._check_schedulers()
         training.has_trained = True
         self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
@@ -340,6 +356,30 @@ class SwarmCallback:
         with self.framework.create_schedule_scope():
             for schedule in self._schedules:
                 schedule.advance(self.progress, round_count * self._steps_per_round)
+
+    def _list_metric_tracks(self) -> list[MetricTrack]:
+        return [track for schedule in self._schedules for track in schedule.metric_tracks]
+
+    def _check_schedulers(self) -> None:
+        """Search the process once, at the start or at the first step that has a schedule."""
+        if self._schedules and not self._are_schedulers_checked:
+            optimizers = [schedule.optimizer for schedule in self._schedules]
+            check_unattached_schedulers(optimizers, [track.scheduler for track in self._list_metric_tracks()])
+            self._are_schedulers_checked = True
+
+    def _fetch_scores(self) -> list[RoundScore]:
+        return self._wait_for_peer(StudySession.fetch_scores) if self._list_metric_tracks() else []
+
+    def _set_scores(self, scores: list[RoundScore]) -> None:
+        for track in self._list_metric_tracks():
+            if self._metric_names.isdisjoint(track.metric_names):
+                raise _create_metric_error(track.scheduler, track.metric_names)
+        timed_scores = [
+            (score.round / self.max_rounds if self.max_rounds else score.round * self._steps_per_round, score.metrics)
+            for score in scores
+        ]
+        for schedule in self._schedules:
+            schedule.set_scores(timed_scores)
 
     def _synchronize_model(self) -> None:
         local_state, start_time = self._replica.local_state, time.monotonic()
@@ -394,6 +434,7 @@ class SwarmCallback:
         tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
         is_first = self._loaded_round is None
         study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
+        scores = self._fetch_scores()
         with use_mode(self._model, is_training=True), self._continuity.watch_load():
             restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
             start_time = time.monotonic()
@@ -412,7 +453,7 @@ class SwarmCallback:
                 # It may have fitted the local tensors that it scored.
                 self._adopt_local_changes()
             self._reported_metrics = self._run_session(lambda session: self._record_score(plan))
-            self._announce_model(plan)
+            self._announce_model(plan, scores)
         self._adopt_local_changes()
         self._loaded_round, self._needs_model = plan.model_round, False
         self._start_training()
@@ -471,7 +512,7 @@ class SwarmCallback:
                 self._replica.local_state.compare_hashes()
                 self._adopt_local_changes()
 
-    def _announce_model(self, plan: RoundPlan) -> None:
+    def _announce_model(self, plan: RoundPlan, scores: list[RoundScore]) -> None:
         """Update the round's attributes, and run `on_merged_model`."""
         if plan.round is None:
             self.should_stop = True
@@ -480,6 +521,7 @@ class SwarmCallback:
             self._step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
             self._steps_per_round = plan.max_steps or self._sync_frequency or _NOMINAL_STEPS_PER_ROUND
             self._gaps.begin_round(self._get_seconds_left())
+            self._set_scores(scores)
             self._set_progress(0.0)
             if self._proximal_term is not None:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
@@ -535,4 +577,14 @@ class SwarmCallback:
                 metrics = self._evaluate_model(self._model)
         finally:
             self._is_evaluating = False
-        return self._ranks.run_on_rank_zero(lambda: select_finite_metrics(metrics))
+        finite_metrics, names = self._ranks.run_on_rank_zero(lambda: (select_finite_metrics(metrics), set(metrics)))
+        self._metric_names |= names
+        return finite_metrics
+
+
+def _create_metric_error(scheduler: object, metric_names: Sequence[str]) -> SwarmLedgerError:
+    return SwarmLedgerError(
+        f"{type(scheduler).__name__} would give each site another learning rate if it followed the site's own "
+        f"validation, so it follows the sites' mean in the ledger; pass an evaluate_model that returns "
+        f"{metric_names[0]!r}, or use a scheduler that counts steps"
+    )

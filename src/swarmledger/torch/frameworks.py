@@ -3,25 +3,24 @@
 import logging
 import os
 import signal
+from collections.abc import Sequence
 from contextlib import AbstractContextManager, ExitStack
 from typing import Any
 
 from swarmledger.client.update import convert_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.callback import CallbackOptions, SwarmCallback
+from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.overrides import override_members, skip_repeated_calls
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.schedule import get_schedule_length, is_step_scheduler
 from swarmledger.torch.session import fetch_study_limits
-from swarmledger.torch.state import get_class_names
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 
 logger = logging.getLogger("swarmledger.torch")
 
 NOMINAL_STEP_COUNT = 10_000
 """The length of a schedule in a study whose settings do not determine its number of steps."""
-
-_METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
 
 
 class FrameworkAdapter:
@@ -81,7 +80,16 @@ class FrameworkAdapter:
         """Validation scores the committed model. A repeated score must not count as one without improvement."""
         self.add_override(skip_repeated_calls(target, method_name, lambda *arguments, **options: swarm.model_hash))
 
-    def follow_metric_scheduler(self, swarm: SwarmCallback, scheduler: object) -> None:
+    def follow_metric_scheduler(self, swarm: SwarmCallback, scheduler: Any, metric_names: Sequence[str]) -> None:
+        if self.train_until_finished:
+            if not metric_names or not is_metric_scheduler(scheduler):
+                raise SwarmLedgerError(
+                    f"{type(scheduler).__name__} would follow this site's own validation, so the sites would use "
+                    "different learning rates; use a ReduceLROnPlateau whose metric the Trainer's settings name, "
+                    "or a scheduler that counts steps"
+                )
+            swarm.attach_scheduler(scheduler, monitor=metric_names)
+            return
         self.call_once_per_model(swarm, scheduler, "step")
         logger.warning(
             "%s gets one score per merged model, from this site's validation data; other sites may use other rates",
@@ -105,7 +113,3 @@ class FrameworkAdapter:
                 "scheduler.step() calls in the whole schedule, and build the schedule for the same N at every site"
             )
         swarm.attach_scheduler(scheduler, length)
-
-
-def is_metric_scheduler(scheduler: object) -> bool:
-    return bool(get_class_names(scheduler) & _METRIC_SCHEDULERS)

@@ -5,13 +5,15 @@ import itertools
 import logging
 import math
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from typing import Any
 
 from torch.optim.lr_scheduler import LRScheduler, PolynomialLR, ReduceLROnPlateau, SequentialLR
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.metric_schedule import MetricTrack, is_metric_scheduler, record_initial_rates
+from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members
 
 logger = logging.getLogger("swarmledger.torch")
@@ -22,7 +24,7 @@ _POSITION_TOLERANCE = 1e-6
 _MAX_SCHEDULE_LENGTH = 10**7
 # Without `max_rounds`, a scheduler's own length spans this many steps, since it may follow from the site's size.
 _OWN_LENGTH_STEP_COUNT = 1000
-# The position and the rate at which a parameter group was added. As a key of the group, it is in each checkpoint.
+# The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 _ORIGIN_KEY = "swarmledger_origin"
 
 
@@ -41,7 +43,9 @@ def get_schedule_length(scheduler: LRScheduler) -> int | None:
 
 def save_configuration(scheduler: Any) -> Callable[[], None]:
     """Return a function that undoes what a checkpoint loads into `scheduler`, such as the length of another study."""
-    if not is_step_scheduler(scheduler):
+    if is_metric_scheduler(scheduler):
+        record_initial_rates(scheduler)
+    elif not is_step_scheduler(scheduler):
         return lambda: None
     state = scheduler.state_dict()
     settings = [
@@ -62,53 +66,86 @@ def save_configuration(scheduler: Any) -> Callable[[], None]:
 class StudySchedule:
     """Spreads the schedulers of one optimizer over the study. Until `release`, the script's `step()` does nothing.
 
-    The rates depend only on the arguments of the last `advance`, and not on earlier calls or on loaded checkpoints.
+    The rates depend only on the last `advance` and `set_scores`, and not on earlier calls or on loaded checkpoints.
     A parameter group that is added later keeps its first rate up to the position at which it was added.
     """
 
-    def __init__(self, scheduler: LRScheduler, total_steps: float | None) -> None:
-        self.optimizer = getattr(scheduler, "optimizer", None)
+    def __init__(self, scheduler: LRScheduler, total_steps: float | None, metric_names: Sequence[str] = ()) -> None:
+        self.optimizer: Any = getattr(scheduler, "optimizer", None)
+        self.metric_tracks: list[MetricTrack] = []
         self._tracks: list[_Track] = []
+        self._scores: Sequence[tuple[float, Mapping[str, float]]] = ()
+        self._has_new_scores = False
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
-        self._is_holding = False
+        self._is_holding = self._has_warned = False
         self._group_count = 0
         self._overrides = ExitStack()
-        self.add_scheduler(scheduler, total_steps)
+        self.add_scheduler(scheduler, total_steps, metric_names)
+        for optimizer in flatten_optimizers([self.optimizer]):
+            # A wrapper, such as Accelerate's, may skip `Optimizer.__init__`, and then has no hooks.
+            if "_optimizer_state_dict_pre_hooks" in vars(optimizer):
+                self._overrides.callback(optimizer.register_state_dict_pre_hook(self._prepare_checkpoint).remove)
 
-    def add_scheduler(self, scheduler: LRScheduler, total_steps: float | None) -> None:
-        self._tracks.append(_Track(scheduler, total_steps))
+    def add_scheduler(self, scheduler: Any, total_steps: float | None, metric_names: Sequence[str] = ()) -> None:
+        if is_metric_scheduler(scheduler) != bool(metric_names):
+            raise SwarmLedgerError(
+                "pass monitor, the name of a metric of evaluate_model, for a plateau scheduler and for no other; got "
+                f"{type(scheduler).__name__} {'with' if metric_names else 'without'} monitor"
+            )
+        if metric_names:
+            self.metric_tracks.append(MetricTrack(scheduler, metric_names))
+        else:
+            self._tracks.append(_Track(scheduler, total_steps))
         self._overrides.enter_context(override_members(scheduler, step=lambda *arguments, **options: None))
         self._has_end = None
 
     def release(self) -> None:
         self._overrides.close()
 
+    def set_scores(self, scores: Sequence[tuple[float, Mapping[str, float]]]) -> None:
+        """Give the metric schedulers all scores so far, each with the `progress` or `step_count` of its commit."""
+        if self.metric_tracks and scores != self._scores:
+            self._has_new_scores, self._scores = True, scores
+
     def advance(self, progress: float | None, step_count: float = 0) -> None:
         """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
         has_end = progress is not None
-        targets = [
-            track.compute_position(step_count if progress is None else progress, has_end) for track in self._tracks
-        ]
+        targets = self._compute_positions(step_count if progress is None else progress, has_end)
         self._record_added_groups()
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
             is_ahead = any(target < track.position for track, target in zip(self._tracks, targets, strict=True))
-            if is_ahead or has_end != self._has_end:
+            if is_ahead or has_end != self._has_end or self._has_new_scores:
                 self._restart_schedulers()
-                self._has_end = has_end
-            # The order matters if one scheduler sets the rate and another multiplies it.
-            steps = heapq.merge(*(self._list_steps(index, target, has_end) for index, target in enumerate(targets)))
-            for _, simultaneous_steps in itertools.groupby(steps, key=lambda step: step[0]):
-                if self._is_holding:
-                    break
-                rates = self._get_rates()
-                for _, index in simultaneous_steps:
-                    self._tracks[index].step_scheduler()
-                self._restore_added_rates()
-                if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
-                    self._hold_rates(rates)
+                self._replay_scores(has_end)
+                self._has_end, self._has_new_scores = has_end, False
+            self._step_schedulers(targets, has_end)
+
+    def _compute_positions(self, study_time: float, has_end: bool) -> list[int]:
+        return [track.compute_position(study_time, has_end) for track in self._tracks]
+
+    def _replay_scores(self, has_end: bool) -> None:
+        for study_time, metrics in self._scores:
+            self._step_schedulers(self._compute_positions(study_time, has_end), has_end)
+            for track in self.metric_tracks:
+                track.step_scheduler(metrics)
+            self._restore_added_rates()
+        self._publish_rates()
+
+    def _step_schedulers(self, targets: list[int], has_end: bool) -> None:
+        # The order matters if one scheduler sets the rate and another multiplies it.
+        steps = heapq.merge(*(self._list_steps(index, target, has_end) for index, target in enumerate(targets)))
+        for _, simultaneous_steps in itertools.groupby(steps, key=lambda step: step[0]):
+            if self._is_holding:
+                break
+            rates = self._get_rates()
+            for _, index in simultaneous_steps:
+                self._tracks[index].step_scheduler()
+            self._restore_added_rates()
+            if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
+                self._hold_rates(rates)
 
     def _list_steps(self, index: int, target: int, has_end: bool) -> Iterator[tuple[float, int]]:
         """Return the time in the study of each step that a track lacks, with `index`."""
@@ -117,13 +154,16 @@ class StudySchedule:
         return ((position / scale, index) for position in range(track.position + 1, target + 1))
 
     def _get_groups(self) -> list[dict[str, Any]]:
-        return self._tracks[0].scheduler.optimizer.param_groups
+        groups: list[dict[str, Any]] = self.optimizer.param_groups
+        return groups
 
     def _get_rates(self) -> list[float]:
         return [float(group["lr"]) for group in self._get_groups()]
 
     def _restart_schedulers(self) -> None:
         """Most schedulers compute a rate from the previous one, which a loaded optimizer state has already decayed."""
+        for metric_track in self.metric_tracks:
+            metric_track.restart_scheduler()
         for group in self._get_groups():
             _set_rate(group, group.get("initial_lr", group["lr"]))
         for track in self._tracks:
@@ -132,15 +172,26 @@ class StudySchedule:
         self._is_holding = False
 
     def _get_total_position(self) -> int:
-        return sum(track.position for track in self._tracks)
+        return sum(track.position for track in self._list_all_tracks())
+
+    def _list_all_tracks(self) -> "list[_Track | MetricTrack]":
+        return [*self._tracks, *self.metric_tracks]
+
+    def _prepare_checkpoint(self, optimizer: object) -> None:
+        """The script may have added a group since the last `advance`."""
+        if self._has_end is not None:
+            self._record_added_groups()
 
     def _record_added_groups(self) -> None:
         """A scheduler's constructor sets `initial_lr`, which tells its own groups before the first `advance`."""
         groups, has_started = self._get_groups(), self._has_end is not None
         position = self._get_total_position() if has_started else 0
         for index, group in enumerate(groups):
+            # The options of an added group may have been copied into another one.
+            if _ORIGIN_KEY in group and group[_ORIGIN_KEY][2] != index:
+                del group[_ORIGIN_KEY]
             if "initial_lr" not in group or (has_started and index >= self._group_count):
-                group.setdefault(_ORIGIN_KEY, (position, float(group["lr"])))
+                group.setdefault(_ORIGIN_KEY, (position, float(group["lr"]), index))
         self._group_count = len(groups)
 
     def _restore_added_rates(self) -> None:
@@ -148,16 +199,22 @@ class StudySchedule:
         for group in self._get_groups():
             if _ORIGIN_KEY in group and self._get_total_position() <= group[_ORIGIN_KEY][0]:
                 _set_rate(group, group[_ORIGIN_KEY][1])
-                for track in self._tracks:
-                    track.scheduler._last_lr = list(self._get_rates())
+                self._publish_rates()
+
+    def _publish_rates(self) -> None:
+        """Update what `get_last_lr` returns."""
+        for track in self._list_all_tracks():
+            track.scheduler._last_lr = self._get_rates()
 
     def _hold_rates(self, rates: list[float]) -> None:
         self._is_holding = True
         for group, rate in zip(self._get_groups(), rates, strict=True):
             _set_rate(group, rate)
-        for track in self._tracks:
-            track.scheduler._last_lr = list(rates)
-        logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
+        self._publish_rates()
+        if not self._has_warned:
+            logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
+        # Each new score causes a replay.
+        self._has_warned = bool(self.metric_tracks)
 
 
 class _Track:

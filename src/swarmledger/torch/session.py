@@ -9,6 +9,7 @@ from swarmledger.client.client import Client
 from swarmledger.client.retry import Backoff
 from swarmledger.client.task import Task
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.metric_schedule import RoundScore, ScoreHistory
 from swarmledger.torch.state import Tensors, convert_to_tensor
 
 logger = logging.getLogger("swarmledger.torch")
@@ -55,6 +56,7 @@ class StudySession:
         self.tensors: Tensors = {}
         self.model_round = 0
         self._has_study_ended = False
+        self._score_history = ScoreHistory()
         self._client = Client(site_directory, dry_run=dry_run)
         self._tasks = self._client.iter_tasks()
 
@@ -91,6 +93,13 @@ class StudySession:
             backoff.sleep(f"the peer has not caught up with round {self.model_round}")
         return study
 
+    def fetch_scores(self) -> list[RoundScore]:
+        """Return the ledger's scores of the models from which the committed one descends."""
+        history = self._score_history
+        while history.last_round < self.model_round:
+            history.add_entry(self.fetch_entry(history.last_round + 1))
+        return history.list_scores()
+
     def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""
         if not metrics:
@@ -119,12 +128,16 @@ class StudySession:
         """Close the trainer's lease, because the process may live on, as in a notebook."""
         self._tasks.close()
 
-    def _is_revert(self, round_number: int) -> bool:
+    def fetch_entry(self, round_number: int) -> dict[str, Any]:
+        """Return the entry of a committed round. Waits through outages."""
         backoff = Backoff()
         while True:
             try:
                 if (entry := self._client.get_entry(round_number)) is not None:
-                    return any(change["type"] == "revert" for change in entry["changes"])
+                    return entry
                 backoff.sleep(f"the peer has not caught up with round {round_number}")
             except SwarmLedgerError as error:
                 backoff.handle_error(error)
+
+    def _is_revert(self, round_number: int) -> bool:
+        return any(change["type"] == "revert" for change in self.fetch_entry(round_number)["changes"])
