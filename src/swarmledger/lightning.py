@@ -16,7 +16,8 @@ import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.continuity import sample_parameters, select_sampled_parameters
+from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
+from swarmledger.torch.evaluation import undo_renormalization
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
@@ -357,9 +358,9 @@ def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) 
     parameters = select_sampled_parameters(module)
     with swarm.use_committed_model():
         committed_sample = sample_parameters(parameters)
-        yield
-        # A forward pass may change single tensors, such as an embedding with `max_norm`.
-        if (sample_parameters(parameters) != committed_sample).float().mean() > 0.5 and not swarm.should_stop:
+        with undo_renormalization(module):
+            yield
+        if have_most_values_changed(parameters, committed_sample) and not swarm.should_stop:
             raise SwarmLedgerError(
                 "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
                 "the committed model, so restore them in on_validation_end, or change them in a training hook"

@@ -20,9 +20,11 @@ except ModuleNotFoundError as error:
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
+from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
+from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
@@ -127,19 +129,6 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             # The Trainer stops once `global_step` reaches `max_steps`.
             state.max_steps = max(state.max_steps, state.global_step + 2)
 
-    def on_step_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
-        pending_actions = [name for name in _PENDING_ACTIONS if getattr(control, name)]
-        self.swarm.on_batch_end()
-        # A hook that calls `evaluate`, `log` or `save_model` has cleared the flag of the Trainer's own action.
-        for name in pending_actions:
-            setattr(control, name, True)
-        self._record_round(state)
-        if self.swarm.should_stop:
-            state.max_steps = state.global_step
-            control.should_training_stop = True
-            control.should_evaluate |= args.eval_strategy == "steps"
-            control.should_save |= args.save_strategy == "steps"
-
     def on_evaluate(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         if _STATE_KEY in state.stateful_callbacks and hasattr(self, "swarm"):
             state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"][str(state.global_step)] = self.swarm.model_round
@@ -161,6 +150,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
         for name in ("evaluate", "predict", "save_model"):
             adapter.share_method(swarm, trainer, name)
+        self._override_step_end(trainer)
         get_batch_samples = type(trainer).get_batch_samples
 
         def end_epoch_with_stream(trainer: Any, *arguments: Any, **options: Any) -> Any:
@@ -170,6 +160,53 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             return batches, item_count
 
         adapter.add_override(override_members(trainer, get_batch_samples=end_epoch_with_stream))
+
+    def _override_step_end(self, trainer: Any) -> None:
+        """End a step after the `on_step_end` of all callbacks, so that the update has what they change.
+
+        A callback may instead swap in other weights for the evaluation that follows, and swap back in `on_evaluate`.
+        If most weights change before an evaluation, the step therefore ends after it.
+        """
+        run_hooks, run_actions = type(trainer.callback_handler).on_step_end, type(trainer)._maybe_log_save_evaluate
+        ranks, is_postponed = RankGroup(), False
+
+        def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
+            nonlocal is_postponed
+            parameters = select_sampled_parameters(trainer.model)
+            sample = sample_parameters(parameters)
+            control = run_hooks(handler, args, state, control, *arguments, **options)
+            if control.should_evaluate and not self.swarm.should_stop:
+                is_postponed = ranks.run_on_rank_zero(lambda: have_most_values_changed(parameters, sample))
+            if not is_postponed:
+                self._end_step(state, control)
+                self._stop_if_finished(args, state, control)
+            return control
+
+        def end_postponed_step(trainer: Any, *arguments: Any, **options: Any) -> None:
+            """If this ends the study, the next step stops the Trainer, so that the last checkpoint has a new name."""
+            nonlocal is_postponed
+            run_actions(trainer, *arguments, **options)
+            if is_postponed:
+                is_postponed = False
+                self._end_step(trainer.state, trainer.control)
+
+        self._adapter.add_override(override_members(trainer.callback_handler, on_step_end=end_step))
+        self._adapter.add_override(override_members(trainer, _maybe_log_save_evaluate=end_postponed_step))
+
+    def _end_step(self, state: Any, control: Any) -> None:
+        pending_actions = [name for name in _PENDING_ACTIONS if getattr(control, name)]
+        self.swarm.on_batch_end()
+        # A hook that calls `evaluate`, `log` or `save_model` has cleared the flag of the Trainer's own action.
+        for name in pending_actions:
+            setattr(control, name, True)
+        self._record_round(state)
+
+    def _stop_if_finished(self, args: Any, state: Any, control: Any) -> None:
+        if self.swarm.should_stop:
+            state.max_steps = state.global_step
+            control.should_training_stop = True
+            control.should_evaluate |= args.eval_strategy == "steps"
+            control.should_save |= args.save_strategy == "steps"
 
     def _get_monitored_model(self, callback: Any, args: Any, *arguments: Any, metrics: Any, **context: Any) -> Any:
         """Of several evaluation sets, only one has the metric that early stopping counts."""

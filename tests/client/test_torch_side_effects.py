@@ -100,18 +100,22 @@ def test_evaluation_keeps_the_random_states_of_numpy_and_python(start_study):
 
 
 def test_restarted_trainer_handles_a_revert_until_its_next_update_is_merged(start_study):
-    peer = start_study(nn.Linear(1, 1), max_rounds=None)
+    peer, checkpoints = start_study(nn.Linear(1, 1), max_rounds=None), []
 
-    def restart_trainer():
+    def restart_trainer(checkpoint_index=-1):
         model, reverts = nn.Linear(1, 1), []
         optimizer = torch.optim.SGD(model.parameters(), momentum=0.9)
         model(torch.ones(1)).backward()
         optimizer.step()
+        if checkpoints:
+            optimizer.load_state_dict(checkpoints[checkpoint_index])
         options = {"optimizer": optimizer, "on_revert": lambda module, round_number: reverts.append(round_number)}
         callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, **options)
         callback.on_train_begin()
         result = list(reverts), bool(optimizer.state)
+        optimizer.step()
         callback.on_batch_end()
+        checkpoints.append(copy.deepcopy(optimizer.state_dict()))
         return result
 
     assert restart_trainer() == ([], True)
@@ -120,6 +124,11 @@ def test_restarted_trainer_handles_a_revert_until_its_next_update_is_merged(star
     peer.commit()
     assert restart_trainer() == ([3], False)
     assert restart_trainer() == ([], True)
+    assert restart_trainer(checkpoint_index=0) == ([5], False)
+    peer.changes[7] = [{"type": "revert", "round": 4}]
+    peer.commit()
+    assert restart_trainer() == ([7], False)
+    assert restart_trainer(checkpoint_index=2) == ([8], False)
 
 
 class Classifier(nn.Module):
@@ -319,7 +328,6 @@ def test_buffer_that_was_infinite_at_the_founding_stays_local(start_study):
     assert (len(peer.updates), model.best_loss) == (3, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="a plain script does not tell the callback the round of its checkpoint")
 def test_optimizer_of_a_checkpoint_from_before_a_revert_is_reset(start_study):
     model = nn.Linear(1, 1)
     peer, optimizer = start_study(model), torch.optim.Adam(model.parameters())
@@ -365,3 +373,21 @@ def test_repeated_round_does_not_repeat_the_merged_model_hook(start_study, monke
         callback.on_batch_end()
     callback.on_batch_end()
     assert (rounds, callback.round) == ([1], 2)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_evaluation_does_not_renormalize_the_committed_embedding(start_study, dtype):
+    model, weights = nn.Embedding(50, 8, max_norm=0.5, dtype=dtype), []
+    model.register_buffer("threshold", torch.zeros(()))
+    peer, tokens = start_study(model, "threshold"), torch.arange(50)
+    initial_weight = model.weight.detach().clone()
+    options = {"evaluate_model": lambda module: {"sum": module(tokens).sum()}, "local_tensors": "threshold"}
+    options["on_merged_model"] = lambda module, round_number: weights.append(module.weight.detach().clone())
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, **options)
+    callback.on_train_begin()
+    callback.on_batch_end()
+    assert torch.equal(weights[0], initial_weight)
+    with callback.use_committed_model():
+        model(tokens)
+        model.threshold.fill_(3)
+    assert model.threshold == 3

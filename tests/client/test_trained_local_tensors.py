@@ -71,7 +71,7 @@ def test_tensors_that_are_frozen_at_each_submission_are_stored(start_trainer, mo
             committed_state = copy.deepcopy(model.state_dict())
             model[1:].requires_grad_(is_trainable)
             train_step(model, callback)
-            if is_trainable and (max_copy_bytes or callback.round == 2):
+            if is_trainable:
                 assert_same_state(callback.get_committed_state_dict(), committed_state)
     callback.on_train_end()
     start_trainer(restarted_model)
@@ -265,7 +265,6 @@ def test_copied_file_must_be_renamed_and_current(peer, start_trainer, study_id, 
     assert model.head.prototypes.tolist() == [is_current] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="trainers before format 4 wrote no file if nothing was trained")
 def test_lost_file_of_an_earlier_study_is_noticed_although_its_tensors_are_frozen_again(peer, start_trainer):
     train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
     next(peer.site_directory.glob("local-tensors-*")).unlink()
@@ -273,7 +272,31 @@ def test_lost_file_of_an_earlier_study_is_noticed_although_its_tensors_are_froze
         start_trainer(create_model().requires_grad_(False))
 
 
-@pytest.mark.xfail(strict=True, reason="a large frozen parameter has only a hash until it has changed")
+@pytest.mark.xfail(strict=True, reason="trainers before format 4 wrote no file if nothing was trained")
+def test_lost_file_of_an_earlier_study_is_noticed_although_the_founder_froze_its_tensors(
+    start_fake_peer, serialize_model
+):
+    def create_frozen_model():
+        (model := create_model()).head.requires_grad_(False)
+        return model
+
+    peer = start_fake_peer(serialize_model(create_frozen_model(), "head.*"), auto_commit=True, max_rounds=1)
+    peer.max_steps = 1
+    train_model(create_model(), peer.site_directory, compute_loss, "head.*")
+    next(peer.site_directory.glob("local-tensors-*")).unlink()
+    with pytest.raises(SwarmLedgerError, match="has contributed before"):
+        train_model(create_frozen_model(), peer.site_directory, compute_loss, "head.*")
+
+
+@pytest.mark.xfail(strict=True, reason="no hook precedes a direct write, and a large frozen parameter has no copy")
+def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(start_trainer, monkeypatch):
+    monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
+    (model := create_model()).head.requires_grad_(False)
+    callback = start_trainer(model)
+    model.head.bias += 1
+    assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)
+
+
 def test_committed_state_has_a_large_parameter_that_was_just_unfrozen(start_trainer, monkeypatch):
     monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
     model = create_model()
@@ -362,3 +385,28 @@ def test_loss_weights_may_first_change_after_a_restart(start_fake_peer, serializ
         callback.on_batch_end()
         callback.close()
     assert initial_weights == [1, 1, 5]
+
+
+def test_trainer_that_missed_a_revert_scores_a_later_model(peer, start_trainer):
+    options = {"evaluate_model": lambda module: {"batch_count": module.norm.num_batches_tracked}}
+    train_model(create_model(), peer.site_directory, compute_loss, PATTERNS, **options)
+    later_model = peer.models[1][:-1] + bytes([peer.models[1][-1] ^ 1])
+    peer.changes, peer.models = {3: [{"type": "revert", "round": 0}]}, [*peer.models, peer.models[0], later_model]
+    start_trainer(create_model(), **options).on_train_end()
+    assert peer.evaluations[4]["metrics"] == {"batch_count": 4}
+
+
+def test_load_model_finds_the_history_of_a_former_key(found_study, tmp_path):
+    model, loaded_model, path = create_model(), create_model(), tmp_path / "exported"
+    save_model(model, tmp_path / "initial", PATTERNS)
+    site = found_study(tmp_path / "initial")[0].path
+    train_model(model, site, compute_loss, PATTERNS)
+    run_command("export", site, "--output", path)
+    # Without member.json, the only file names the key.
+    (new_site := tmp_path / "new-site").mkdir()
+    for name in ("genesis.json", "local-tensor-history"):
+        (site / name).rename(new_site / name)
+    (former_path,) = site.glob("local-tensors-*")
+    former_path.rename(new_site / f"{former_path.stem[:-16]}{'0' * 16}.safetensors")
+    load_model(loaded_model, path, PATTERNS, genesis_path=new_site / "genesis.json")
+    assert_same_state(loaded_model.state_dict(), model.state_dict())

@@ -201,14 +201,31 @@ def test_finite_stream_is_repeated(peer, tmp_path):
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
 
 
-@pytest.mark.xfail(strict=True, reason="a later callback's change may be a temporary swap of the weights")
-def test_hook_after_the_callback_is_part_of_the_update(peer, run_trainer):
+@pytest.mark.parametrize("settings", [{}, {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2}])
+def test_hook_after_the_callback_is_part_of_the_update(peer, run_trainer, tmp_path, settings):
     class LaterCallback(TrainerCallback):
         def on_step_end(self, args, state, control, model, **context):
             model.weight.data += 10
 
-    run_trainer(callbacks=[LaterCallback()])
-    assert list_committed_weights(peer)[1] == 44
+    trainer = run_trainer(callbacks=[LaterCallback()], save_strategy="steps", **settings)
+    assert list_committed_weights(peer) == [0, 44, 88, 132, 176]
+    assert trainer.model.weight.item() == read_checkpoint_weights(tmp_path / "output")[trainer.state.global_step] == 176
+
+
+@pytest.mark.parametrize("swap_index", [0, 1])
+def test_weights_that_a_callback_swaps_in_for_an_evaluation_are_not_submitted(peer, tmp_path, swap_index):
+    class SwapCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            if control.should_evaluate:
+                self.training_weight, model.weight.data = model.weight.data, torch.full_like(model.weight, -100)
+
+        def on_evaluate(self, args, state, control, model, **context):
+            model.weight.data = self.training_weight
+
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6)]
+    callbacks.insert(swap_index, SwapCallback())
+    (trainer := create_trainer(tmp_path, callbacks, eval_strategy="steps", eval_steps=4)).train()
+    assert (list_committed_weights(peer), trainer.model.weight.item()) == ([0, 4, 8, 12, 16], 16)
 
 
 def test_overridden_evaluate_and_on_save_see_the_committed_model(peer, tmp_path):

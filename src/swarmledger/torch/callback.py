@@ -22,10 +22,23 @@ from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
-from swarmledger.torch.evaluation import preserve_random_state, select_finite_metrics, use_evaluation_mode, use_mode
+from swarmledger.torch.evaluation import (
+    preserve_random_state,
+    select_finite_metrics,
+    undo_renormalization,
+    use_evaluation_mode,
+    use_mode,
+)
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import MetricTrack, RoundScore, check_unattached_schedulers
-from swarmledger.torch.optimization import ProximalTerm, reset_averaged_models, reset_optimizer_state, unwrap_optimizers
+from swarmledger.torch.optimization import (
+    ProximalTerm,
+    has_state_before_revert,
+    record_revert,
+    reset_averaged_models,
+    reset_optimizer_state,
+    unwrap_optimizers,
+)
 from swarmledger.torch.pacing import GapPredictor
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
@@ -164,6 +177,8 @@ class SwarmCallback:
         self._is_closed = False
         self._has_ended = False
         self._loaded_round: int | None = None
+        self._revert_round = 0
+        """The last revert that the committed model descends from, or 0."""
         self._needs_model = False
         """Whether an exception has interrupted the wait for a model, its load, its evaluation or its hooks."""
         self._reported_metrics: dict[str, float] = {}
@@ -257,6 +272,7 @@ class SwarmCallback:
         if self._training is not None:
             self._continuity.release()
             self._keeper.release()
+            self._replica.local_state.release()
             self._replica.release_layers()
             # The loop may have trained on until the end of its epoch after the study finished.
             self._replica.restore_committed_state()
@@ -435,6 +451,9 @@ class SwarmCallback:
         is_first = self._loaded_round is None
         study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
         scores = self._fetch_scores()
+        if study:
+            revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
+            self._revert_round = max(revert_rounds, default=0)
         with use_mode(self._model, is_training=True), self._continuity.watch_load():
             restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
             start_time = time.monotonic()
@@ -445,6 +464,8 @@ class SwarmCallback:
             with self._replica.hold_committed_state():
                 self._handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
             self._adopt_local_changes()
+        if self._revert_round:
+            record_revert(self._continuity.update_optimizers(), self._revert_round)
         with self._replica.hold_committed_state():
             self.base_model_metrics = self._compute_metrics()
             # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
@@ -465,11 +486,13 @@ class SwarmCallback:
         self._start_training()
 
     def _has_missed_revert(self, study: dict[str, Any]) -> bool:
-        """A restarted script has the state of its checkpoint, which is known to follow a revert only from an update."""
+        """A restarted script has the state of its checkpoint, which may be older than the site's last update."""
         known_round = study["last_merged_round"]
         if self.framework.resumed_round is not None:
             known_round = min(known_round, self.framework.resumed_round)
-        return any(known_round < revert_round <= self.model_round for _, revert_round in study["reverted_ranges"])
+        return known_round < self._revert_round or self._ranks.run_on_rank_zero(
+            lambda: has_state_before_revert(self._continuity.optimizers, self._revert_round)
+        )
 
     def _restore_local_tensors(self, study: dict[str, Any], committed_tensors: Tensors) -> set[str]:
         selection = self._replica.selection
@@ -530,7 +553,11 @@ class SwarmCallback:
             self._run_script_hook(self._on_merged_model, plan.model_round)
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
-        round_number, self._keeper.reverted_model_hash = self.model_round, self.model_hash
+        round_number = self.model_round
+        # Later merges may have followed the revert, and their models have no score that this one would change.
+        self._keeper.reverted_model_hash = self._wait_for_peer(
+            lambda session: session.fetch_entry(self._revert_round or round_number)["model_hash"]
+        )
         self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.update_optimizers())
         self._run_script_hook(self._on_revert, round_number)
@@ -544,7 +571,7 @@ class SwarmCallback:
     def _run_script_hook(self, hook: ModelHook | None, round_number: int) -> None:
         def run_hook(session: StudySession) -> None:
             if hook is not None:
-                with preserve_random_state(self._model):
+                with preserve_random_state(self._model), undo_renormalization(self._model):
                     hook(self._model, round_number)
 
         self._run_session(run_hook)
@@ -573,7 +600,11 @@ class SwarmCallback:
             return {}
         self._is_evaluating = True
         try:
-            with self.framework.create_evaluation_scope(), use_evaluation_mode(self._model):
+            with (
+                self.framework.create_evaluation_scope(),
+                undo_renormalization(self._model),
+                use_evaluation_mode(self._model),
+            ):
                 metrics = self._evaluate_model(self._model)
         finally:
             self._is_evaluating = False

@@ -39,6 +39,11 @@ def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
     return parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
 
 
+def have_most_values_changed(parameters: Sequence[torch.Tensor], previous_sample: torch.Tensor) -> bool:
+    """Return whether the module holds other weights. A clipping or a forward pass changes only some values."""
+    return bool((sample_parameters(parameters) != previous_sample).float().mean() > 0.5)
+
+
 class ContinuityCheck:
     """Construction refuses optimizers that cannot continue from a loaded model.
 

@@ -54,6 +54,26 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
 
 
 @contextmanager
+def undo_renormalization(module: torch.nn.Module) -> Iterator[None]:
+    """Restore the rows that the block's forward passes scale down in an embedding with `max_norm`, and no others."""
+    records = []
+    for layer in module.modules():
+        if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag) and layer.max_norm is not None:
+            weight = layer.weight.detach()
+            # Rounding decides whether a row at the limit is scaled.
+            tolerance = 4 * torch.finfo(weight.dtype).eps + 1e-6
+            indexes = (weight.norm(layer.norm_type, dim=1) > layer.max_norm * (1 - tolerance)).nonzero().flatten()
+            records.append((layer, indexes, weight[indexes], layer.max_norm, tolerance))
+    try:
+        yield
+    finally:
+        for layer, indexes, rows, max_norm, tolerance in records:
+            weight, scaled_rows = layer.weight.data, rows.renorm(layer.norm_type, 0, max_norm)
+            is_scaled = torch.isclose(weight[indexes], scaled_rows, rtol=tolerance).all(dim=1)
+            weight[indexes[is_scaled]] = rows[is_scaled]
+
+
+@contextmanager
 def use_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     """Inside the script's `autocast` block, a cached copy of a weight would be outdated, or lack its gradient."""
     torch.clear_autocast_cache()

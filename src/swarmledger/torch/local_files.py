@@ -16,6 +16,8 @@ from swarmledger.torch.state import Tensors, are_identical
 logger = logging.getLogger("swarmledger.torch")
 
 STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
+HISTORIES_KEY = "histories"
+"""In a file's metadata, the history directories of the site. A file that is renamed for a new key keeps them."""
 _HISTORY_DIRECTORY_NAME = "local-tensor-history"
 _IDENTIFIER_LENGTH = 16
 # The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.
@@ -69,9 +71,19 @@ class LocalFiles:
         paths = [path for path in paths if not is_shared or path.name.startswith(prefixes)]
         return next((path for path in paths if include_empty or read_tensor_file(path, "delete it")[0]), None)
 
-    def read_history(self, model_hash: str) -> tuple[Tensors, dict[str, str]] | None:
-        path = next(self.history_directory.glob(f"{model_hash}-*.safetensors"), None)
-        return None if path is None else read_tensor_file(path, "delete it")
+    def list_history_names(self, metadata: dict[str, str]) -> list[str]:
+        """Return this key's history directory, and then those that the `metadata` of `path` names."""
+        names = [self.history_directory.name, *metadata.get(HISTORIES_KEY, "").split(",")]
+        return list(dict.fromkeys(filter(None, names)))
+
+    def read_history(
+        self, model_hash: str, metadata: dict[str, str] | None = None
+    ) -> tuple[Tensors, dict[str, str]] | None:
+        """With the `metadata` of `path`, also search the histories of the site's former keys and studies."""
+        for name in self.list_history_names(metadata or {}):
+            for path in (self.history_directory.parent / name).glob(f"{model_hash}-*.safetensors"):
+                return read_tensor_file(path, "delete it")
+        return None
 
     def record_score(
         self, model_hash: str, round_number: int, tensors: Tensors, metrics: dict[str, float]

@@ -6,6 +6,8 @@ flag within a round, and buffers and writes to `.data` have neither. See journal
 
 import logging
 from collections.abc import Collection
+from contextlib import ExitStack
+from functools import partial
 
 import torch
 
@@ -25,7 +27,7 @@ from swarmledger.torch.state import (
 
 logger = logging.getLogger("swarmledger.torch")
 
-# Frozen parameters beyond this total size, such as a large backbone, are tracked by their hashes until they change.
+# Frozen parameters beyond this total size, such as a large backbone, have only a hash until they are trained.
 _MAX_FROZEN_COPY_BYTES = 256 * 1024**2
 
 
@@ -51,7 +53,12 @@ class LocalState:
             if byte_count > _MAX_FROZEN_COPY_BYTES:
                 large_names.append(name)
         self._digests = hash_tensors(tensors, large_names)
+        self._gradient_hooks = ExitStack()
+        self._watch_gradients()
         self.take_snapshot()
+
+    def release(self) -> None:
+        self._gradient_hooks.close()
 
     def get_current_tensors(self) -> Tensors:
         state = get_state(self._module)
@@ -111,6 +118,22 @@ class LocalState:
         self.snapshot |= changes
         self.is_modified |= bool(changes)
         return changes
+
+    def _watch_gradients(self) -> None:
+        """Copy a large parameter at its first gradient, which precedes its first step. A hook outlasts the flag."""
+        for name, parameter in self._module.named_parameters(remove_duplicate=False):
+            is_plain = type(parameter) is torch.nn.Parameter and not parameter.is_inference()
+            if normalize_name(name) in self._digests and is_plain and parameter.is_floating_point():
+                hook = torch.utils.hooks.unserializable_hook(
+                    partial(self._copy_parameter, normalize_name(name), parameter)
+                )
+                self._gradient_hooks.callback(parameter.requires_grad_(True).register_hook(hook).remove)
+                parameter.requires_grad_(False)
+
+    def _copy_parameter(self, name: str, parameter: torch.Tensor, gradient: torch.Tensor) -> None:
+        if name not in self.snapshot:
+            self.trainable_names.add(name)
+            self.snapshot |= copy_to_cpu({name: parameter.detach()})
 
     def _record_trainable_parameters(self) -> set[str]:
         """Return the names of all parameters."""

@@ -26,6 +26,7 @@ from swarmledger.torch.frozen_tensors import (
     list_trainable_names,
 )
 from swarmledger.torch.local_files import (
+    HISTORIES_KEY,
     STATE_DIRECTORY_VARIABLE,
     LocalFiles,
     find_state_directory,
@@ -70,6 +71,7 @@ class LocalTensorKeeper:
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
         directory = find_state_directory(site_directory)
         self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
+        self._history_names = [] if self._files is None else self._files.list_history_names({})
         self._dry_run = dry_run
         self._stored_names: set[str] = set()
         self._stored_round = 0
@@ -135,6 +137,7 @@ class LocalTensorKeeper:
         path = self._get_writable_path()
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
+        metadata[HISTORIES_KEY] = ",".join(self._history_names)
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
         write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
@@ -215,10 +218,15 @@ class LocalTensorKeeper:
 
     def _read_stored_tensors(self, shared_names: Collection[str]) -> Tensors:
         """A missing file raises now if the site is known to have had one, and else once a tensor changes."""
-        is_always_written = self._study["format_version"] >= _FIRST_REQUIRED_FILE_FORMAT_VERSION and self._is_writable()
-        needs_file = bool(
-            list_trainable_names(self._selection) or (is_always_written and self._selection.matched_names)
-        )
+        is_always_written = self._study["format_version"] >= _FIRST_REQUIRED_FILE_FORMAT_VERSION
+        # An earlier release wrote a file only for trained tensors, such as those that were trainable for the founder.
+        founder_names = {item.name for item in self._catalog.local_tensors if not item.is_frozen}
+        if is_always_written:
+            expected_names = self._selection.matched_names
+        else:
+            expected_names = founder_names & self._selection.matched_names & self._selection.parameter_names
+            expected_names -= self._selection.site_specific_names
+        needs_file = bool(list_trainable_names(self._selection) or (expected_names and self._is_writable()))
         path = None if self._files is None else self._files.path
         if needs_file:
             path = self._get_writable_path()
@@ -232,6 +240,8 @@ class LocalTensorKeeper:
             return {}
         advice = _describe_reset(path)
         tensors, metadata = read_tensor_file(path, advice)
+        assert self._files is not None
+        self._history_names = self._files.list_history_names(metadata)
         # The file is written before each submission. One of a predecessor study precedes every round of this study.
         self._stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
         if (problem := self._describe_outdated_file(metadata)) and not self._is_accepted(path):

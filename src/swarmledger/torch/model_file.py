@@ -100,10 +100,15 @@ def load_model(
         advice = "pass genesis_path=SITE_DIR/genesis.json of the site that trained them"
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:
-            missing_names = set(read_tensor_file(files.path, "delete it")[0])
-            advice = f"{files.history_directory} has no file for this model"
+            last_tensors, metadata = read_tensor_file(files.path, "delete it")
+            missing_names = set(last_tensors)
+            advice = (
+                f"{files.history_directory} has no file for this model, as for one that the site's trainer never "
+                f"loaded. To use the site's latest ones, first load {files.path} with load_state_dict(strict=False)"
+            )
         if files and genesis and not keep_local_tensors and not missing_names <= trained_tensors.keys():
-            record = files.read_history(ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex())
+            model_hash = ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex()
+            record = files.read_history(model_hash, metadata)
             if record is not None:
                 selection.check_local_tensors(record[0], match.values, files.history_directory, _KEEP_ADVICE)
                 trained_tensors, missing_names = record[0] | trained_tensors, set()
@@ -116,7 +121,7 @@ def load_model(
             if missing_names and not keep_local_tensors:
                 raise SwarmLedgerError(
                     f"the file lacks the trained local tensors {format_list(sorted(missing_names))}, and {advice}; "
-                    f"or {_KEEP_ADVICE}"
+                    f"{'then' if files else 'or'} {_KEEP_ADVICE}"
                 )
         if problem := describe_unrecorded_tensors(selection, catalog, sources):
             logger.warning("%s", problem)

@@ -11,6 +11,9 @@ from torch.optim.swa_utils import AveragedModel
 
 from swarmledger.torch.state import unwrap_model
 
+# The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
+_REVERT_KEY = "swarmledger_revert_round"
+
 
 def list_wrapped_optimizers(optimizer: Any) -> list[Optimizer]:
     """Return the optimizers that a wrapper holds, such as Accelerate's, Opacus's or `ZeroRedundancyOptimizer`."""
@@ -72,6 +75,21 @@ def reset_optimizer_state(optimizers: Iterable[Any]) -> None:
         if required_names - options.keys() == {"params"}:
             groups = [dict(group) for group in optimizer.param_groups]
             optimizer.state.update(type(optimizer)(groups, **options).state)
+
+
+def record_revert(optimizers: Iterable[Optimizer], revert_round: int) -> None:
+    for optimizer in optimizers:
+        for group in getattr(optimizer, "param_groups", []):
+            group[_REVERT_KEY] = revert_round
+
+
+def has_state_before_revert(optimizers: Iterable[Optimizer], revert_round: int) -> bool:
+    """Return whether an optimizer has state that is not known to follow the revert of `revert_round`."""
+    return revert_round > 0 and any(
+        any(len(value) > 0 for value in optimizer.state.values() if isinstance(value, dict))
+        and all(group.get(_REVERT_KEY, 0) < revert_round for group in optimizer.param_groups)
+        for optimizer in unwrap_optimizers(optimizers)
+    )
 
 
 class ProximalTerm:

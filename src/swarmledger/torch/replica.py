@@ -10,7 +10,7 @@ import torch
 from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
-from swarmledger.torch.evaluation import use_mode
+from swarmledger.torch.evaluation import undo_renormalization, use_mode
 from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
 from swarmledger.torch.state import (
@@ -96,7 +96,7 @@ class Replica:
             changed_names = set() if self._is_holding else self.local_state.list_changed_names()
             load_tensors(self._module, committed_state)
         try:
-            with self.hold_committed_state():
+            with self.hold_committed_state(), undo_renormalization(self._module):
                 yield
         finally:
             with use_mode(self._module, is_training=True):
@@ -145,7 +145,7 @@ class Replica:
         return {parameter: values[name].to(parameter.device) for parameter, name in names.items() if name in values}
 
     def _has_other_model(self) -> bool:
-        """A forward pass may change single parameters, such as an embedding with `max_norm`, so most must differ."""
+        """A forward pass may change single parameters, such as a codebook, so most must differ."""
         state, values = get_state(self._module), self._match.values
         parameter_names = self.selection.parameter_names & values.keys() & state.keys()
         names = (parameter_names & self.selection.trainable_names) or parameter_names
