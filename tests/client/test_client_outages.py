@@ -1,6 +1,7 @@
 """The client and the lease beside a real peer that is paused, restarted or restored."""
 
 import select
+import socket
 import subprocess
 import sys
 
@@ -8,7 +9,7 @@ import pytest
 
 from swarmledger import Client
 from swarmledger.client import client as client_module
-from swarmledger.client import model, update
+from swarmledger.client import model, presence, update
 from swarmledger.client.http import PeerUnreachableError
 from swarmledger.client.presence import TrainerLease
 from tests.support.cluster import create_weights, wait_until
@@ -118,15 +119,17 @@ threading.Thread(target=train).start()
 def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
     connection = client_module.ApiConnection.from_site(peer.path)
     lease = TrainerLease(connection)
-    with connection.open_response("POST", "/v1/trainer/lease") as unnamed_lease:
+    lease.renew()
+    request = lease._request
+    with (
+        connection.open_response("POST", "/v1/trainer/lease") as unnamed_lease,
+        connection.open_response("POST", "/v1/trainer/lease", {"X-Lease": "named"}) as named_lease,
+    ):
+        assert named_lease.read(2) == b"\n\n"
         lease.renew()
-        selector = lease._selector
-        for _ in range(2):
-            assert selector.select(60)
-            lease.renew()
         # A client of release 0.3.0 would take data for the end of its lease.
         assert not select.select([unnamed_lease], [], [], 0)[0]
-    assert lease._selector is selector and peer.get_status()["trainer"] == "training"
+    assert lease._request is request and peer.get_status()["trainer"] == "training"
     lease.close()
     wait_for_trainer_state(peer, "lost")
 
@@ -136,17 +139,59 @@ def test_process_exits_with_an_open_first_task(peer):
     wait_for_trainer_state(peer, "lost")
 
 
-@pytest.mark.xfail(strict=True, reason="a child that native code forks keeps the trainer's lease")
-def test_child_of_a_native_fork_does_not_keep_the_lease(peer):
-    script = """
+@pytest.mark.parametrize("library", ["ctypes.PyDLL(None)", "os"])
+def test_child_of_a_fork_does_not_keep_the_lease(peer, library):
+    """Python's own `fork` needs no C module."""
+    script = f"""
 import ctypes, os, sys
 from swarmledger import Client
+from swarmledger.client import presence
+presence._IS_BUILT &= {library != "os"}
 tasks = Client(sys.argv[1]).iter_tasks()
 next(tasks)
-if ctypes.PyDLL(None).fork() == 0:
+if {library}.fork() == 0:
     os.read(0, 1)
 os._exit(0)
 """
     with subprocess.Popen([sys.executable, "-c", script, peer.path], stdin=subprocess.PIPE) as trainer:
         trainer.wait()
-        wait_until(lambda: peer.get_status()["trainer"] == "lost", timeout_seconds=3)
+        wait_for_trainer_state(peer, "lost")
+
+
+@pytest.mark.parametrize("is_built", [False, True])
+def test_forked_child_does_not_end_the_lease_of_its_parent(peer, is_built):
+    script = f"""
+import os
+from swarmledger.client import presence
+presence._IS_BUILT &= {is_built}
+(lease := presence.TrainerLease(client._connection)).renew()
+if os.fork() == 0:
+    lease.close()
+    os._exit(0)
+os.wait()
+lease._request._thread.join(0.5)
+print(lease._request.is_open, client.get_status()["trainer"])
+"""
+    assert run_trainer(peer, script).stdout == "True training\n"
+
+
+def test_lease_needs_no_response_and_reads_a_long_one(monkeypatch):
+    """The server acts as a proxy that holds the response back, and then as a peer during a task of many days."""
+    monkeypatch.setattr(presence, "_RESPONSE_TIMEOUT_SECONDS", 0.01)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        lease = TrainerLease(client_module.ApiConnection(*server.getsockname(), "token"))
+        for _ in range(2):
+            lease.renew()
+        with server.accept()[0] as stream:
+            assert not select.select([server], [], [], 0)[0]
+            stream.settimeout(60)
+            assert stream.recv(65536).startswith(b"POST /v1/trainer/lease")
+            stream.sendall(b"\n" * 50_000_000)
+            lease.close()
+
+
+def test_refused_lease_is_requested_again(peer):
+    connection = client_module.ApiConnection.from_site(peer.path)
+    lease = TrainerLease(client_module.ApiConnection(connection.host, connection.port, "wrong-token"))
+    lease.renew()
+    wait_until(lambda: not lease._request.is_open, "the end of the refused request")

@@ -132,10 +132,7 @@ class ApiConnection:
         timeout_seconds = min(timeout_seconds, self.max_timeout_seconds)
         try:
             with closing(http.client.HTTPConnection(self.host, self.port, timeout=timeout_seconds)) as connection:
-                connection.putrequest(method, path)
-                for name, value in {"Authorization": f"Bearer {self._token}", **(headers or {})}.items():
-                    connection.putheader(name, value)
-                connection.endheaders()
+                self._send_headers(connection, method, path, headers or {})
                 # A peer that refuses the request may close the connection; its response is still readable.
                 with suppress(ConnectionError):
                     _send_until_response(connection.sock, body_parts, timeout_seconds)
@@ -149,6 +146,26 @@ class ApiConnection:
             is_stopped = isinstance(error, ConnectionRefusedError)
             cause = "connection refused; start it with `swarmledger run`" if is_stopped else error
             raise PeerUnreachableError(f"cannot reach the peer at {self.url}: {cause}") from error
+
+    def open_stream(self, method: str, path: str, headers: Mapping[str, str]) -> socket.socket:
+        """Send a request without a body, and return its blocking socket, which reaches its end with the response."""
+        connection = http.client.HTTPConnection(self.host, self.port, timeout=DEFAULT_TIMEOUT_SECONDS)
+        try:
+            self._send_headers(connection, method, path, {"Connection": "close", **headers})
+        except OSError as error:
+            connection.close()
+            raise PeerUnreachableError(f"cannot reach the peer at {self.url}: {error}") from error
+        stream: socket.socket = connection.sock
+        stream.settimeout(None)
+        return stream
+
+    def _send_headers(
+        self, connection: http.client.HTTPConnection, method: str, path: str, headers: Mapping[str, str]
+    ) -> None:
+        connection.putrequest(method, path)
+        for name, value in {"Authorization": f"Bearer {self._token}", **headers}.items():
+            connection.putheader(name, value)
+        connection.endheaders()
 
     def _request_channel(self) -> dict[str, str]:
         try:

@@ -3,13 +3,24 @@
 import contextlib
 import os
 import secrets
-import selectors
+import socket
 import sys
 import threading
+import weakref
 
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.processes import close_after_fork
+
+try:
+    from swarmledger.client import _forks
+except ImportError:
+    _IS_BUILT = False
+else:
+    _IS_BUILT = True
+
+# A proxy that buffers responses passes the request on, but may never return the start of the response.
+_RESPONSE_TIMEOUT_SECONDS = 5.0
 
 
 def announce_training(connection: ApiConnection) -> None:
@@ -23,28 +34,24 @@ class TrainerLease:
 
     def __init__(self, connection: ApiConnection) -> None:
         self._connection = connection
-        self._scope = contextlib.ExitStack()
-        self._selector: selectors.BaseSelector | None = None
+        self._request: _OpenRequest | None = None
         self._headers = {"X-Lease": secrets.token_hex(16)}
         self._timer: threading.Timer | None = None
-        close_after_fork(self)
 
     def renew(self) -> None:
         """Open the request unless it is open."""
-        if self._is_open():
+        if self._request is not None and self._request.is_open:
             return
         self.close()
         with contextlib.suppress(SwarmLedgerError):
-            request = self._connection.open_response("POST", "/v1/trainer/lease", self._headers)
-            response = self._scope.enter_context(request)
-            self._selector = self._scope.enter_context(selectors.DefaultSelector())
-            self._selector.register(response, selectors.EVENT_READ)
+            self._request = _OpenRequest(self._connection.open_stream("POST", "/v1/trainer/lease", self._headers))
+            self._request.has_response.wait(_RESPONSE_TIMEOUT_SECONDS)
 
     def release(self) -> None:
         """Close the request without the peer taking that for the end of training."""
         if self._timer is not None:
             self._timer.cancel()
-        if self._selector is not None:
+        if self._request is not None:
             request = self._connection.open_response("POST", "/v1/trainer/release", self._headers)
             with contextlib.suppress(SwarmLedgerError), request:
                 pass
@@ -59,15 +66,45 @@ class TrainerLease:
         self._timer.start()
 
     def close(self) -> None:
-        self._selector = None
-        self._scope.close()
+        request, self._request = self._request, None
+        if request is not None:
+            request.close()
 
-    def _is_open(self) -> bool:
-        """Discard the peer's keepalive bytes."""
+
+class _OpenRequest:
+    """A thread discards the peer's keepalive bytes, which would fill the receive buffer during a task of many hours."""
+
+    def __init__(self, stream: socket.socket) -> None:
+        if _IS_BUILT:
+            _forks.add_descriptor(stream.fileno())
+        # The descriptor stays open until both objects are closed, so its number is not reused during a read.
+        reader = stream.makefile("rb", buffering=0)
+        self.close = weakref.finalize(self, _close_stream, stream, reader, os.getpid())
+        self.close.atexit = False
+        close_after_fork(self)
+        self.has_response = threading.Event()
+        self._thread = threading.Thread(target=_discard_bytes, args=(reader, self.has_response), daemon=True)
+        self._thread.start()
+
+    @property
+    def is_open(self) -> bool:
+        return self._thread.is_alive()
+
+
+def _discard_bytes(reader: socket.SocketIO, has_response: threading.Event) -> None:
+    with contextlib.suppress(OSError), reader:
+        while reader.read(65536):
+            has_response.set()
+    has_response.set()
+
+
+def _close_stream(stream: socket.socket, reader: socket.SocketIO, owner_pid: int) -> None:
+    """A forked child has no reading thread, and must leave the connection open for its parent."""
+    if os.getpid() == owner_pid:
         with contextlib.suppress(OSError):
-            while self._selector is not None:
-                if not (events := self._selector.select(0)):
-                    return True
-                if not os.read(events[0][0].fd, 65536):
-                    break
-        return False
+            stream.shutdown(socket.SHUT_RDWR)
+    else:
+        reader.close()
+    if _IS_BUILT:
+        _forks.remove_descriptor(stream.fileno())
+    stream.close()
