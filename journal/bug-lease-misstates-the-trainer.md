@@ -11,6 +11,7 @@
 
 - **Failed attempt:** the timer that ends an abandoned task's lease first hung the exit of a failed DDP rank, because a generator can be closed while the interpreter finalizes.
 - **Regression:** a model acting as tester of this fix found that a 0.3.0 trainer took those bytes for a closed lease, and was lost in every round. Only a lease with `X-Lease` gets them now.
-- **Open:** a child that native code forks keeps the lease. No handler of Python runs in it, and a process ID means nothing across containers.
+- **Native forks:** a child that native code forked kept the lease, because no handler of Python runs in it. A `pthread_atfork` handler in C now replaces the descriptor. A process ID means nothing across containers, and heartbeats from a Python thread stop while native code holds the GIL. An installation without a C compiler lacks the handler.
+- **Two leads, confirmed by a test:** the client read the peer's bytes only between tasks, so a task of many hours could fill the receive buffer. A proxy that buffers responses made each renewal wait for 30 s and fail. A thread now reads the lease, and a renewal waits at most 5 s, once.
 - **Cost:** one byte and one wake-up of the peer every 2 s per lease. Not measured.
 - **Test:** `tests/client/test_client_outages.py`

@@ -10,7 +10,9 @@
 
 A first version wrote the empty file only with `local_tensors`. A model acting as tester of the clients showed that a loss's weights which first changed after a restart then raised for a file that had never existed. Now a module with any local tensor gets the file.
 
-**Not covered.** In a study of format 3 or older, a lost file goes unnoticed if no local tensor is trainable at the start or changes in the first round.
+In a study of format 3, a missing file also raises if the genesis lists a local parameter as trainable, whatever the restarted script freezes.
+
+**Open, with no fix possible.** Release 0.3.0 wrote no file if nothing was trained. A site that trained a layer which the founder had frozen, lost its file and froze the layer again therefore has the ledger, disk and module of a site that never trained it. So has any such site in a study without a catalog. Requiring a file from the first entry of format 4 fails too, because peers are upgraded before their trainers. Refusing both sites would stop every upgraded LoRA study.
 
 **Cost.** After a disk loss, a callback starts only once its peer has all entries. A site with only frozen tensors needs a `.reset` file after losing its empty one.
 

@@ -8,7 +8,9 @@
 
 **Fix.** `LocalState` compares the bytes of every tensor that is not shared with its snapshot. What has changed once is stored, checked for NaN and restored. A change under the committed model becomes part of the committed state, on all ranks. If both the round's training and a validation hook change an element, the training's value continues. A first version kept a hook's whole buffer, and a model acting as tester showed that this dropped the round's training of it. The tester also showed that an EMA loaded inside `use_committed_model` replaced the trained head. A block that leaves other values in most trainable shared parameters has loaded another model, so its local tensors are restored too. That costs one comparison of those parameters per block, in a module with local tensors.
 
-**Rejected.** `_version` misses writes to `.data`. A copy of every tensor would double the host memory of a large backbone, so frozen parameters beyond 256 MiB have only a hash. In the round in which such a parameter first changes, `use_committed_model` shows its current value, and a NaN in it raises.
+**Rejected.** `_version` misses writes to `.data`. A copy of every tensor would double the host memory of a large backbone, so frozen parameters beyond 256 MiB have only a hash. A gradient hook copies such a parameter before its first step; the hook is registered while `requires_grad` is briefly set, and outlasts the flag.
+
+**Open.** No hook precedes a direct write, as to a momentum encoder, and a hash cannot restore values. In the round of that first write, `use_committed_model` shows the current value, and a NaN raises. Only a copy of every large backbone on every rank, in memory or on disk, would fix that.
 
 **Cost.** Up to 256 MiB of copies per rank, and one SHA-256 pass over a larger backbone per round. Not measured.
 
