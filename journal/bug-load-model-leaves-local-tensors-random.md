@@ -12,6 +12,8 @@
 
 **A former key's rounds** were refused, because the history's directory has the key in its name. The file of the last update now names the site's directories, also after it is renamed. A model that the trainer never loaded has no tensors of its own, so it is still refused, and the error says how to load the latest ones.
 
+**A module that was frozen for inference** passed with the founder's values, as a model acting as tester of the clients showed. What the catalog lists as trainable is now required, whatever the module's flags.
+
 **Cost.** A second write per round, and the local tensors' size per retained model. Near a full disk the copy is skipped, and `load_model` refuses that round. A script that wants its own head passes `keep_local_tensors=True`, as one existing test now does.
 
 **Tests.** The tests of `load_model` and of scores in `tests/client/test_trained_local_tensors.py`.

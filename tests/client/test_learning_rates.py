@@ -196,3 +196,38 @@ def test_plateau_scheduler_that_cannot_follow_the_ledger_is_refused(peer):
     with pytest.raises(SwarmLedgerError, match="an evaluate_model that returns 'auc'"):
         start_plateau_trainer(peer, monitor="auc")
     assert collect_rates(*start_plateau_trainer(peer, metrics={"loss": torch.nan}), 3) == [1, 1, 1]
+
+
+class CycleScheduler(lr_scheduler.LRScheduler):
+    """Counts in its own attribute, and with `sets_last_epoch` also as PyTorch does."""
+
+    def __init__(self, optimizer, sets_last_epoch):
+        self.call_count, self.sets_last_epoch = 0, sets_last_epoch
+        super().__init__(optimizer)
+
+    def step(self):
+        self.optimizer.param_groups[0]["lr"] = 0.5**self.call_count
+        self.call_count += 1
+        self.last_epoch += self.sets_last_epoch
+
+
+@pytest.mark.parametrize("sets_last_epoch", [False, True])
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_scheduler_with_its_own_counter_is_replayed_from_its_start(sets_last_epoch, is_chained):
+    def create_scheduler():
+        scheduler = CycleScheduler(create_optimizer(), sets_last_epoch)
+        return lr_scheduler.ChainedScheduler([scheduler]) if is_chained else scheduler
+
+    running, scheduler = StudySchedule(running_scheduler := create_scheduler(), 20), create_scheduler()
+    running.advance(8 / 20)
+    scheduler.load_state_dict(running_scheduler.state_dict())
+    for schedule in (running, StudySchedule(scheduler, 20)):
+        for step in (9, 4):
+            schedule.advance(step / 20)
+            assert schedule.optimizer.param_groups[0]["lr"] == 0.5**step
+
+
+def test_counter_with_an_unknown_initial_value_is_refused():
+    (scheduler := CycleScheduler(create_optimizer(), True)).step()
+    with pytest.raises(SwarmLedgerError, match="counts in its attribute 'call_count'"):
+        StudySchedule(scheduler, 20).advance(0.5)

@@ -391,3 +391,34 @@ def test_evaluation_does_not_renormalize_the_committed_embedding(start_study, dt
         model(tokens)
         model.threshold.fill_(3)
     assert model.threshold == 3
+
+
+def test_tied_tensors_that_were_rounded_separately_get_one_value(start_fake_peer):
+    model = nn.Sequential(nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False))
+    model[1].weight, weight = model[0].weight, torch.ones(4, 4)
+    peer = start_fake_peer(safetensors.torch.save({"0.weight": weight, "1.weight": weight + 0.01}), auto_commit=True)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)
+    callback.on_train_begin()
+    callback.on_batch_end()
+    assert [value.equal(weight) for value in safetensors.torch.load(peer.updates[1]).values()] == [True, True]
+
+
+def test_pruning_mask_that_removes_the_noise_of_an_encoding_is_no_discarded_model(start_study):
+    model, mask = nn.Linear(16, 1, bias=False), torch.arange(16) < 2
+    peer, optimizer = start_study(model), torch.optim.SGD(model.parameters(), lr=1e-4)
+    commit = peer.commit
+
+    def commit_with_noise():
+        weight = safetensors.torch.load(peer.updates[len(peer.models)])["weight"]
+        peer.updates[len(peer.models)] = safetensors.torch.save({"weight": weight + 0.1 * ~mask})
+        commit()
+
+    peer.commit = commit_with_noise
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer)
+    callback.on_train_begin()
+    while not callback.should_stop:
+        model(torch.ones(16)).backward()
+        optimizer.step()
+        model.weight.data *= mask
+        callback.on_batch_end()
+    assert callback.model_round == 3

@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import errno
+import os
 
 import pytest
 
@@ -410,3 +412,47 @@ def test_load_model_finds_the_history_of_a_former_key(found_study, tmp_path):
     former_path.rename(new_site / f"{former_path.stem[:-16]}{'0' * 16}.safetensors")
     load_model(loaded_model, path, PATTERNS, genesis_path=new_site / "genesis.json")
     assert_same_state(loaded_model.state_dict(), model.state_dict())
+
+
+def test_load_model_refuses_untrained_tensors_in_a_module_that_is_frozen_for_inference(tmp_path):
+    save_model(create_model(), tmp_path / "model", PATTERNS)
+    with pytest.raises(SwarmLedgerError, match=r"lacks the trained local tensors head\.bias"):
+        load_model(create_model().requires_grad_(False), tmp_path / "model", PATTERNS)
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EDQUOT, errno.EIO])
+def test_trainer_waits_for_disk_space(peer, monkeypatch, error_number):
+    """Two of every three writes fail."""
+    replace_file, paths = os.replace, []
+
+    def fail_sometimes(source, target):
+        paths.append(target)
+        if len(paths) % 3:
+            raise OSError(error_number, os.strerror(error_number))
+        replace_file(source, target)
+
+    monkeypatch.setattr(os, "replace", fail_sometimes)
+    is_permanent = error_number == errno.EIO
+    with pytest.raises(SwarmLedgerError, match="cannot write") if is_permanent else contextlib.nullcontext():
+        train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
+    assert list(peer.updates) == ([] if is_permanent else [1, 2])
+
+
+def reset_trained_buffer(model, callback):
+    model.head.prototypes += 1
+    with callback.use_committed_model():
+        model.head.prototypes.fill_(-1)
+
+
+def test_discarded_write_of_a_block_is_reported_once(start_trainer, caplog):
+    callback = start_trainer(model := create_model())
+    for _ in range(2):
+        reset_trained_buffer(model, callback)
+        model.head.prototypes += 1
+    assert caplog.text.count("the training's values continue") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a reset and an accumulation can leave the same values")
+def test_block_resets_a_buffer_that_the_training_has_changed(start_trainer):
+    reset_trained_buffer(model := create_model(), start_trainer(model))
+    assert model.head.prototypes.tolist() == [-1, -1]

@@ -29,6 +29,7 @@ from swarmledger.torch.evaluation import (
     use_evaluation_mode,
     use_mode,
 )
+from swarmledger.torch.local_files import retry_while_disk_is_full
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import MetricTrack, RoundScore, check_unattached_schedulers
 from swarmledger.torch.optimization import (
@@ -170,6 +171,8 @@ class SwarmCallback:
         self._round_fraction = 0.0
         self._gaps = GapPredictor()
         self._load_seconds = 0.0
+        self._disk_wait_seconds = 0.0
+        """How long the last write of local tensors waited for space. Later rounds need not reserve that time."""
         self._preparation_seconds = deque([0.0], maxlen=_PREPARATION_HISTORY_LENGTH)
         self._uses_batch_hook = False
         self._non_finite_count = 0
@@ -411,7 +414,7 @@ class SwarmCallback:
             local_state.record_changes()
             tensors = local_state.get_current_tensors()
             self._run_session(lambda session: self._store_update_tensors(tensors, session.model_round + 1))
-            self._preparation_seconds.append(time.monotonic() - start_time)
+            self._preparation_seconds.append(time.monotonic() - start_time - self._disk_wait_seconds)
             self.last_outcome = self._run_session(lambda session: self._submit_unless_terminated(session, metrics))
         if self._dry_run:
             self.should_stop = True
@@ -421,7 +424,17 @@ class SwarmCallback:
     def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
         if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
             self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.update_optimizers())
-        self._keeper.save(self._replica.local_state, tensors, round_number)
+        self._write_local_files(self._keeper.save, tensors, round_number)
+
+    def _write_local_files(self, function: Callable[..., Any], *arguments: object) -> Any:
+        """Call a method of the keeper with the local state and `arguments`. SIGTERM ends a wait for disk space."""
+
+        def run_attempt() -> Any:
+            self._disk_wait_seconds = time.monotonic() - start_time
+            return function(self._replica.local_state, *arguments)
+
+        start_time = time.monotonic()
+        return retry_while_disk_is_full(run_attempt, lambda: self._termination.is_terminating)
 
     def _submit_unless_terminated(self, session: StudySession, metrics: Metrics) -> Outcome:
         if not self._termination.is_terminating:
@@ -479,7 +492,7 @@ class SwarmCallback:
         self._loaded_round, self._needs_model = plan.model_round, False
         self._start_training()
         if plan.round is None:
-            self._run_session(lambda session: self._keeper.confirm_round(self._replica.local_state, plan.model_round))
+            self._run_session(lambda session: self._write_local_files(self._keeper.confirm_round, plan.model_round))
             self._stop_training()
         else:
             self._wait_for_peer(self._prune_local_history)
@@ -500,8 +513,8 @@ class SwarmCallback:
         return self._keeper.start(self._ranks, committed_tensors)
 
     def _record_score(self, plan: RoundPlan) -> dict[str, float]:
-        local_state = self._replica.local_state
-        return self._keeper.record_score(local_state, plan.model_hash, plan.model_round, self.base_model_metrics)
+        arguments = plan.model_hash, plan.model_round, self.base_model_metrics
+        return dict(self._write_local_files(self._keeper.record_score, *arguments))
 
     def _prune_local_history(self, session: StudySession) -> None:
         if self._keeper.has_history:
@@ -523,7 +536,7 @@ class SwarmCallback:
         """After `close`, the file may hold the later tensors of a submitted update."""
         local_state = self._replica.local_state
         if local_state.is_modified and self._session is not None and not self._is_closed:
-            self._keeper.save(local_state, local_state.get_current_tensors() | local_state.snapshot, 0)
+            self._write_local_files(self._keeper.save, local_state.get_current_tensors() | local_state.snapshot, 0)
         local_state.is_modified = False
 
     def _keep_final_local_changes(self) -> None:

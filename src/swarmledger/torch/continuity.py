@@ -153,22 +153,28 @@ class _Load:
         self._replaced_sample = replaced_sample
         self._loaded_sample = loaded_sample
         self.step_distance = step_distance
+        self._is_unpruned = torch.ones(len(replaced_sample), dtype=torch.bool, device="cpu")
 
     def is_discarded(self, trained_sample: torch.Tensor) -> bool:
+        # A pruning mask returns its elements to zero from the noise of a lossy encoding.
+        self._is_unpruned = ((trained_sample != 0) | (self._replaced_sample != 0)).cpu()
         if self.step_input_sample is not None and self.step_output_sample is not None:
             # The step of a built-in optimizer may lead anywhere, as with L-BFGS. Other code must not lead back.
             has_returned_later = self._has_returned(trained_sample) and not self._has_returned(self.step_output_sample)
             return self._has_returned(self.step_input_sample) or (has_returned_later and self._is_far())
-        is_trained = _compute_distance(trained_sample, self._replaced_sample) > 0
+        is_trained = self._compute_distance(trained_sample, self._replaced_sample) > 0
         return is_trained and self._has_returned(trained_sample) and self._is_far()
 
     def _is_far(self) -> bool:
-        load_distance = _compute_distance(self._loaded_sample, self._replaced_sample)
+        load_distance = self._compute_distance(self._loaded_sample, self._replaced_sample)
         return load_distance > _MIN_DISTANCE_IN_STEPS * self.step_distance
 
     def _has_returned(self, sample: torch.Tensor) -> bool:
-        replaced_distance = _compute_distance(sample, self._replaced_sample)
-        return _RETURN_RATIO * replaced_distance < _compute_distance(sample, self._loaded_sample)
+        replaced_distance = self._compute_distance(sample, self._replaced_sample)
+        return _RETURN_RATIO * replaced_distance < self._compute_distance(sample, self._loaded_sample)
+
+    def _compute_distance(self, first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:
+        return _compute_distance(first_sample.cpu()[self._is_unpruned], second_sample.cpu()[self._is_unpruned])
 
 
 def _compute_distance(first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:

@@ -81,6 +81,13 @@ def list_trainable_names(selection: TensorSelection) -> set[str]:
     return names & selection.matched_names
 
 
+def list_founder_trainable_names(selection: TensorSelection, catalog: TensorCatalog) -> set[str]:
+    """Return the local parameters and running statistics that were not frozen for the founder, whatever their flags."""
+    names = {item.name for item in catalog.local_tensors if not item.is_frozen} & selection.matched_names
+    statistics_names = {name for name in names if name.endswith((".running_mean", ".running_var"))}
+    return ((names & selection.parameter_names) | statistics_names) - selection.site_specific_names
+
+
 def compare_with_catalog(
     module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, names: Collection[str]
 ) -> dict[str, bool]:

@@ -1,14 +1,17 @@
 """The files of a site's trained local tensors: those of its last update, and those with which it scored each model."""
 
+import errno
 import json
 import logging
 import os
 import shutil
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
+from typing import TypeVar
 
 import safetensors.torch
 
+from swarmledger.client.retry import Backoff
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, write_file
 from swarmledger.torch.state import Tensors, are_identical
@@ -23,6 +26,8 @@ _IDENTIFIER_LENGTH = 16
 # The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.
 _RESERVED_FILE_COUNT = 10
 _RESERVED_BYTES = 1024**3
+
+Result = TypeVar("Result")
 
 
 def find_state_directory(site_directory: str | os.PathLike[str] | None) -> Path | None:
@@ -53,6 +58,18 @@ def read_tensor_file(path: Path, advice: str) -> tuple[Tensors, dict[str, str]]:
 def write_tensor_file(path: Path, tensors: Tensors, metadata: dict[str, str]) -> None:
     copies = {name: value.to("cpu", copy=True).contiguous() for name, value in tensors.items()}
     write_file(path, safetensors.torch.save(copies, metadata), SECRET_MODE, overwrite=True)
+
+
+def retry_while_disk_is_full(write_files: Callable[[], Result], is_cancelled: Callable[[], bool]) -> Result:
+    """Wait for space, as an update does for its peer's disk."""
+    backoff = Backoff()
+    while True:
+        try:
+            return write_files()
+        except (OSError, SwarmLedgerError) as error:
+            if getattr(error.__cause__ or error, "errno", None) not in (errno.ENOSPC, errno.EDQUOT) or is_cancelled():
+                raise
+            backoff.sleep(error)
 
 
 class LocalFiles:

@@ -22,6 +22,7 @@ from swarmledger.torch.frozen_tensors import (
     compare_with_catalog,
     describe_unrecorded_tensors,
     list_comparable_names,
+    list_founder_trainable_names,
     list_frozen_names,
     list_trainable_names,
 )
@@ -220,12 +221,8 @@ class LocalTensorKeeper:
         """A missing file raises now if the site is known to have had one, and else once a tensor changes."""
         is_always_written = self._study["format_version"] >= _FIRST_REQUIRED_FILE_FORMAT_VERSION
         # An earlier release wrote a file only for trained tensors, such as those that were trainable for the founder.
-        founder_names = {item.name for item in self._catalog.local_tensors if not item.is_frozen}
-        if is_always_written:
-            expected_names = self._selection.matched_names
-        else:
-            expected_names = founder_names & self._selection.matched_names & self._selection.parameter_names
-            expected_names -= self._selection.site_specific_names
+        founder_names = list_founder_trainable_names(self._selection, self._catalog)
+        expected_names = self._selection.matched_names if is_always_written else founder_names
         needs_file = bool(list_trainable_names(self._selection) or (expected_names and self._is_writable()))
         path = None if self._files is None else self._files.path
         if needs_file:

@@ -12,6 +12,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.optimization import flatten_optimizers
+from swarmledger.torch.scheduler_counters import SchedulerCounters
 from swarmledger.torch.state import get_class_names
 
 _METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
@@ -73,9 +74,7 @@ class MetricTrack:
         self.metric_names = metric_names
         self.position = 0
         self._scheduler_class = type(scheduler)
-        # A subclass may count in attributes of its own.
-        attributes = vars(scheduler) if scheduler.last_epoch == 0 else {}
-        self._initial_numbers = {name: value for name, value in attributes.items() if isinstance(value, int | float)}
+        self.counters = SchedulerCounters(scheduler)
         record_initial_rates(scheduler)
 
     def step_scheduler(self, metrics: Mapping[str, float]) -> None:
@@ -85,8 +84,8 @@ class MetricTrack:
 
     def restart_scheduler(self) -> None:
         self.scheduler._reset()
-        vars(self.scheduler).update(self._initial_numbers, last_epoch=0)
-        self.position = 0
+        self.counters.restore_initial_values()
+        self.position = self.scheduler.last_epoch = 0
 
 
 def record_initial_rates(scheduler: Any) -> None:

@@ -29,6 +29,7 @@ from swarmledger.torch.frozen_tensors import (
     create_catalog,
     describe_unrecorded_tensors,
     list_comparable_names,
+    list_founder_trainable_names,
     list_frozen_names,
     list_trainable_names,
 )
@@ -96,7 +97,9 @@ def load_model(
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
         match = selection.match_file(sources, allow_cast=True)
         selection.check_local_tensors(trained_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
-        missing_names = list_trainable_names(selection)
+        # A script may have frozen the module for inference.
+        missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()
+        missing_names |= list_trainable_names(selection)
         advice = "pass genesis_path=SITE_DIR/genesis.json of the site that trained them"
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:

@@ -48,6 +48,7 @@ class Replica:
         self._match = FileMatch({}, {}, {})
         self._frozen_layers: dict[torch.nn.Module, _FrozenLayer] = {}
         self._is_holding = False
+        self._conflicting_names: set[str] = set()
 
     def load_committed_model(self, tensors: Tensors, restored_names: Collection[str]) -> None:
         """`restored_names` are the local tensors that an earlier process has trained."""
@@ -109,7 +110,10 @@ class Replica:
                         value, trained_value = changes[name], trained_state[name]
                         # The block's values stay, except in the elements that this round's training has changed.
                         if name in changed_names and value.shape == trained_value.shape:
-                            value = torch.where(trained_value == committed_state[name], value, trained_value)
+                            is_untrained = trained_value == committed_state[name]
+                            if ((value != committed_state[name]) & ~is_untrained).any():
+                                self._warn_about_discarded_write(name)
+                            value = torch.where(is_untrained, value, trained_value)
                         trained_state[name] = value
                 load_tensors(self._module, trained_state)
 
@@ -201,6 +205,15 @@ class Replica:
             self._frozen_layers.pop(layer).release()
         for layer in layers - self._frozen_layers.keys():
             self._frozen_layers[layer] = _FrozenLayer(layer)
+
+    def _warn_about_discarded_write(self, name: str) -> None:
+        if name not in self._conflicting_names:
+            self._conflicting_names.add(name)
+            logger.warning(
+                "both the training and a validation or use_committed_model() changed the same elements of the local "
+                "%s, and the training's values continue; reset it in a training hook instead",
+                describe_tensor(name),
+            )
 
     def _warn_about_overwritten_buffers(self, match: FileMatch) -> None:
         """Such a constant may hold site-specific values, such as class weights outside a loss module."""

@@ -15,6 +15,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.metric_schedule import MetricTrack, is_metric_scheduler, record_initial_rates
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members
+from swarmledger.torch.scheduler_counters import INITIAL_VALUES_ATTRIBUTE, SchedulerCounters, list_scheduler_parts
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -56,6 +57,8 @@ def save_configuration(scheduler: Any) -> Callable[[], None]:
     def restore_configuration() -> None:
         # A fine-tuning callback may have added groups, whose settings only the checkpoint has.
         if len(settings) == len(scheduler.optimizer.param_groups):
+            for part in list_scheduler_parts(scheduler):
+                vars(part).pop(INITIAL_VALUES_ATTRIBUTE, None)
             scheduler.load_state_dict(state)
             for group, values in zip(scheduler.optimizer.param_groups, settings, strict=True):
                 group.update(values)
@@ -122,6 +125,8 @@ class StudySchedule:
                 self._replay_scores(has_end)
                 self._has_end, self._has_new_scores = has_end, False
             self._step_schedulers(targets, has_end)
+        for track in self._list_all_tracks():
+            track.counters.record_initial_values()
 
     def _compute_positions(self, study_time: float, has_end: bool) -> list[int]:
         return [track.compute_position(study_time, has_end) for track in self._tracks]
@@ -237,9 +242,7 @@ class _Track:
         self.position = 0
         self._scheduler_class = type(scheduler)
         self._total_steps = total_steps
-        # A subclass may count steps or cycles in attributes of its own.
-        attributes = vars(scheduler) if _get_position(scheduler) == 0 else {}
-        self._initial_numbers = {name: value for name, value in attributes.items() if isinstance(value, int | float)}
+        self.counters = SchedulerCounters(scheduler)
 
     def get_scale(self, has_end: bool) -> float:
         """Return the scheduler's steps in the whole study, or without an end, in one step of the study."""
@@ -255,18 +258,11 @@ class _Track:
         self.position += 1
 
     def restart_scheduler(self) -> None:
-        vars(self.scheduler).update(self._initial_numbers)
-        with override_members(self.scheduler, step=self._scheduler_class.step):
+        self.counters.restore_initial_values()
+        with override_members(self.scheduler, step=self._scheduler_class.step), self.counters.refuse_unknown_counters():
             _reset_position(self.scheduler, sets_rate=True)
-        vars(self.scheduler).update(self._initial_numbers)
+        self.counters.restore_initial_values()
         self.position = 0
-
-
-def _get_position(scheduler: Any) -> int:
-    """`ChainedScheduler` has no position of its own."""
-    if hasattr(scheduler, "last_epoch"):
-        return int(scheduler.last_epoch)
-    return max(map(_get_position, getattr(scheduler, "_schedulers", [])), default=0)
 
 
 def _reset_position(scheduler: Any, sets_rate: bool) -> None:

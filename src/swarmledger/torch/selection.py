@@ -11,6 +11,7 @@
 """
 
 import functools
+import logging
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
@@ -34,6 +35,8 @@ from swarmledger.torch.state import (
 )
 
 __all__ = ["FileMatch", "Patterns", "TensorSelection"]
+
+logger = logging.getLogger("swarmledger.torch")
 
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 _FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
@@ -73,6 +76,7 @@ class TensorSelection:
         """The buffers and frozen parameters of losses."""
         self.has_file_record = _FILE_RECORD_ATTRIBUTE in vars(module)
         self._observer_names: set[str] = set()
+        self._has_reported_ties = False
         self._recorded_names: dict[str, str]
         self._recorded_constants: Tensors
         self._recorded_names, self._recorded_constants, omitted_names = vars(module).get(
@@ -163,8 +167,7 @@ class TensorSelection:
                 match.values[name] = sources[file_name]
         for aliases in self.groups:
             if present := [name for name in aliases if name in match.values]:
-                if not all(torch.equal(match.values[present[0]], match.values[name]) for name in present[1:]):
-                    raise SchemaError(f"tensors {present} are tied in the module but differ in the model file")
+                self._check_tied_values(present, match.values)
                 match.values.update(dict.fromkeys(aliases, match.values[present[0]]))
             elif aliases[0] in self._observer_names:
                 self._omitted_names.update(aliases)
@@ -208,6 +211,23 @@ class TensorSelection:
                 raise SchemaError(f"{describe_tensor(file_name)} of {subject} does not exist in the module{advice}")
             names[file_name] = matches[0]
         return names
+
+    def _check_tied_values(self, names: list[str], values: Tensors) -> None:
+        """A lossy encoding rounds each name of a tied tensor separately. All sites then use the first name's value."""
+        first = values[names[0]]
+        for other in [values[name] for name in names[1:] if not torch.equal(first, values[name])]:
+            # Unrelated tensors are further from each other than from zero.
+            norm = min(float(value.float().norm()) for value in (first, other))
+            if not first.is_floating_point() or not (first.float() - other.float()).norm() < norm:
+                raise SchemaError(f"tensors {names} are tied in the module but differ in the model file")
+            if not self._has_reported_ties:
+                self._has_reported_ties = True
+                logger.warning(
+                    "tensors %s are tied in the module but differ slightly in the model file, as after a lossy "
+                    "encoding; all get the value of %r. If they are trained separately, untie them",
+                    names,
+                    names[0],
+                )
 
     def _get_buffer_names(self, path: str, submodule: torch.nn.Module) -> set[str]:
         names = {normalize_name(name) for name, _ in submodule.named_buffers(path, remove_duplicate=False)}
