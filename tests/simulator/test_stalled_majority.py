@@ -195,3 +195,17 @@ def test_bare_majority_resumes_after_a_clean_reboot():
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="the rebooted member may have voted for the lost model, and been rolled back")
+def test_all_members_resume_after_a_lost_voted_model_and_a_reboot():
+    async def run_scenario(study):
+        absent = await lose_voted_model(study, has_other_copy=False)
+        committed_names = {get_model_name(model_hash) for model_hash in study.checker.history.model_hashes}
+        for name in [name for name in absent.disk.files if name.startswith(("models/", "partial/"))]:
+            if name not in committed_names:
+                absent.disk.remove_file(name)
+        reboot_site(study, absent)
+        await wait_for_more_rounds(study, 1)
+
+    assert_scenario_passes(run_scenario, 3)
