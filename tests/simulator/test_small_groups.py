@@ -7,7 +7,8 @@ from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_roun
 
 
 @pytest.mark.slow
-def test_slow_link_costs_no_other_member_its_update():
+@pytest.mark.parametrize("seed", range(48))
+def test_slow_link_costs_no_other_member_its_update(seed):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)
         slow_site = study.sites[0]
@@ -21,7 +22,5 @@ def test_slow_link_costs_no_other_member_its_update():
         }
         assert dropped_keys <= {slow_site.key}
 
-    # About one schedule in four shows it.
-    for seed in range(48):
-        settings = {"max_group_size": 4, "min_updates": 1, "close_early": True}
-        assert_scenario_passes(run_scenario, 8, seed=seed, parameter_count=40_000, **settings)
+    settings = {"max_group_size": 4, "min_updates": 1, "close_early": True}
+    assert_scenario_passes(run_scenario, 8, seed=seed, parameter_count=40_000, **settings)
