@@ -9,7 +9,7 @@ differences therefore often has only one plausible solution.
 import ml_dtypes
 import numpy as np
 
-from harness.reference_ring import _apply_hadamard, _list_windows, compute_codes, find_runs
+from harness.reference_ring import _apply_hadamard, _list_windows, compute_codes, find_runs, split_codes
 from tests.merge.ring_rounds import RingRound
 
 SAMPLE_COUNTS = {"curious": 9001, "first": 20011, "second": 31517}
@@ -27,9 +27,9 @@ def create_entry(base, updates):
 def decode_sum(entry, base, codes):
     """Return the sum of the weighted differences."""
     scale, parts = entry["ring_scale"], []
-    for index, run in enumerate(find_runs(entry, {"tensor": base})["tensor"]):
-        flag_count = 0 if run.segment is None else index
-        values = codes[run.start + flag_count : run.stop + flag_count].astype(np.float64)
+    runs = find_runs(entry, {"tensor": base})["tensor"]
+    for run, run_codes in zip(runs, split_codes(entry, runs, codes), strict=True):
+        values = run_codes[: run.stop - run.start].astype(np.float64)
         for window, signs in [] if run.segment is None else reversed(_list_windows(entry["parent_hash"], values.size)):
             values[window] = _apply_hadamard(values[window]) * signs
         parts.append(values * (scale["vector_steps"][0] if run.segment is None else scale["steps"][run.segment]))

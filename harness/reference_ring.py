@@ -34,7 +34,7 @@ class Run(NamedTuple):
     """The flat elements `start` to `stop` of a tensor. `position` is as in `merge_slice`, for element `start`.
 
     `segment` indexes the scale's `steps` for a matrix, and `vector` its `vector_steps` for another float tensor.
-    For integers and booleans, `has_votes` is the result of `needs_vote`.
+    For integers and booleans, `has_votes` is the result of `needs_vote`. `row_size` is that of a matrix.
     """
 
     start: int
@@ -43,6 +43,7 @@ class Run(NamedTuple):
     segment: int | None
     vector: int | None
     has_votes: bool
+    row_size: int
 
 
 def reproduce_model(
@@ -85,12 +86,17 @@ def merge_codes(
     model = {}
     for name, runs in find_runs(entry, base_model).items():
         base = base_model[name].reshape(-1)
-        flag_count = (len(sums[name]) - base.size) // len(runs)
-        run_sums = np.split(sums[name], [run.start + flag_count * index for index, run in enumerate(runs) if index])
-        pairs = zip(runs, run_sums, strict=True)
+        pairs = zip(runs, split_codes(entry, runs, sums[name]), strict=True)
         merged = [merge_run_codes(entry, run, base[run.start : run.stop], item) for run, item in pairs]
         model[name] = np.concatenate(merged).reshape(base_model[name].shape)
     return model | (indices if len(variants) > 1 else {})
+
+
+def split_codes(entry: Mapping[str, Any], runs: Sequence[Run], codes: Array) -> list[Array]:
+    """Return the part of a tensor's `codes` for each of its `runs`."""
+    has_flags = runs[0].segment is not None and "limits" not in entry["ring_scale"]
+    counts = [run.stop - run.start + has_flags * (1 + _count_row_flags(entry, run)) for run in runs]
+    return np.split(codes, np.cumsum(counts)[:-1])
 
 
 def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str, list[Run]]:
@@ -110,8 +116,9 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
         segments = [first_segment + i * segment_count // run_count if is_rotated else None for i in range(run_count)]
         vector = vector_count if is_float and not is_rotated else None
         has_votes = needs_vote(entry, tensor.dtype, count_dimensions(entry, name, tensor.shape))
+        row_size = tensor.size // next((length for length in tensor.shape if length > 1), 1)
         runs[name] = [
-            Run(start, stop, position + start, segment, vector, has_votes)
+            Run(start, stop, position + start, segment, vector, has_votes, row_size)
             for (start, stop), segment in zip(itertools.pairwise(bounds), segments, strict=True)
         ]
         offset, first_segment = offset + tensor.nbytes, first_segment + segment_count
@@ -122,8 +129,8 @@ def find_runs(entry: Mapping[str, Any], model: Mapping[str, Array]) -> dict[str,
 def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base: Array, values: Array) -> Array:
     """Return the codes of one run, given only its elements. Those of vectors and integers are Python integers.
 
-    A matrix's codes end with one more, which is 1 if `values` changes a zero of `base`, plus NON_NEGATIVE_UNIT if the
-    site merges no negative value.
+    A matrix's codes are followed by its row flags, and by one more, which is 1 if `values` changes a zero of `base`,
+    plus NON_NEGATIVE_UNIT if the site merges no negative value. A row flag is 1 where a peer sends a random value.
     """
     if base.dtype.kind in "iub":
         integers = values.astype(object) + 0
@@ -153,7 +160,8 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     is_clipped = weight != _get_update_fields(entry, member_name)["sample_count"]
     if is_format_4 and not np.any((values < 0) | is_clipped & (base < 0)):
         flag += NON_NEGATIVE_UNIT
-    return np.append(np.rint(rotated).astype(np.int64), flag)
+    row_flags = np.bincount(_list_rows(run), values != base)[: _count_row_flags(entry, run)] > 0
+    return np.concatenate([np.rint(rotated).astype(np.int64), row_flags, [flag]])
 
 
 def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array) -> Array:
@@ -181,10 +189,22 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     non_negative_count, zero_change_count = (0, 1) if "limits" in scale else divmod(int(sums[-1]), NON_NEGATIVE_UNIT)
     if not zero_change_count:
         values[base == 0] = 0
+    is_unchanged = sums[base.size + _list_rows(run)] == 0 if scale.get("has_row_flags") else np.zeros(base.size, bool)
+    values[is_unchanged] = 0
     mean = values.astype(np.float64) * (scale["steps"][run.segment] / total_sample_count)
     encoding = entry if entry["compression"] == "int2" else {"compression": "int8"}
     merged = add_difference(base, quantize(encoding, "", mean, base, run.position))
-    return clamp_negatives(merged, non_negative_count == len(entry["updates"]))
+    return np.where(is_unchanged, base, clamp_negatives(merged, non_negative_count == len(entry["updates"])))
+
+
+def _list_rows(run: Run) -> Array:
+    """Return the row of each element, counted from the run's first."""
+    return np.arange(run.start, run.stop) // run.row_size - run.start // run.row_size
+
+
+def _count_row_flags(entry: Mapping[str, Any], run: Run) -> int:
+    has_row_flags = run.segment is not None and entry["ring_scale"].get("has_row_flags")
+    return (run.stop - 1) // run.row_size - run.start // run.row_size + 1 if has_row_flags else 0
 
 
 def _split_runs(runs: list[Run], base: Array, values: Array) -> Iterator[tuple[Run, Array, Array]]:

@@ -10,7 +10,9 @@
 
 **Costs.** One more NumPy pass over each quantized chunk at the site, two with `int2`. Up to one more bit per element with `int2`, only where scattered elements are unchanged. Lossless float64 is summed in NumPy. Clamping biases the elements of a non-negative matrix that are smaller than the noise: `test_mean_of_many_estimates_converges_to_the_step` now gives its tiny elements a negative sign, since it tests the estimator. Members learn how many sites have no negative value in each run.
 
-**Still open.** In a secure round, unchanged elements of a changed run get the rounding noise, unless the `int8` download rounds it away. An exact answer needs the OR of the sites' changes for each element. An additive mask gives it either as a count, which marks the elements whose sum is one site's value, or as a sum of random 48-bit lanes, which quadruples the upload. A threshold on the noise is not exact: the rotation bounds the error of an element only by the L2 error of its run.
+**Secure rounds.** The rotation spread the rounding noise over unused embedding rows. Each row of a run now has a 48-bit lane, which is 0 if the site leaves the row unchanged and random otherwise (`merge/ring/rows.py`). A count would have marked the rows that are one site's. That costs 6 bytes per row, which is 0.4% with 768 columns and 38% with 8, and a comparison and a hash of each run. The flags change the payload's size, so they start after a study's first entry of format 4, and a list that was decided before the upgrade still merges.
+
+**Still open.** Unchanged elements of a changed row get the noise, unless the `int8` download rounds it away. A lane for each element quadruples the upload, and a shorter one loses real changes: 16 bits double the upload and drop one change in 65,536. A threshold on the noise is not exact, because the rotation bounds the error of an element only by the L2 error of its run. Without the rotation zeros stay exact, but the error bound then depends on the largest change, and matrices with few large changes would be withheld as inaccurate.
 
 **Tests.** `tests/merge/test_invariants.py`.
 

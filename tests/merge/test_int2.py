@@ -41,6 +41,21 @@ def test_mean_of_many_estimates_converges_to_the_step(distribution):
     assert np.linalg.norm(estimates.mean(axis=0) - step) < 0.015 * np.linalg.norm(step)
 
 
+def test_non_negative_step_is_unbiased_and_only_clamped_in_a_non_negative_matrix():
+    """A negative weight in each block of 128 turns the clamp off, and leaves the differences as they are."""
+    step = np.array([1, 0.3] + [1e-9] * 254, "f4")
+    zeros = np.zeros((4096, 256), "f4")
+    signed = zeros.copy()
+    signed[:, [0, 128]] = -2 * step[[0, 128]]
+    estimates, clamped = (
+        run_round("int2", {"w": base}, [{"w": base + step}])[1]["w"] - base for base in (signed, zeros)
+    )
+    assert np.linalg.norm(estimates - step) < 0.6 * np.linalg.norm(zeros + step)
+    assert np.linalg.norm(estimates.mean(axis=0) - step) < 0.015 * np.linalg.norm(step)
+    assert estimates.min() < 0
+    assert np.allclose(clamped, estimates.clip(min=0), rtol=0, atol=1e-6)
+
+
 @pytest.mark.parametrize(("site_count", "expected"), [(1, 0.53), (16, 0.376)])
 def test_errors_of_sites_with_the_same_step_average_out(site_count, expected):
     base, updates = create_steps(1)

@@ -9,6 +9,7 @@ import pytest
 from harness.reference_merge import merge_model
 from swarmledger.merge.codecs import COMPRESSION_NAMES, create_codec
 from swarmledger.merge.ring import codec as ring_codec
+from swarmledger.merge.ring import lanes
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
 from tests.merge.ring_rounds import RingRound
@@ -94,14 +95,46 @@ def test_unchanged_elements_keep_their_bits(encoding, dtype_name, clip_distance)
     assert np.mean(merged[~is_constant] != base["w"][~is_constant]) > 0.7
 
 
-@pytest.mark.xfail(strict=True, reason="a masked sum does not show which elements of a changed run are unchanged")
+@pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
+@pytest.mark.parametrize(
+    ("dtype_name", "shape"), [("F32", (512, 256)), ("BF16", (900, 6)), ("F16", (1, 10, 700)), ("F64", (40, 3, 3, 3))]
+)
+def test_unchanged_rows_of_a_changed_matrix_keep_their_bits(encoding, dtype_name, shape):
+    """No site changes every fifth row, and each changes about half of the others."""
+    generator, row_count = np.random.default_rng(0), shape[1] if shape[0] == 1 else shape[0]
+    values = generator.normal(size=shape).reshape(row_count, -1)
+
+    def create_update():
+        is_changed = (np.arange(row_count) % 5 > 0) & (generator.random(row_count) < 0.5)
+        return (values + is_changed[:, None] * generator.normal(0, 0.3, values.shape)).reshape(shape)
+
+    base, *updates = create_models(dtype_name, values.reshape(shape), create_update)
+    merged = merge_updates(encoding, base, updates)
+    merged_rows, base_rows, *site_rows = (model["w"].reshape(row_count, -1) for model in (merged, base, *updates))
+    is_changed = np.any([rows != base_rows for rows in site_rows], axis=(0, 2))
+    assert merged_rows[~is_changed].tobytes() == base_rows[~is_changed].tobytes()
+    assert np.mean((merged_rows != base_rows).any(axis=1)[is_changed]) > 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="a masked sum has a flag for each row, and none for each element")
 @pytest.mark.parametrize("encoding", SECURE_ENCODINGS)
-def test_unchanged_elements_of_a_changed_matrix_keep_their_bits_in_a_secure_round(encoding):
+def test_unchanged_elements_of_a_changed_row_keep_their_bits_in_a_secure_round(encoding):
     generator = np.random.default_rng(0)
     values = generator.normal(size=(512, 256))
-    is_changed = np.arange(512)[:, None] % 5 > 0
-    base, *updates = create_models("F32", values, lambda: values + is_changed * generator.normal(0, 0.1, values.shape))
-    assert np.array_equal(merge_updates(encoding, base, updates)["w"][::5], base["w"][::5])
+    steps = 10 ** generator.uniform(-3, -1, (512, 1)) * (np.arange(256) % 5 > 0)
+    base, *updates = create_models("F32", values, lambda: values + steps * generator.normal(size=values.shape))
+    assert np.array_equal(merge_updates(encoding, base, updates)["w"][:, ::5], base["w"][:, ::5])
+
+
+def test_sum_of_the_row_flags_does_not_count_the_sites():
+    base, *updates = create_models("F32", np.zeros((4, 8)), lambda: np.zeros((4, 8)))
+    for number, update in enumerate(updates):
+        update["w"][:3] = 1 + number
+    ring_round = RingRound(base, updates)
+    payloads = [ring_round.encode_chunk(name, 0, ring_round.choose_scale()) for name in ring_round.updates]
+    flags = np.array([lanes.unpack_payload(payload, 0, 16)[-6:-2] for payload in payloads])
+    assert not flags[:, 3].any()
+    assert len(set(abs(flags[:, :3]).ravel() >> 24)) == 12
 
 
 @pytest.mark.parametrize("encoding", [*COMPRESSION_NAMES, *SECURE_ENCODINGS])
@@ -128,7 +161,8 @@ def test_masked_sums_of_format_3_give_the_model_of_format_3():
     """A list that was decided before the upgrade has no non-negative flags, and is committed in a later format."""
     base, *updates = create_moments("F32")
     ring_round = RingRound(base, updates, merged_encoding="int2")
-    scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
+    scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3, has_row_flags=False)
+    ring_round.codec = ring_codec.RingCodec(ring_round.layout, "mean", None, bytes(range(32)), 16, "int2", False)
     with mock.patch.object(ring_codec, "_is_non_negative", return_value=False):
         model = ring_round.merge_updates(scale)
     assert "format_version" not in ring_round.describe_entry(scale)["ring_scale"]

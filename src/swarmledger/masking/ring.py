@@ -70,9 +70,16 @@ class RoundRing:
         is_extended = previous_scale is not None and previous_scale.needs_extended_codes
         code_bits = EXTENDED_CODE_BITS if is_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
-        self._fitter = ScaleFitter(code_bits, self._groups, known_counts)
+        has_row_flags = state.format_version >= 4
+        self._fitter = ScaleFitter(code_bits, self._groups, known_counts, has_row_flags)
         self.codec = RingCodec(
-            layout, settings.merge, settings.clip_distance, state.entry_hash, code_bits, settings.merged_encoding
+            layout,
+            settings.merge,
+            settings.clip_distance,
+            state.entry_hash,
+            code_bits,
+            settings.merged_encoding,
+            has_row_flags,
         )
         self.clip_distance = settings.effective_clip_distance
         self.chunk_count = layout.chunk_count

@@ -47,11 +47,11 @@ class ChunkConstraints:
         maxima = map(np.maximum.reduceat, run_bits, self._block_starts)
         return self._pack_flags((~find_negatives(bits) for bits in maxima), map(np.equal, run_bits, self._base_bits))
 
-    def create_run_flags(self, non_negative_runs: Iterable[bool]) -> Flags:
-        """Return flags that mark whole runs as non-negative, and no element as unchanged."""
+    def create_run_flags(self, non_negative_runs: Iterable[bool], is_unchanged: NDArray[np.bool]) -> Flags:
+        """Return flags that mark whole runs as non-negative. `is_unchanged` has the elements of all runs."""
         pairs = zip(self._block_starts, non_negative_runs, strict=True)
         block_flags = (np.full(len(starts), is_non_negative) for starts, is_non_negative in pairs)
-        return self._pack_flags(block_flags, (np.zeros(len(bits), bool) for bits in self._base_bits))
+        return self._pack_flags(block_flags, [is_unchanged])
 
     def encode_flags(self, flags: Flags) -> bytes:
         if np.array_equal(flags, self.base_flags):

@@ -181,7 +181,13 @@ class QuantizedCodec(Codec):
         return self._join_merged(index, exact, runs, differences, flags, base)
 
     def encode_merged(
-        self, index: int, exact: Buffer, differences: NDArray[np.float64], non_negative_runs: list[bool], base: Buffer
+        self,
+        index: int,
+        exact: Buffer,
+        differences: NDArray[np.float64],
+        non_negative_runs: list[bool],
+        is_unchanged: NDArray[np.bool],
+        base: Buffer,
     ) -> Buffer:
         """Return the encoded merged chunk, given its exact part and the mean differences of its quantized runs."""
         runs, exact_base = self._split_chunk(index, base)
@@ -189,7 +195,7 @@ class QuantizedCodec(Codec):
             exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
         if not runs:
             return _join_parts(exact, b"")
-        flags = ChunkConstraints(runs, base).create_run_flags(non_negative_runs)
+        flags = ChunkConstraints(runs, base).create_run_flags(non_negative_runs, is_unchanged)
         return self._join_merged(index, exact, runs, differences, flags, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:

@@ -1,8 +1,9 @@
 """Encodes updates as payloads that can be masked, and turns their unmasked sums into a merged chunk.
 
-A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, a flag for each matrix run,
-and a last lane of 0, which shows whether a sum's masks were removed. A flag is 1 if the site changes a zero of the
-base. If no site does, the rounding noise is removed from the run's zeros, so a pruned matrix stays pruned.
+A payload has the packed codes of the chunk's matrices, the wide codes of its other tensors, the row flags (rows.py), a
+flag for each matrix run, and a last lane of 0, which shows whether a sum's masks were removed.
+A run's flag is 1 if the site changes a zero of the base. If no site does, the rounding noise is removed from the run's
+zeros, so a pruned matrix stays pruned.
 A flag has _NON_NEGATIVE_UNIT added if the site's run has no negative value. If all do, the merged run has none.
 The merged chunk has the format of `merged_encoding`, int8 or int2.
 """
@@ -22,7 +23,7 @@ from swarmledger.merge.codecs.constraints import find_negatives
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring import lanes, rotation, vectors
+from swarmledger.merge.ring import lanes, rotation, rows, vectors
 from swarmledger.merge.ring.rotation import RunEncoding, RunInput
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates
 from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layout
@@ -77,12 +78,14 @@ class RingCodec:
         seed: bytes,
         code_bits: int,
         merged_encoding: str = "int8",
+        has_row_flags: bool = True,
     ) -> None:
         rule = create_rule(rule_name, clip_distance)
         if not isinstance(rule, MeanRule):
             raise SwarmLedgerError(f"merge rule {rule_name} needs each update, but secure aggregation gives their sum")
         self.code_bits = code_bits
         self.merged_encoding = merged_encoding
+        self._has_row_flags = has_row_flags
         self._layout = layout
         self._rule = rule
         self._ring_layout = get_ring_layout(layout)
@@ -164,6 +167,8 @@ class RingCodec:
             raise SchemaError(
                 f"the ring scale's code_bits, steps and vector_steps number {actual}, expected {expected}"
             )
+        if scale.format_version >= 4 and scale.has_row_flags != self._has_row_flags:
+            raise SchemaError(f"the ring scale's has_row_flags is {scale.has_row_flags}, expected the opposite")
 
     def get_payload_size(self, index: int) -> int:
         return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._count_wide_lanes(index))
@@ -187,14 +192,19 @@ class RingCodec:
         differences = np.empty(self._ring_layout.count_codes(index))
         runs = self._ring_layout.matrix_runs[index]
         non_negative_counts, zero_change_counts = np.divmod(sums[-1 - len(runs) : -1], _NON_NEGATIVE_UNIT)
+        wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
+        row_flags = self._view_row_flags(index, wide_sums)
+        is_unchanged = np.zeros(len(differences), bool)
         for run, zero_change_count in zip(runs, zero_change_counts, strict=True):
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
             if not zero_change_count:
                 values[rotation.find_zeros(memoryview(base)[run.byte_range], run.element_type)] = 0
+            if self._has_row_flags:
+                is_unchanged[run.code_range] = rows.find_unchanged_elements(run, row_flags[run.row_range])
+                values[is_unchanged[run.code_range]] = 0
             factor = scale.steps[run.segment] / total_sample_count
             np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
-        wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
         exact = []
         for vector_run in self._ring_layout.vector_runs[index]:
             run_sums = wide_sums[vector_run.lane_range]
@@ -210,7 +220,9 @@ class RingCodec:
                 )
             exact.append(merged.tobytes())
         non_negative_runs = (non_negative_counts == update_count).tolist()
-        return self._merged_codec.encode_merged(index, b"".join(exact), differences, non_negative_runs, base)
+        return self._merged_codec.encode_merged(
+            index, b"".join(exact), differences, non_negative_runs, is_unchanged, base
+        )
 
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         return self._merged_codec.decode_merged(index, encoded, base)
@@ -223,7 +235,12 @@ class RingCodec:
         return lanes.count_packed_lanes(self._ring_layout.count_codes(index), self.code_bits)
 
     def _count_wide_lanes(self, index: int) -> int:
-        return self._ring_layout.count_wide_lanes(index) + len(self._ring_layout.matrix_runs[index]) + 1
+        row_count = self._ring_layout.count_rows(index) if self._has_row_flags else 0
+        return self._ring_layout.count_wide_lanes(index) + row_count + len(self._ring_layout.matrix_runs[index]) + 1
+
+    def _view_row_flags(self, index: int, wide_codes: NDArray[np.int64]) -> NDArray[np.int64]:
+        """The view is empty if the round has none."""
+        return wide_codes[self._ring_layout.count_wide_lanes(index) : -1 - len(self._ring_layout.matrix_runs[index])]
 
     def _list_index_lanes(self, index: int) -> list[int]:
         return [run.lane_range.start for run in self._ring_layout.vector_runs[index] if run.is_index]
@@ -280,6 +297,7 @@ class RingCodec:
         for flag_index, run in enumerate(matrix_runs, -1 - len(matrix_runs)):
             if run.name in scale.withheld_tensors:
                 codes[run.code_range] = wide_codes[flag_index] = 0
+                self._view_row_flags(index, wide_codes)[run.row_range] = 0
         for vector_run in self._ring_layout.vector_runs[index]:
             if vector_run.name in scale.withheld_tensors:
                 wide_codes[vector_run.lane_range] = 0
@@ -306,6 +324,9 @@ class RingCodec:
     ) -> NDArray[np.int64]:
         wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
         wide_codes[-1 - len(run_flags) : -1] = run_flags
+        row_flags = self._view_row_flags(index, wide_codes)
+        for matrix_run in self._ring_layout.matrix_runs[index] if self._has_row_flags else ():
+            row_flags[matrix_run.row_range] = rows.encode_row_flags(matrix_run, _view_run(matrix_run, chunk, base))
         for run in self._ring_layout.vector_runs[index]:
             if run.vector is None:
                 wide_codes[run.lane_range] = vectors.encode_integers(

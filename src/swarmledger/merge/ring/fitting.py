@@ -69,7 +69,10 @@ def find_inaccurate_matrices(scale: RingScale, updates: WeightedUpdates) -> list
 class ScaleFitter:
     """Chooses the scales of one round. `known_counts` has the sample counts that members had in earlier rounds."""
 
-    def __init__(self, code_bits: int, groups: Mapping[str, int], known_counts: Mapping[str, int]) -> None:
+    def __init__(
+        self, code_bits: int, groups: Mapping[str, int], known_counts: Mapping[str, int], has_row_flags: bool = True
+    ) -> None:
+        self._has_row_flags = has_row_flags
         self._code_bits = code_bits
         self._groups = groups
         self._known_counts = known_counts
@@ -168,6 +171,7 @@ class ScaleFitter:
             {name: count for name, count in counts.items() if count >= min_count},
             is_replacement,
             SCALE_FORMAT_VERSION,
+            has_row_flags=self._has_row_flags,
         )
 
     def _estimate_growth(self, updates: WeightedUpdates) -> float:

@@ -32,6 +32,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     `format_version` is that of the codes: a list that was decided before an upgrade has an entry of a later format.
     `withheld_tensors` get codes of 0 (withholding.py). `needs_extended_codes` selects the next round's code size.
     `index_sites` are the sites that change the index tensors, if they are a majority of the list (vectors.py).
+    `has_row_flags` (rows.py) is false until a study's first entry of format 4, because they enlarge the payloads.
     """
 
     code_bits: int
@@ -43,6 +44,7 @@ class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):
     withheld_tensors: dict[str, WithholdingReason] = {}
     needs_extended_codes: bool = False
     index_sites: list[str] = []
+    has_row_flags: bool = False
 
 
 class WeightedUpdates(NamedTuple):

@@ -5,6 +5,7 @@ runs of one matrix: it has one peak in an update's summary, and one step in the 
 """
 
 import functools
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -25,11 +26,16 @@ FloatArray = NDArray[np.float64]
 
 
 class MatrixRun(NamedTuple):
+    """The run starts at `first_column` of a row. `row_range` indexes the chunk's row flags (rows.py)."""
+
     element_type: int
     byte_range: slice
     code_range: slice
     segment: int
     name: str
+    row_size: int
+    first_column: int
+    row_range: slice
 
 
 class VectorRun(NamedTuple):
@@ -85,6 +91,10 @@ class RingLayout:
         runs = self.matrix_runs[index]
         return runs[-1].code_range.stop if runs else 0
 
+    def count_rows(self, index: int) -> int:
+        runs = self.matrix_runs[index]
+        return runs[-1].row_range.stop if runs else 0
+
     def count_wide_lanes(self, index: int) -> int:
         runs = self.vector_runs[index]
         return runs[-1].lane_range.stop if runs else 0
@@ -92,11 +102,17 @@ class RingLayout:
     def _add_matrix(self, spec: TensorSpec, byte_ranges: dict[int, slice]) -> None:
         element_type = native.KERNEL_TYPES.index(spec.dtype)
         split_count = max(1, len(byte_ranges) // self._span)
+        row_size, first_column = math.prod(spec.shape) // next(length for length in spec.shape if length > 1), 0
         for run_index, (index, byte_range) in enumerate(byte_ranges.items()):
             first_code = self.count_codes(index)
             code_range = slice(first_code, first_code + _count_elements(spec, byte_range))
             segment = self.segment_count + run_index * split_count // len(byte_ranges)
-            self.matrix_runs[index].append(MatrixRun(element_type, byte_range, code_range, segment, spec.name))
+            first_row, end_column = self.count_rows(index), first_column + _count_elements(spec, byte_range)
+            row_range = slice(first_row, first_row - (-end_column // row_size))
+            self.matrix_runs[index].append(
+                MatrixRun(element_type, byte_range, code_range, segment, spec.name, row_size, first_column, row_range)
+            )
+            first_column = end_column % row_size
         self.segment_count += split_count
         self.matrix_names.append(spec.name)
 
