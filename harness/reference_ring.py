@@ -89,7 +89,8 @@ def merge_codes(
         pairs = zip(runs, split_codes(entry, runs, sums[name]), strict=True)
         merged = [merge_run_codes(entry, run, base[run.start : run.stop], item) for run, item in pairs]
         model[name] = np.concatenate(merged).reshape(base_model[name].shape)
-    return model | (indices if len(variants) > 1 else {})
+    kept_names = [*entry["ring_scale"].get("withheld_tensors", ()), *(indices if len(variants) > 1 else ())]
+    return model | {name: base_model[name] for name in kept_names if name in base_model}
 
 
 def split_codes(entry: Mapping[str, Any], runs: Sequence[Run], codes: Array) -> list[Array]:

@@ -141,7 +141,7 @@ def test_equal_updates_of_a_full_group_do_not_overflow_at_the_finest_valid_scale
             check_range(finer_scale, ring_round.weigh_updates())
             scale = finer_scale
     payload = ring_round.encode_chunk("sité-0", 0, scale)
-    codes = lanes.unpack_payload(payload, len(payload) // lanes.LANE_BYTES - 1, code_bits)[: base["w"].size]
+    codes = lanes.unpack_payload(payload, lanes.count_packed_lanes(256, code_bits), code_bits)[:256]
     assert 0.8 < 64 * np.abs(codes).max() / lanes.get_max_code_sum(code_bits) <= 1
     assert get_bytes(ring_round.merge_updates(scale)) == get_bytes(ring_round.compute_expected_model(scale))
 

@@ -180,14 +180,15 @@ def test_sum_of_sign_updates_is_not_solvable():
     assert np.mean(np.sign(600 * merged - 100 * 0.01 * signs[0]) == signs[1]) < 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="a vector is withheld only with the matrices of its layer")
 def test_vector_that_one_site_changes_is_hidden():
     updates = [*map(create_update, range(3))]
     for update in updates[1:]:
         update["head.bias"] = BASE["head.bias"]
     secure_round = SecureRound(create_study(3), updates, [100] * 3)
-    merged = secure_round.arithmetic.merge_updates(secure_round.scale)["head.bias"] - BASE["head.bias"]
-    assert estimate_relative_error(3 * merged, updates[0]["head.bias"] - BASE["head.bias"]) > 0.1
+    assert secure_round.scale.withheld_tensors == {"head.bias": "too_few_sites"}
+    assert secure_round.list_unchanged_tensors() == ["head.bias"]
+    with pytest.raises(LedgerError, match=r"'head\.bias' would expose a site"):
+        secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
 
 
 @pytest.mark.xfail(strict=True, reason="a lower limit would refuse consortia of very unequal sites")

@@ -10,12 +10,13 @@ from tests.peer.test_contributions import (
     SETTINGS,
     WEIGHTS,
     list_reasons,
+    load_model,
     revert_to_initial_model,
     run_round,
     submit_weights,
     train_deterministically,
 )
-from tests.support.cluster import compute_update, wait_until
+from tests.support.cluster import compute_update, run_command, wait_until
 
 
 def apply_change(cluster, members, **change):
@@ -119,6 +120,14 @@ def test_site_that_did_not_approve_sends_no_unmasked_update_until_it_agrees(crea
     with pytest.raises(HttpStatusError, match="without this site's approval"):
         absent.submit_update(round_number)
 
+    study_path = cluster[0].path.with_name("successor.toml")
+    study_path.write_text('name = "successor"\nround_interval_seconds = 600\nmin_updates = 3\n')
+    arguments = "genesis", study_path, "--continue-from", cluster[0].path, "--round", round_number - 1
+    arguments += "--output", study_path.with_suffix(".json"), *(peer.path / "member.json" for peer in members)
+    refusal = run_command(*arguments, absent.path / "member.json", check=False)
+    assert f"unmasked updates of {absent.name}, who did not approve" in refusal.stderr
+    run_command(*arguments)
+
     absent.stop()
     with (absent.path / "peer.toml").open("a") as file:
         file.write("\nrequire_secure_aggregation = false\n")
@@ -186,7 +195,6 @@ def test_plain_repeats_are_not_merged_alone_in_a_secure_round(create_cluster):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a difference of two sums is checked for whole updates, not for each matrix")
 def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
     base = {"weight": WEIGHTS["weight"], "head": WEIGHTS["weight"]}
     cluster = create_cluster(7, weights=base, secure_aggregation=True, **SETTINGS)
@@ -203,4 +211,25 @@ def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
         submit_weights(cluster[index], 3, updates[index])
     cluster.wait_for_round(3)
     entry = cluster[0].get_entry(3)
-    assert not entry["updates"] or "head" in entry["ring_scale"].get("withheld_tensors", ())
+    assert entry["ring_scale"]["withheld_tensors"] == {"head": "repeated_update"}
+    assert np.array_equal(load_model(cluster[0], 3)["head"], base["head"])
+    wait_for_warning(cluster[0], "withheld_tensors", "the tensors head")
+
+
+def test_counters_do_not_advance_in_a_round_that_withholds_all_weights(create_cluster):
+    """The same weights under another hash would hide the repeats of the next round."""
+    base = WEIGHTS | {"num_batches_tracked": np.array(0), "index": np.arange(3)}
+    cluster = create_cluster(4, weights=base, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    for peer, sample_count in zip(cluster, [40_000, 100, 100, 100], strict=True):
+        submit_weights(peer, 3, compute_update(base, peer.name, 3), sample_count)
+    cluster.wait_for_round(3)
+    entry = cluster[0].get_entry(3)
+    assert entry["ring_scale"]["withheld_tensors"] == dict.fromkeys(base, "dominant_site")
+    assert entry["model_hash"] == cluster[0].get_entry(0)["model_hash"]
+    cluster[3].request("POST", "/v1/trainer/end")
+    for peer in cluster[:3]:
+        submit_weights(peer, 4, updates[peer.name])
+    cluster.wait_for_round(4)
+    assert list_reasons(cluster[0].get_entry(4)).count("repeated_update") == 3

@@ -35,7 +35,7 @@ from swarmledger.site.founding import check_study_id, create_genesis, encode_gen
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.study_file import read_study_settings
-from swarmledger.site.successor import check_successor_settings, list_setting_changes
+from swarmledger.site.successor import check_successor_consent, check_successor_settings, list_setting_changes
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
 from swarmledger.text import format_bytes
 
@@ -222,7 +222,9 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
     if not allow_setting_changes:
         reader.check_history(0)
         earlier = map(reader.history.get_settings, reader.history.settings_rounds)
-        check_successor_settings(earlier, latest, create_initial_state(genesis))
+        successor = create_initial_state(genesis)
+        check_successor_settings(earlier, latest, successor)
+        check_successor_consent(reader.history, successor)
     return changes
 
 

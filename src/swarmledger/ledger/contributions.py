@@ -172,6 +172,16 @@ def describe_earlier_sums(
     return records
 
 
+def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], required_count: int) -> bool:
+    """Return whether a new sum minus a multiple of the earlier one has too few contributors, and does not vanish."""
+    count = _count_difference_contributors(records, contributors)
+    cancelled = [record for key, record in records.items() if record.was_contributor or key in contributors]
+    is_multiple = len({record.weight_ratio for record in cancelled}) == 1 and all(
+        item.is_verified for item in cancelled
+    )
+    return count < required_count and not (count == 0 and is_multiple)
+
+
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
     """Return whether a sum of `changed_count` changed updates is a multiple of the earlier sum of `records`."""
     has_same_sites = all(record.changed_count == changed_count == len(records) for record in records.values())

@@ -22,6 +22,7 @@ class EarlierSum(Record, frozen=True):
     `weight_ratio` is then the new weight divided by the earlier one. Unless `is_verified`, the site could not compare
     the values, as after a replacement of its key, and assumes a repeat because the distances are equal.
     `was_unmasked` says that the earlier round was not secure, so its members may know the repeated update.
+    `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
     """
 
     round: int
@@ -33,6 +34,7 @@ class EarlierSum(Record, frozen=True):
     was_contributor: bool = False
     is_verified: bool = True
     was_unmasked: bool = False
+    matrix_counts: tuple[int, ...] = ()
 
 
 def check_masking_members(members: MemberSet) -> None:

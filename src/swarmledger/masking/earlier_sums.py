@@ -17,7 +17,11 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.matrix_differences import add_matrix_counts
+from swarmledger.masking.ring import has_format_2_scale
 from swarmledger.masking.seeds import round_up_distance
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.ring.segments import get_ring_layout
 
 # Any two differ by more than CANCELLING_WEIGHT_RATIO. The first is the median, and the first few are the closest.
 _WEIGHT_FACTORS = (5, 3, 8, 2, 12)
@@ -68,7 +72,12 @@ def list_rounds_with_base(history: History, base_model_hash: bytes) -> list[int]
 
 
 def list_earlier_sums(
-    history: History, entry: Entry, signer: Signer, header: UpdateHeader, distances: tuple[float, float]
+    history: History,
+    entry: Entry,
+    signer: Signer,
+    header: UpdateHeader,
+    distances: tuple[float, float],
+    layout: ModelLayout,
 ) -> list[EarlierSum]:
     """Return the sums of `entry` that the site of `signer` changed, under this key or an earlier one.
 
@@ -112,7 +121,11 @@ def list_earlier_sums(
     weight_ratio = None
     if (is_repeated or is_assumed) and (listed_weight := _compute_weight(listed, settings)):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
-    return describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
+    records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
+    if masked_list is None or has_format_2_scale(masked_list):
+        return records
+    arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
+    return [add_matrix_counts(record, *arguments) for record in records]
 
 
 def _has_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:

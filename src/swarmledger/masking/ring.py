@@ -10,6 +10,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.matrix_differences import find_repeated_matrices
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits, find_inaccurate_matrices
@@ -103,7 +104,10 @@ class RoundRing:
         if scale.index_sites != (expected := self._list_index_sites(masked_list.updates)):
             raise SchemaError(f"the scale's index_sites are {scale.index_sites}, expected {expected}")
         if scale.format_version >= 4:
-            for name, reason in self._exposure_rule.find_exposed_matrices(updates).items():
+            rule = self._exposure_rule
+            repeated_names = find_repeated_matrices(masked_list.updates, self._members, updates.layout, rule)
+            reasons = rule.find_exposed_matrices(updates) | rule.find_exposed_vectors(updates)
+            for name, reason in (*reasons.items(), *dict.fromkeys(repeated_names, "repeated_update").items()):
                 if name not in scale.withheld_tensors:
                     raise SchemaError(f"the sum of tensor {name!r} would expose a site ({reason}), and is not withheld")
 
@@ -119,7 +123,8 @@ class RoundRing:
         if (scale := self._fitter.predict_scale(previous_updates, self._previous_scale)) is None:
             return b""
         is_extended = self._previous_scale.needs_extended_codes and self._exceeds_narrow_codes(previous_updates)
-        withheld = {name: item for name, item in self._previous_scale.withheld_tensors.items() if item != "inaccurate"}
+        reasons = self._previous_scale.withheld_tensors
+        withheld = {name: item for name, item in reasons.items() if item not in ("inaccurate", "repeated_update")}
         return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
 
     def select_scale(self, data: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
@@ -133,7 +138,9 @@ class RoundRing:
                 scale, withheld_tensors=current.withheld_tensors, needs_extended_codes=current.needs_extended_codes
             )
         if is_final:
-            withheld = self._exposure_rule.find_withheld_tensors(scale, weighted_updates)
+            rule = self._exposure_rule
+            repeated_names = find_repeated_matrices([*updates], self._members, weighted_updates.layout, rule)
+            withheld = rule.find_withheld_tensors(scale, weighted_updates, repeated_names)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
             scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
             scale = replace(scale, index_sites=self._list_index_sites(updates))

@@ -171,7 +171,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     earlier_sums = []
     for round_number in list_rounds_with_base(history, header.base_model_hash):
         entry = (await read_entry(peer, round_number)).entry
-        records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances())
+        records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
         if any(record.is_repeated for record in records):
             _check_consent_to_repeat(peer, entry)
         earlier_sums += records

@@ -7,8 +7,11 @@ from typing import Any, NamedTuple
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudySettings, flatten_table
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.consent import UnmaskingConsent
+from swarmledger.text import format_list
 
 
 class SettingChange(NamedTuple):
@@ -30,6 +33,20 @@ def list_setting_changes(old: StudySettings, new: StudySettings) -> list[Setting
     old_values, new_values = (dict(flatten_table(msgspec.to_builtins(settings))) for settings in (old, new))
     changes = (SettingChange(key, old_values.get(key), new_values.get(key)) for key in old_values | new_values)
     return [change for change in changes if change.predecessor_value != change.value]
+
+
+def check_successor_consent(history: History, successor: StudyState) -> None:
+    """Refuse a plain successor with a founder that did not approve turning secure aggregation off in `history`.
+
+    The founders have new keys, so they are matched by name. The empty key stands for one that is no member.
+    """
+    consent, keys = UnmaskingConsent(history), {member.name: member.key for member in history.state.members}
+    names = [founder.name for founder in successor.members if consent.is_missing(keys.get(founder.name, b""))]
+    if names and not successor.settings.secure_aggregation:
+        raise SwarmLedgerError(
+            f"the successor would take unmasked updates of {format_list(names)}, who did not approve turning "
+            "secure_aggregation off. Set it to true in study.toml, or ask them and pass --allow-setting-changes"
+        )
 
 
 def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:

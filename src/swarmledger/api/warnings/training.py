@@ -23,6 +23,10 @@ _WITHHOLDING_CAUSES = {
         "the weighted change of one site is over {ratio} times that of the rest of its group, so their sum would "
         "expose it; lower the sample_count that its trainer reports, or set max_steps_per_round"
     ),
+    "repeated_update": (
+        "sites repeated their updates from an earlier round with this base model, so the difference of the two sums "
+        "would expose a site; if this repeats, derive the trainers' random seeds from the round"
+    ),
     "inaccurate": (
         "no scale bounds their error by 5%; the next round has 24-bit codes, and if this repeats, make the sites' "
         "sample counts less unequal"

@@ -134,7 +134,7 @@ class RingCodec:
         for index, chunk_peaks in self._group_by_chunk(chunks, peaks).items():
             pair = chunks[index], base_chunks[index]
             differences = self._subtract_vectors(index, *pair)
-            vector_peaks = [float(np.abs(values).max()) for values in differences.values()]
+            vector_peaks = self._measure_vector_peaks(index, *pair, differences)
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
             if scale:
                 wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
@@ -311,6 +311,18 @@ class RingCodec:
             for run in self._ring_layout.vector_runs[index]
             if run.vector is not None
         }
+
+    def _measure_vector_peaks(
+        self, index: int, chunk: Buffer, base: Buffer, differences: Mapping[int, NDArray[np.float64]]
+    ) -> list[float]:
+        """An unchanged run has the peak 0, so that the exposure rule can count the sites. Its dither may be clamped."""
+        return [
+            float(np.abs(differences[run.vector]).max())
+            if np.any(_view_vector(run, chunk) != _view_vector(run, base))
+            else 0.0
+            for run in self._ring_layout.vector_runs[index]
+            if run.vector is not None
+        ]
 
     def _encode_wide_lanes(
         self,

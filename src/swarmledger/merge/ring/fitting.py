@@ -182,7 +182,7 @@ class ScaleFitter:
 
 
 def _has_change(updates: WeightedUpdates) -> bool:
-    """An unchanged vector has the peak of its dither, so vectors count only in a model without matrices."""
+    """A forward pass alone changes statistics, so vectors count only in a model without matrices."""
     return bool((updates.peaks if updates.layout.segment_count else updates.vector_peaks).any())
 
 

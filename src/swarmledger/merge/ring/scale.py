@@ -21,7 +21,7 @@ MAX_STEP = 2.0**300
 SCALE_FORMAT_VERSION = 4
 
 Step = Annotated[float, msgspec.Meta(ge=MIN_STEP, le=MAX_STEP)]
-WithholdingReason = Literal["too_few_sites", "dominant_site", "inaccurate"]
+WithholdingReason = Literal["too_few_sites", "dominant_site", "inaccurate", "repeated_update"]
 
 
 class RingScale(msgspec.Struct, frozen=True, omit_defaults=True):

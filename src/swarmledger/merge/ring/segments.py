@@ -58,6 +58,7 @@ class RingLayout:
         self.vector_runs: list[list[VectorRun]] = [[] for _ in range(layout.chunk_count)]
         self.matrix_names: list[str] = []
         self.vector_names: list[str] = []
+        self.integer_names: list[str] = []
         self.segment_count = 0
         self._span = max(2, _MIN_SEGMENT_BYTES // layout.chunk_size, -(-layout.chunk_count // _MAX_SPLIT_COUNT))
         first_segments = []
@@ -125,8 +126,7 @@ class RingLayout:
             self.vector_runs[index].append(
                 VectorRun(dtype, byte_range, lane_range, vector, is_counter(spec), is_index_tensor(spec), spec.name)
             )
-        if vector is not None:
-            self.vector_names.append(spec.name)
+        (self.integer_names if vector is None else self.vector_names).append(spec.name)
 
 
 # A codec lasts for one round, and a layout for the study.

@@ -5,16 +5,24 @@ uses only reproducible operations, so every voter reaches the leader's result.
 """
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swarmledger.merge.ring.fitting import find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, WithholdingReason
+from swarmledger.merge.ring.segments import FloatArray
 
 # A site that holds 52% of a consortium's samples, with steps in proportion to them, outweighs the rest 20-fold.
 MAX_DOMINANCE_RATIO = 50
 _LAST_NAME_PART = re.compile(r"[^./]*\Z")
+
+
+def find_significant_changes(changes: FloatArray, max_change_ratio: float) -> NDArray[np.bool]:
+    """`changes` has a row for each update, and a column for each matrix."""
+    return np.asarray(changes > changes.max(axis=0) / (max_change_ratio or np.inf))
 
 
 class ExposureRule(NamedTuple):
@@ -30,8 +38,7 @@ class ExposureRule(NamedTuple):
         for group_index in np.unique(updates.group_indices):
             is_in_group = updates.group_indices == group_index
             changes = updates.norms[is_in_group] / sample_counts[is_in_group, None]
-            negligible_changes = changes.max(axis=0) / (self.max_change_ratio or np.inf)
-            counts = np.count_nonzero(changes > negligible_changes, axis=0)
+            counts = np.count_nonzero(find_significant_changes(changes, self.max_change_ratio), axis=0)
             norms = np.sort(updates.norms[is_in_group], axis=0)
             other_norms = sum(norms[:-1], np.zeros(norms.shape[1]))
             for index in np.flatnonzero(norms[-1] > MAX_DOMINANCE_RATIO * other_norms).tolist():
@@ -40,21 +47,37 @@ class ExposureRule(NamedTuple):
                 reasons[index] = "too_few_sites"
         return {updates.layout.matrix_names[index]: reason for index, reason in sorted(reasons.items())}
 
-    def find_withheld_tensors(self, scale: RingScale, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
-        """A vector's summary is too coarse for the rule, so a vector follows the matrices of its layer.
+    def find_exposed_vectors(self, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
+        """A vector's summary is too coarse to compare the changes, so any change counts."""
+        is_exposed = np.zeros(updates.layout.vector_count, bool)
+        for group_index in np.unique(updates.group_indices):
+            counts = np.count_nonzero(updates.vector_peaks[updates.group_indices == group_index], axis=0)
+            is_exposed |= (counts > 0) & (counts < self.min_contributor_count)
+        return {updates.layout.vector_names[index]: "too_few_sites" for index in np.flatnonzero(is_exposed)}
 
-        If no changed matrix remains, all vectors follow, because statistics must not advance without the weights.
+    def find_withheld_tensors(
+        self, scale: RingScale, updates: WeightedUpdates, repeated_names: Iterable[str]
+    ) -> dict[str, WithholdingReason]:
+        """`repeated_names` are the matrices that a difference of two sums would expose.
+
+        A vector also follows the matrices of its layer. If no changed matrix remains, all vectors follow, because
+        statistics must not advance without the weights. If no changed float remains, so do the integers, because equal
+        weights under another model hash would hide that the next round's updates repeat an earlier sum.
         """
         layout = updates.layout
-        inaccurate: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
-        if not (withheld := inaccurate | self.find_exposed_matrices(updates)):
-            return {}
+        withheld: dict[str, WithholdingReason] = dict.fromkeys(find_inaccurate_matrices(scale, updates), "inaccurate")
+        withheld |= dict.fromkeys(repeated_names, "repeated_update")
+        withheld |= self.find_exposed_matrices(updates)
         layer_reasons = {layer: reason for name, reason in withheld.items() if (layer := _get_layer_name(name))}
         changed_names = {layout.matrix_names[index] for index in np.flatnonzero(updates.norms.any(axis=0))}
-        default_reason = None if changed_names - withheld.keys() else next(iter(withheld.values()))
+        default_reason = None if changed_names - withheld.keys() else next(iter(withheld.values()), None)
+        vector_reasons = self.find_exposed_vectors(updates)
         for name in layout.vector_names:
-            if reason := layer_reasons.get(_get_layer_name(name), default_reason):
+            if reason := layer_reasons.get(_get_layer_name(name), default_reason) or vector_reasons.get(name):
                 withheld[name] = reason
+        changed_names |= {layout.vector_names[index] for index in np.flatnonzero(updates.vector_peaks.any(axis=0))}
+        if withheld and changed_names <= withheld.keys():
+            withheld |= dict.fromkeys(layout.integer_names, next(iter(withheld.values())))
         return withheld
 
 

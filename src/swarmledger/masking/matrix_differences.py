@@ -1,0 +1,92 @@
+"""The contribution rule for each matrix of a difference of two sums from one base model.
+
+The whole difference can have enough contributors while only one of them trains a matrix. A voter has no earlier entries
+at hand, so each header declares who contributed to each matrix of its earlier sums.
+"""
+
+import collections
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from swarmledger.ledger.contributions import exposes_difference
+from swarmledger.ledger.entry import MaskedList, UpdateHeader
+from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.signing import Key
+from swarmledger.merge.ring.scale import decode_scale
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.ring.summary import decode_summaries
+from swarmledger.merge.ring.withholding import ExposureRule, find_significant_changes
+
+
+def add_matrix_counts(
+    record: EarlierSum, key: Key, masked_list: MaskedList, members: MemberSet, layout: RingLayout, max_ratio: float
+) -> EarlierSum:
+    """`record` is for a sum of `masked_list`, which has an update of `key`. The other arguments are of its round."""
+    updates = _select_group(masked_list.updates, members, record.group_index)
+    is_contributor = _find_matrix_contributors(updates, layout, max_ratio)
+    withheld = decode_scale(masked_list.scale).withheld_tensors
+    is_contributor &= np.array([name not in withheld for name in layout.matrix_names], bool)
+    own_row = is_contributor[[update.signer for update in updates].index(key)]
+    return replace(record, matrix_counts=tuple((2 * is_contributor.sum(axis=0) + own_row).tolist()))
+
+
+def find_repeated_matrices(
+    updates: Sequence[UpdateHeader], members: MemberSet, layout: RingLayout, rule: ExposureRule
+) -> list[str]:
+    """Return the matrices in which the repeats in a sum of `updates` cancel, and leave too few contributors."""
+    if not any(record.is_repeated for update in updates for record in update.earlier_sums):
+        return []
+    indices: set[int] = set()
+    for group_index in {ALL_GROUPS, *(members.get_group_index(update.signer) for update in updates)}:
+        indices |= _find_exposed_indices(_select_group(updates, members, group_index), layout, rule)
+    return [layout.matrix_names[index] for index in sorted(indices)]
+
+
+def _find_exposed_indices(updates: Sequence[UpdateHeader], layout: RingLayout, rule: ExposureRule) -> set[int]:
+    keys, required_count = [update.signer for update in updates], rule.min_contributor_count
+    is_contributor = _find_matrix_contributors(updates, layout, rule.max_change_ratio)
+    earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
+    for row, update in zip(is_contributor, updates, strict=True):
+        for record in update.earlier_sums:
+            if record.was_unmasked:
+                row[:] = False
+            elif len(record.matrix_counts) == len(row):
+                earlier_sums[record.round, record.group_index][update.signer] = record
+    indices = set()
+    # Most matrices have the same contributors, so each combination is checked once.
+    results: dict[object, bool] = {}
+    for index, column in enumerate(is_contributor.T):
+        if not (contributors := {keys[number] for number in np.flatnonzero(column)}):
+            continue
+        counts = tuple(record.matrix_counts[index] for records in earlier_sums.values() for record in records.values())
+        if (combination := (column.tobytes(), counts)) not in results:
+            results[combination] = len(contributors) < required_count or any(
+                exposes_difference(_select_matrix(records, index), contributors, required_count)
+                for records in earlier_sums.values()
+            )
+        if results[combination]:
+            indices.add(index)
+    return indices
+
+
+def _select_matrix(records: dict[Key, EarlierSum], index: int) -> dict[Key, EarlierSum]:
+    pairs = {key: divmod(record.matrix_counts[index], 2) for key, record in records.items()}
+    return {
+        key: replace(records[key], contributor_count=count, was_contributor=bool(own_count))
+        for key, (count, own_count) in pairs.items()
+    }
+
+
+def _select_group(updates: Sequence[UpdateHeader], members: MemberSet, group_index: int) -> list[UpdateHeader]:
+    return [update for update in updates if group_index in (ALL_GROUPS, members.get_group_index(update.signer))]
+
+
+def _find_matrix_contributors(
+    updates: Sequence[UpdateHeader], layout: RingLayout, max_ratio: float
+) -> NDArray[np.bool]:
+    """The result has a row for each update, and a column for each matrix."""
+    return find_significant_changes(decode_summaries(layout, [item.amplitudes for item in updates]).norms, max_ratio)
