@@ -16,7 +16,8 @@ import msgspec
 import safetensors.numpy
 
 from harness.reference_ring import reproduce_model
-from simulator.contributions import ContributionChecker, Term
+from harness.withholding import WithholdingLimits, list_withholding_errors
+from simulator.contributions import ContributionChecker, Term, compute_required_counts
 from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
 from simulator.reference import Tensors, compute_distance
@@ -165,7 +166,8 @@ class Checker:
         self._check_choice(decision.position, hash_value(decision))
         if decision.position == self.state.position:
             if decision.masked_list:
-                self._check_contributions(decision.masked_list.updates)
+                scale = msgspec.msgpack.decode(decision.masked_list.scale)
+                self._check_contributions(decision.masked_list.updates, scale.get("withheld_tensors", {}))
             self.history.append_decision(decision)
             self._unmasking.record_decision(decision)
             self.counters["decisions"] += 1
@@ -177,7 +179,7 @@ class Checker:
         self._check_choice(entry.position, hash_value(entry))
         self._check_selection(entry)
         if entry.updates and not self.state.masked_list:
-            self._check_contributions(entry.updates)
+            self._check_contributions(entry.updates, {})
         self.models.append(self._recompute_merge(entry))
         next_keys = self._compute_next_members(entry)
         self._check_durability(entry, next_keys)
@@ -229,9 +231,9 @@ class Checker:
                 raise Violation("merge", f"round {round_number} changes a sample count without repeated updates")
         return submission
 
-    def _check_contributions(self, updates: tuple[UpdateHeader, ...]) -> None:
+    def _check_contributions(self, updates: tuple[UpdateHeader, ...], withheld_tensors: dict[str, str]) -> None:
         terms = {update.signer: Term(self._get_submission(update).tensors, update.sample_count) for update in updates}
-        self._contributions.check_list(self.state, self.models[-1], terms)
+        self._contributions.check_list(self.state, self.models[-1], terms, withheld_tensors)
 
     def _recompute_merge(self, entry: Entry) -> Tensors:
         state, base, updates = self.state, self.models[-1], []
@@ -243,7 +245,14 @@ class Checker:
             if not math.isclose(update.distance, distance):
                 raise Violation("merge", f"entry {entry.round} records the wrong distance {update.distance}")
             updates.append(submission.tensors)
-        model = reproduce_model(self._describe_merge(entry), base, updates)
+        description = self._describe_merge(entry)
+        is_base_repeated = state.model_hash in self.history.model_hashes[: state.round]
+        limits = WithholdingLimits(
+            compute_required_counts(state)[1], state.settings.max_distance_ratio, is_base_repeated
+        )
+        for error in list_withholding_errors(description, base, updates, limits):
+            raise Violation("withholding", f"round {entry.round} {error}")
+        model = reproduce_model(description, base, updates)
         for proposal in entry.proposals:
             if isinstance(proposal.change, Revert):
                 model = self.models[proposal.change.round]

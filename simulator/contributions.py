@@ -5,7 +5,7 @@ It reads no distance and no `earlier_sums` from a header, and keeps every sum th
 
 import collections
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -37,16 +37,16 @@ class ContributionChecker:
         self._masked_sums: dict[bytes, list[_Sum]] = collections.defaultdict(list)
         """By the hash of the base model."""
 
-    def check_list(self, state: StudyState, base: Tensors, terms: Mapping[bytes, Term]) -> None:
+    def check_list(
+        self, state: StudyState, base: Tensors, terms: Mapping[bytes, Term], withheld_names: Collection[str]
+    ) -> None:
         """Check a decided masked list, or the updates of a plain entry, of the open round of `state`."""
         settings = state.settings
-        member_count = len(state.members)
-        min_updates = settings.min_updates or min(3, member_count // 2 + 1)
+        min_updates, min_group_updates = compute_required_counts(state)
         total = _create_sum(state, base, terms)
         self._check_sum(state, total, min_updates)
         if not settings.secure_aggregation:
             return
-        min_group_updates = max(3, min(min_updates, member_count // state.members.group_count // 2 + 2))
         groups: dict[int, dict[bytes, Term]] = collections.defaultdict(dict)
         for key, term in terms.items():
             groups[state.members.get_group_index(key)][key] = term
@@ -55,7 +55,9 @@ class ContributionChecker:
             self._check_sum(state, new_sum, min_group_updates)
             for earlier_sum in self._masked_sums[state.model_hash]:
                 self._check_difference(state, new_sum, earlier_sum, min_group_updates)
-        self._masked_sums[state.model_hash] += sums
+        # All codes of a withheld tensor are 0, so a sum of only those reveals nothing.
+        if any(values.dtype.kind == "f" and name not in withheld_names for name, values in base.items()):
+            self._masked_sums[state.model_hash] += sums
 
     def _check_sum(self, state: StudyState, checked: _Sum, required_count: int) -> None:
         self._counters["sums with an update that does not contribute"] += len(checked.contributors) < len(checked.terms)
@@ -82,6 +84,13 @@ class ContributionChecker:
             if 0 < (count := len((new.contributors | earlier.contributors) - cancelled_keys)) < required_count:
                 message = f"round {state.round + 1} reveals a difference of {count} of {required_count}"
                 raise Violation("contributions", message)
+
+
+def compute_required_counts(state: StudyState) -> tuple[int, int]:
+    """Return the fewest contributors of the merged model, and of a group's masked sum."""
+    member_count = len(state.members)
+    min_updates = state.settings.min_updates or min(3, member_count // 2 + 1)
+    return min_updates, max(3, min(min_updates, member_count // state.members.group_count // 2 + 2))
 
 
 def _create_sum(state: StudyState, base: Tensors, terms: Mapping[bytes, Term]) -> _Sum:

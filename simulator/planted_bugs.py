@@ -20,6 +20,7 @@ from swarmledger.ledger import contributions
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.keep_best import BestModels
+from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.peer import driver, submission
 from swarmledger.protocol import proposals
 from swarmledger.replica import voter
@@ -113,6 +114,14 @@ def plant_chunk_from_old_list() -> None:
 
     for reducer_class in (PlainReducer, MaskedReducer):
         _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
+
+
+def plant_needless_withholding() -> None:
+    """The leader also withholds the first matrix of every masked list."""
+
+    @_wrap_function(ExposureRule, "find_withheld_tensors")
+    def add_first_matrix(find_tensors: Any, rule: Any, scale: Any, updates: Any, *arguments: Any) -> Any:
+        return {updates.layout.matrix_names[0]: "too_few_sites"} | find_tensors(rule, scale, updates, *arguments)
 
 
 def plant_wiped_voter_trusted() -> None:
@@ -228,6 +237,7 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "wrong_member_set": plant_wrong_member_set,
     "stale_update_merged": plant_stale_update_merged,
     "chunk_from_old_list": plant_chunk_from_old_list,
+    "needless_withholding": plant_needless_withholding,
     "wiped_voter_trusted": plant_wiped_voter_trusted,
     "rolled_back_disk_trusted": plant_rolled_back_disk_trusted,
     "rebooted_disk_trusted": plant_rebooted_disk_trusted,

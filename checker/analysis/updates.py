@@ -12,6 +12,7 @@ from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
 from harness.reference_ring import reproduce_model
+from harness.withholding import WithholdingLimits, list_withholding_errors
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
 MIN_MASKED_UPDATE_COUNT = 3
@@ -132,6 +133,12 @@ def get_min_group_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
     return max(MIN_MASKED_UPDATE_COUNT, min(get_min_updates(timeline, entry), member_count // group_count // 2 + 2))
 
 
+def get_withholding_limits(timeline: Timeline, entry: dict[str, Any]) -> WithholdingLimits:
+    *earlier_hashes, base_hash = (timeline.entries[number]["model_hash"] for number in range(entry["round"]))
+    max_distance_ratio = timeline.studies[entry["round"]].get("max_distance_ratio", 1000)
+    return WithholdingLimits(get_min_group_updates(timeline, entry), max_distance_ratio, base_hash in earlier_hashes)
+
+
 def check_contributions(timeline: Timeline, report: Report) -> None:
     """The model and each group's masked sum have no contributor or enough, as in docs/secure-aggregation.md."""
     submissions = index_by_update_hash(timeline, "submit")
@@ -232,6 +239,10 @@ def check_merges(timeline: Timeline, report: Report, merge_limit: int | None, jo
         updates = [
             LazyUpdate(workload, item["seed"], get_content(item), base_model) for item in list_submissions(entry)
         ]
+        for error in list_withholding_errors(entry, base_model, updates, get_withholding_limits(timeline, entry)):
+            report.add_violation(
+                "withholding", timeline.commit_times[entry["round"]], f"round {entry['round']} {error}"
+            )
         return reproduce_model(entry, base_model, updates)
 
     entries, previous_hash, target_hashes = [], hash_model(initial_model), set()

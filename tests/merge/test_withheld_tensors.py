@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.api.warnings.training import check_withheld_tensors
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList
@@ -54,6 +55,14 @@ class SecureRound:
         self.masked_list = MaskedList(headers, (), scale, bytes(len(state.members)), ())
         self.next_state = dataclasses.replace(state, previous_masked_list=self.masked_list)
         self.check_scale(self.scale)
+        assert self.list_errors(self.scale) == []
+
+    def list_errors(self, scale):
+        entry = self.arithmetic.describe_entry(scale)
+        for fields in entry["updates"]:
+            fields["group"] = self.arithmetic.groups[fields["member"]]
+        limits = WithholdingLimits(self.state.contribution_rule.min_group_updates, 1000, is_base_repeated=False)
+        return list(list_withholding_errors(entry, BASE, [*self.arithmetic.updates.values()], limits))
 
     def check_scale(self, scale):
         masked_list = replace(self.masked_list, scale=encode_scale(scale))
@@ -92,6 +101,23 @@ def test_each_group_needs_enough_contributors():
     group = study.state.members.get_group(0)
     updates = [create_update(seed, head_factor=key not in group[1:]) for seed, key in enumerate(study.keys[:12])]
     assert SecureRound(study, updates, [100] * 12).list_unchanged_tensors() == HEAD
+
+
+@pytest.mark.parametrize("name", ["body.weight", "body.bias", "absent"])
+@pytest.mark.parametrize("reason", ["too_few_sites", "dominant_site", "inaccurate", "repeated_update"])
+def test_independent_check_finds_a_needlessly_withheld_tensor(name, reason):
+    updates = [create_update(seed, head_factor=seed) for seed in range(3)]
+    secure_round = SecureRound(create_study(3), updates, [100] * 3)
+    scale = replace(secure_round.scale, withheld_tensors=secure_round.scale.withheld_tensors | {name: reason})
+    assert f"withholds {name!r} as {reason}, which its updates do not justify" in secure_round.list_errors(scale)
+
+
+@pytest.mark.parametrize(("head_factors", "error_count"), [([1, 0, 0], 2), ([1, 0.003, 0.003], 1)])
+def test_independent_check_finds_a_merged_tensor_that_exposes_a_site(head_factors, error_count):
+    updates = [create_update(seed, head_factor=factor) for seed, factor in enumerate(head_factors)]
+    secure_round = SecureRound(create_study(3), updates, [100] * 3)
+    errors = secure_round.list_errors(replace(secure_round.scale, withheld_tensors={}))
+    assert [error.startswith("merges 'head.") for error in errors] == [True] * error_count
 
 
 def test_frozen_layer_is_not_reported():

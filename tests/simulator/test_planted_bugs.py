@@ -18,6 +18,7 @@ BROKEN_INVARIANTS = {
     "wrong_member_set": "quorum",
     "stale_update_merged": "merge",
     "chunk_from_old_list": "merge",
+    "needless_withholding": "withholding",
     "wiped_voter_trusted": "lost_vote",
     "rolled_back_disk_trusted": "lost_vote",
     "rebooted_disk_trusted": "lost_vote",

@@ -1,0 +1,124 @@
+"""Checks an entry's `withheld_tensors` against docs/merge-rules.md, on the tensors that the sites submitted.
+
+It imports nothing from swarmledger and reads no `amplitudes`. The peers decide from rounded figures, so a tensor close
+to a limit may be withheld or merged.
+"""
+
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import ml_dtypes
+import numpy as np
+
+from harness.reference_merge import Array
+from harness.reference_ring import Run, find_runs
+
+MAX_DOMINANCE_RATIO = 50
+MAX_RELATIVE_ERROR = 0.045
+# A summary rounds a norm down by less than this factor.
+_ROUNDING_MARGIN = 1.2
+
+
+class WithholdingLimits(NamedTuple):
+    """`min_count` is k. `is_base_repeated` says that an earlier round had the same base model."""
+
+    min_count: int
+    max_distance_ratio: float
+    is_base_repeated: bool
+
+
+class _Changes(NamedTuple):
+    """Each array has an item for each update. `lower` and `upper` bound the norm that its summary states."""
+
+    lower: Array
+    upper: Array
+    weights: Array
+    groups: Array
+
+
+def list_withholding_errors(
+    entry: Mapping[str, Any],
+    base_model: Mapping[str, Array],
+    updates: Sequence[Mapping[str, Array]],
+    limits: WithholdingLimits,
+) -> Iterator[str]:
+    """Describe each tensor that is withheld without its reason, or merged although its sum exposes a site."""
+    scale = entry.get("ring_scale", {})
+    if not entry["updates"] or scale.get("format_version", 3) < 4:
+        return
+    withheld, runs = scale.get("withheld_tensors", {}), find_runs(entry, base_model)
+    float_names = [name for name, (run, *_) in runs.items() if run.segment is not None or run.vector is not None]
+    changes = {name: _measure_changes(entry, name, base_model[name], updates) for name in float_names}
+    matrix_names = {name for name in float_names if runs[name][0].segment is not None}
+    merged_names = {name for name in float_names if changes[name].upper.any() and name not in withheld}
+    for name in sorted(base_model.keys() | withheld.keys()):
+        allowed: set[str] = set()
+        required: set[str] = set()
+        if name in changes:
+            allowed, required = (
+                _find_exposures(changes[name], limits, is_matrix=name in matrix_names, is_certain=is_certain)
+                for is_certain in (False, True)
+            )
+        if name in matrix_names:
+            allowed |= {"repeated_update"} if limits.is_base_repeated else set()
+            allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()
+        elif name in changes:
+            leaders = matrix_names & withheld.keys()
+            if merged_names & matrix_names:
+                leaders = {item for item in leaders if _get_layer_name(item) == _get_layer_name(name) != ""}
+            allowed |= {withheld[item] for item in leaders}
+        elif name in base_model and not merged_names:
+            allowed = {withheld[item] for item in float_names if item in withheld}
+        if name in withheld and withheld[name] not in allowed:
+            yield f"withholds {name!r} as {withheld[name]}, which its updates do not justify"
+        elif name not in withheld and required:
+            yield f"merges {name!r}, which must be withheld as {min(required)}"
+
+
+def _measure_changes(
+    entry: Mapping[str, Any], name: str, base: Array, updates: Sequence[Mapping[str, Array]]
+) -> _Changes:
+    lower, upper, weights = [], [], []
+    for fields, update in zip(entry["updates"], updates, strict=True):
+        values = update[name].astype(np.float64)
+        norm, dither = np.linalg.norm(values - base.astype(np.float64)), 0.0
+        if norm and base.itemsize == 2:
+            info = ml_dtypes.finfo(base.dtype)
+            dither = float(info.eps) * float(np.linalg.norm(abs(values) + float(info.tiny)))
+        clip_factor = 1.0
+        if entry["merge"] == "clipped_mean" and fields["distance"] > entry["clip_distance"]:
+            clip_factor = entry["clip_distance"] / fields["distance"]
+        lower.append(clip_factor * max(0.0, float(norm - dither)) / _ROUNDING_MARGIN)
+        upper.append(clip_factor * (norm + dither))
+        weights.append(float(fields["sample_count"]))
+    return _Changes(*map(np.array, (lower, upper, weights, [fields["group"] for fields in entry["updates"]])))
+
+
+def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_matrix: bool, is_certain: bool) -> set[str]:
+    """Return the reasons that hold for all norms within the bounds, or unless `is_certain`, for some of them."""
+    reasons = set()
+    for group in set(changes.groups):
+        lower, upper, weights = (values[changes.groups == group] for values in changes[:3])
+        if not (lower if is_certain and is_matrix else upper).any():
+            continue
+        largest, others = (lower, upper) if is_certain else (upper, lower)
+        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf) if is_matrix else upper > 0
+        if np.count_nonzero(is_counted) < limits.min_count:
+            reasons.add("too_few_sites")
+        if is_matrix and np.any(weights * largest > MAX_DOMINANCE_RATIO * (weights @ others - weights * others)):
+            reasons.add("dominant_site")
+    return reasons
+
+
+def _may_be_inaccurate(scale: Mapping[str, Any], runs: Sequence[Run], changes: _Changes) -> bool:
+    """Require that the scale misses the bound, and that steps which fit the norms into the codes would miss it too."""
+    site_count, allowed_error = np.count_nonzero(changes.upper), MAX_RELATIVE_ERROR * changes.weights @ changes.lower
+    sizes = np.array([run.stop - run.start for run in runs])
+    sufficient_step = 2 * (changes.weights @ changes.upper) / 2 ** (scale["code_bits"] - 1)
+    steps = np.minimum([scale["steps"][run.segment] for run in runs], sufficient_step)
+    return bool(site_count * np.sqrt(sizes @ np.square(steps / 2)) > allowed_error)
+
+
+def _get_layer_name(tensor_name: str) -> str:
+    return re.sub(r"[^./]*\Z", "", tensor_name)
