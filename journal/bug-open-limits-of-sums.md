@@ -1,6 +1,6 @@
-# Open bugs of the merge and of secure aggregation
+# Open bugs of secure aggregation
 
-**Found by** models that read the code for the list of known bugs, or acted as testers of the caveats. No fix for these was written; each section says what stands in the way. No code changed, so there is no cost. The expected failures are in `tests/peer/test_known_leaks.py`, and the one of sign updates in `tests/merge/test_withheld_tensors.py`.
+**Found by** models that read the code for the list of known bugs, or acted as testers of the caveats. Each section says what stands in the way of a fix. The figures are from `python -m experiments.stricter_exposure_rules`, on synthetic data. The expected failures are in `tests/peer/test_known_leaks.py` and `tests/merge/test_withheld_tensors.py`.
 
 ## Exactly *k* sites stall after a revert: no fix is possible
 
@@ -10,13 +10,37 @@ Let the earlier sum be *S* = Σ *w*ᵢ*u*ᵢ over *k* sites, and let site 1 repe
 
 With weights 2 and 3, the four sums of two signs are at least 2 apart, and the bound of 5% allows an error of 0.3 for a total weight of 6. Noise that confuses them is differential privacy, which the trainer must add.
 
-## Nearly equal updates, three sums, and successors
+## Above 12 sites, one spare site is not enough: no weights hide a site among *k*
 
-A site recognizes a repeat by its hash, and keeps no earlier update. Equal public distances are no substitute, because independent steps of a large model have equal norms too, and *k* sites would then stall after every revert. A fix could put a sketch of the update in its header, encrypted under the site's own key, and compare the sketches. Three sums need a search over combinations of earlier sums, whose members the headers do not list. A successor lacks the predecessor's headers.
+A difference cancels all sites whose factors are within 25% of each other, so *k* repeating sites need *k* factors that are each 1.25 times apart. For weights that fall by at least that ratio, (Σ*w*)² / Σ*w*² is below 2.25 / 0.25 = 9, so the new sum hides a site no better than 9 equal ones, however many there are. With the ratio 1.26, 12, 22 and 40 factors give 7.7, 8.6 and 8.7, and the heaviest three hold half of the sum. More factors would pass the count and leave the lightest sites without effect.
+
+## Similar updates: a wider threshold would stall ordinary training
+
+Repeats within 0.1% are recognized (bug-nearly-repeated-updates.md). One epoch in another order gave steps that are 0.2% to 21% apart, depending on the learning rate and the site's size. A threshold in that range takes some sites for repeaters whatever their seeds, and one such site stops a study of *k* sites after every revert. So a difference can still approximate an absent site's update to a few percent.
+
+## Embedding rows: withholding them would stop their training
+
+With Zipf frequencies over 30,000 tokens, 97% of the changed rows have fewer than *k* sites in a study of 100, 1,000 and 9,400 samples, and 91% in the consortium of 40 with *k* = 22; with *k* = 3 it is 0.7%. The sites would also have to learn the counts before they upload, which takes a second masked sum, and tells a site that holds a rare token that it is alone.
+
+## One group's dominant site withholds a layer for all groups
+
+A site with 52% of the samples outweighs the rest of its group this many times, and the limit is 50:
+
+| Sites | Equal steps | Steps grow with the root of the size | Steps grow with the size |
+|---|---|---|---|
+| 40, in one group | 1.1 | 4.8 | 19 |
+| 65 | 6.5 | 45 | 286 |
+| 200 | 11 | 127 | 1,305 |
+
+The group's owners would read that site's update to within 2%, so no merge with it is safe. Merging only the other groups would drop over half of the data in every round while the study seems to advance. So the round merges no such layer, and the warning names the remedy, which is equal steps.
+
+## Three sums, and successors
+
+Neither has a prototype. To cancel a combination of earlier sums, the voters need each sum's members and weights, and must then find the sparsest vector in the span of the sums. That is NP-hard in general, and a header describes only the sums of its own site. Refusing every repeat of two or more earlier sums would be safe, but stalls deterministic trainers at the second revert to one model. A successor's sites have new keys, so they can read neither the hashes nor the sketches of the predecessor's headers, which a site with a lost directory does not hold either. Comparing the public distances is no substitute: independent steps of a large model have equal norms.
 
 ## No forward secrecy
 
-Pair seeds and share keys are derived from the identity keys, so that a restarted peer needs no secret state. Ephemeral keys need an exchange in each round, and their deletion from disks and backups.
+This has no prototype. Pair seeds and share keys are derived from the identity keys. Forward secrecy needs a secret that is deleted, and that every pair of a group has agreed on before the upload. A member that is offline cannot agree on one, so the masks and shares would depend on a set of online members, which takes one more decision in every round. The holders must also keep the secret across a restart, to recover a decided list, and then a backup keeps it too. Ephemeral share keys alone do not help, because the released self seed and the derived pair seeds unmask a listed upload. The thief also needs a member's record of the masked chunks, since the transport has forward secrecy and peers delete them at the commit.
 
 ## A former member keeps relays and large frames
 

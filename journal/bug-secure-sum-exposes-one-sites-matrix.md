@@ -10,8 +10,14 @@
 
 **The limit of 50.** Take 40 sites, one with 90,000 samples and the others with 100 to 9,400. If steps grow in proportion to the data, the largest weighted step is 20 times the sum of the others. Such a consortium must merge, so a limit of 10 was rejected, and so was subtracting the *k* - 2 largest others as colluders. The limit therefore prevents only the grossest exposure.
 
-**Costs.** A layer that fewer than *k* sites of any one group train is no longer merged, nor is anything but integers while one site dominates every matrix. A change of the withheld set costs a second upload.
+**Costs.** A layer that fewer than *k* sites of any one group train is no longer merged, nor is anything while one site dominates every matrix. A change of the withheld set costs a second upload.
 
-**Still open.** `amplitudes` has no figure for a row, and a finer one would itself say which rows a site changed. A vector's figure is only within a factor of 64 and includes the dither, so a vector is withheld only with its layer.
+**Vectors.** Their figure included the dither, so it did not show who had changed them, and a bias that one site trained was merged. An unchanged vector now has the figure 0, and one that fewer than *k* sites of a group change is withheld. A 16-bit vector whose steps round away at all but one or two sites is withheld too.
+
+**Visibility.** `log` showed a round that withheld everything as a merge. It now notes the tensors. Such a round counts toward `max_rounds`, like every round that merges nothing.
+
+**Checks.** The simulator and the history checker took the entry's list on trust. `harness/withholding.py` now derives it from the submitted tensors, within the rounding of the summaries. For `repeated_update` it checks only that the base model has recurred. The planted bug `needless_withholding` shows that it can fail.
+
+**Still open.** Embedding rows, and the dominance within a small group: see bug-open-limits-of-sums.md.
 
 **Tests.** `tests/merge/test_withheld_tensors.py`.

@@ -29,7 +29,8 @@ A second tester found three more:
 
 - The plain repeats were still merged alone if the hidden site missed that round. They never are now.
 - A round that had withheld every tensor counted as an earlier sum, so the remedy for a dominant site stalled the study. A merge that keeps the base model is no earlier sum.
-- The difference of two sums reveals a matrix that only one of the absent sites trains. That is open, and no fix has been tried. The earlier list's amplitudes are in the ledger, so the rule for single sums could apply to the difference.
+- The difference of two sums reveals a matrix that only one of the absent sites trains. Each header now declares the contributors of each matrix of its earlier sums, and the scale withholds a matrix whose difference has too few (`masking/matrix_differences.py`). That applies only if a site repeats itself, and costs the matrix one round.
+- A round that withheld all weights still advanced the counters. The same weights then had another hash, so the next round's repeats were compared with no earlier sum. Integers are now withheld too if no changed float remains.
 
 ## Options that failed on paper
 

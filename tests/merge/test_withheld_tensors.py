@@ -223,3 +223,10 @@ def test_matrix_that_one_site_dominates_below_the_limit_is_hidden():
     secure_round = SecureRound(create_study(3), updates, [6000, 100, 100])
     merged = secure_round.arithmetic.merge_updates(secure_round.scale)["head.weight"] - BASE["head.weight"]
     assert estimate_relative_error(62 / 60 * merged, updates[0]["head.weight"] - BASE["head.weight"]) > 0.1
+
+
+@pytest.mark.xfail(strict=True, reason="a group's masked sum hides a site only among the sites of that group")
+def test_consortium_in_several_groups_is_merged_if_its_steps_grow_with_the_data():
+    sample_counts = [*np.geomspace(100, 9400, 64).astype(int).tolist(), 146_000]
+    updates = [create_update(seed, count / 146_000) for seed, count in enumerate(sample_counts)]
+    assert SecureRound(create_study(65), updates, sample_counts).scale.withheld_tensors == {}

@@ -233,3 +233,34 @@ def test_counters_do_not_advance_in_a_round_that_withholds_all_weights(create_cl
         submit_weights(peer, 4, updates[peer.name])
     cluster.wait_for_round(4)
     assert list_reasons(cluster[0].get_entry(4)).count("repeated_update") == 3
+
+
+def submit_near_repeats(cluster, peers, updates, inexact_count):
+    """The first `inexact_count` sites move each weight by one unit in the last place. Return the round's entry."""
+    round_number = cluster.get_committed_round(peers) + 1
+    for number, peer in enumerate(peers):
+        update = updates[peer.name]
+        weight = np.nextafter(update["weight"], np.float32(1)) if number < inexact_count else update["weight"]
+        submit_weights(peer, round_number, update | {"weight": weight})
+    cluster.wait_for_round(round_number, peers)
+    return peers[0].get_entry(round_number)
+
+
+def test_nearly_repeated_updates_without_one_site_are_reweighted(create_cluster):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[3].kill()
+    assert list_reasons(submit_near_repeats(cluster, cluster[:3], updates, 3)) == [*["repeated_update"] * 3, "offline"]
+    reweighted = submit_near_repeats(cluster, cluster[:3], updates, 3)
+    assert sorted(update["sample_count"] for update in reweighted["updates"]) == [300, 500, 800]
+
+
+@pytest.mark.parametrize(("inexact_count", "expected_count"), [(1, 0), (3, 3)])
+def test_near_repeat_of_a_whole_sum_is_merged_unless_few_sites_deviate(create_cluster, inexact_count, expected_count):
+    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    entry = submit_near_repeats(cluster, cluster.peers, updates, inexact_count)
+    assert len(entry["updates"]) == expected_count
+    assert not entry.get("ring_scale", {}).get("withheld_tensors")

@@ -1,5 +1,6 @@
 """The open weaknesses of the merge and of secure aggregation that the README lists."""
 
+import itertools
 from unittest import mock
 
 import numpy as np
@@ -8,10 +9,12 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.contributions import describe_earlier_sums
 from swarmledger.ledger.governance import RemoveMember
+from swarmledger.masking.earlier_sums import _WIDE_WEIGHT_FACTORS
 from swarmledger.masking.seeds import Keyring
 from swarmledger.peer.gateway import Gateway
 from tests.ledger.builders import Study
 from tests.ledger.test_contributions import TRAINED, create_updates, repeat_updates
+from tests.merge.test_withheld_tensors import create_study
 from tests.peer.test_contributions import (
     SETTINGS,
     WEIGHTS,
@@ -29,6 +32,17 @@ def test_three_sites_merge_after_a_revert_although_one_repeats_its_update():
     assert study.state.contribution_rule.select_updates(updates).updates
 
 
+@pytest.mark.parametrize(
+    "count", [12, pytest.param(13, marks=pytest.mark.xfail(strict=True, reason="the 13th site shares a weight factor"))]
+)
+def test_k_sites_that_repeat_their_parts_of_a_larger_sum_are_reweighted(count):
+    study = create_study(22, min_updates=count)
+    earlier = create_updates(study, [TRAINED] * (count + 1))
+    factors = dict(zip(range(count), itertools.cycle(_WIDE_WEIGHT_FACTORS)))
+    updates = repeat_updates(study, earlier, study.state.members, factors)
+    assert study.state.contribution_rule.select_updates(updates).updates
+
+
 @pytest.mark.xfail(strict=True, reason="the contribution rule compares a sum with one earlier sum at a time")
 def test_sum_that_exceeds_two_earlier_sums_by_one_update_is_refused():
     study = Study(7, secure_aggregation=True)
@@ -43,8 +57,8 @@ def test_sum_that_exceeds_two_earlier_sums_by_one_update_is_refused():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a site recognizes a repeated update by its hash")
-def test_nearly_repeated_updates_without_one_site_are_refused(create_cluster):
+@pytest.mark.xfail(strict=True, reason="another order of the same batches gives updates that are as similar")
+def test_similar_updates_without_one_site_are_refused(create_cluster):
     cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
     _, updates = run_round(cluster, cluster.peers)
     revert_to_initial_model(cluster, cluster.peers)
@@ -52,7 +66,8 @@ def test_nearly_repeated_updates_without_one_site_are_refused(create_cluster):
     round_number = cluster.get_committed_round(cluster[:3]) + 1
     for peer in cluster[:3]:
         update = updates[peer.name]
-        submit_weights(peer, round_number, update | {"weight": np.nextafter(update["weight"], np.float32(1))})
+        noise = np.random.default_rng(0).normal(0, 1e-4, update["weight"].shape).astype(np.float32)
+        submit_weights(peer, round_number, update | {"weight": update["weight"] + noise})
     cluster.wait_for_round(round_number, cluster[:3])
     assert not cluster[0].get_entry(round_number)["updates"]
 

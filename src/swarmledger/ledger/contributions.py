@@ -132,7 +132,7 @@ class ContributionRule:
             )
         changed_count = sum(update.distance > 0 for update in updates)
         for records in earlier_sums.values():
-            if _is_same_sum(records, changed_count):
+            if _is_same_sum(records, changed_count) and _hides_deviations(records.values(), self.min_group_updates):
                 continue
             if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
                 return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
@@ -179,7 +179,13 @@ def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], r
     is_multiple = len({record.weight_ratio for record in cancelled}) == 1 and all(
         item.is_verified for item in cancelled
     )
-    return count < required_count and not (count == 0 and is_multiple)
+    return count < required_count and not (count == 0 and is_multiple and _hides_deviations(cancelled, required_count))
+
+
+def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> bool:
+    """The difference of a sum and its near repeat is the sum of the inexact sites' deviations."""
+    inexact = [record for record in records if not record.is_exact]
+    return not inexact or sum(record.was_contributor for record in inexact) >= required_count
 
 
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:

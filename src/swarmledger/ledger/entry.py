@@ -35,6 +35,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `evaluation_sample_count` is the number of samples behind `base_model_metrics`, if the trainer stated it.
     `sample_count` is the update's weight. It is a multiple of `reported_sample_count` if the site has reweighted it.
     `index_digest` identifies the values of all index tensors, and is empty if they are those of the base model.
+    `sketch` lets the site of a masked update recognize a near repeat of it (`masking/sketches.py`).
     """
 
     round: int
@@ -53,6 +54,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     evaluation_sample_count: int | None = None
     reported_sample_count: int | None = None
     index_digest: bytes = b""
+    sketch: bytes = b""
 
 
 class Evaluation(SignedRecord, frozen=True):

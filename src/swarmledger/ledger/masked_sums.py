@@ -23,6 +23,7 @@ class EarlierSum(Record, frozen=True):
     the values, as after a replacement of its key, and assumes a repeat because the distances are equal.
     `was_unmasked` says that the earlier round was not secure, so its members may know the repeated update.
     `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
+    Unless `is_exact`, the matrices of the two updates are only nearly equal.
     """
 
     round: int
@@ -35,6 +36,7 @@ class EarlierSum(Record, frozen=True):
     is_verified: bool = True
     was_unmasked: bool = False
     matrix_counts: tuple[int, ...] = ()
+    is_exact: bool = True
 
 
 def check_masking_members(members: MemberSet) -> None:

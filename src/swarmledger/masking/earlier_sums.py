@@ -8,6 +8,8 @@ then cancels more than a fifth of the repeated updates, or a twelfth in a second
 import itertools
 import math
 
+from msgspec.structs import replace
+
 from swarmledger.ledger.contributions import describe_earlier_sums
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader, find_masked_list
@@ -20,6 +22,7 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.masking.matrix_differences import add_matrix_counts
 from swarmledger.masking.ring import has_format_2_scale
 from swarmledger.masking.seeds import round_up_distance
+from swarmledger.masking.sketches import apply_sketch_pad, is_near_repeat
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.segments import get_ring_layout
 
@@ -81,8 +84,8 @@ def list_earlier_sums(
 ) -> list[EarlierSum]:
     """Return the sums of `entry` that the site of `signer` changed, under this key or an earlier one.
 
-    The hashes of `header` are not blinded, and its manifest is that of the unencoded chunks, as in a secure round.
-    `distances` are its `distance` and `matrix_distance` before rounding.
+    The hashes and the sketch of `header` are not blinded, and its manifest is that of the unencoded chunks, as in a
+    secure round. `distances` are its `distance` and `matrix_distance` before rounding.
     """
     members, settings = history.get_members(entry.round), history.get_settings(entry.round)
     name = history.find_name(signer.key)
@@ -118,10 +121,12 @@ def list_earlier_sums(
     is_repeated = listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
     # Only its signer can check a blinded hash.
     is_assumed = listed.signer != signer.key and listed in similar
+    is_near = listed.signer == signer.key and is_near_repeat(header.sketch, apply_sketch_pad(signer, listed))
     weight_ratio = None
-    if (is_repeated or is_assumed) and (listed_weight := _compute_weight(listed, settings)):
+    if (is_repeated or is_assumed or is_near) and (listed_weight := _compute_weight(listed, settings)):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
+    records = [replace(record, is_exact=is_repeated or not is_near) for record in records]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio

@@ -14,6 +14,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.masking.ring import RoundRing, has_format_2_scale
 from swarmledger.masking.seeds import Keyring
+from swarmledger.masking.sketches import apply_sketch_pad
 from swarmledger.merge.codecs import create_codec
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Directive, SeedRequest, SharesRequest
@@ -108,12 +109,13 @@ class MaskedAggregation:
             self._publisher.publish_update(submission, object_id, self._ring.decode_scale(self.scale))
 
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
-        """Blind the hashes of the plain bytes, which would let a member confirm a guess of the update."""
+        """Blind the hashes and the sketch, which would let a member confirm a guess of the update."""
         signer = self._services.signer
         return msgspec.structs.replace(
             header,
             update_hash=signer.blind_hash(header.round, header.update_hash),
             manifest_hash=signer.blind_hash(header.round, header.manifest_hash),
+            sketch=apply_sketch_pad(signer, header),
         )
 
     def create_reducer(self, merge: Merge) -> MaskedReducer:

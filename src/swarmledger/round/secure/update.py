@@ -16,9 +16,11 @@ from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
+from swarmledger.masking.sketches import compute_chunk_sketch, encode_sketch
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
+from swarmledger.merge.ring.segments import FloatArray, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.inputs import Inputs
@@ -79,6 +81,7 @@ class StagedSubmission(Submission):
         self._codec = ring.codec
         self._base_hash = b""
         self._measurements: dict[int, Measurement] = {}
+        self._sketches: dict[int, FloatArray] = {}
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         self._base_hash = base.model_hash
@@ -94,6 +97,7 @@ class StagedSubmission(Submission):
             amplitudes=self._codec.summarize(measurements),
             matrix_distance=round_up_distance(header.matrix_distance),
             index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
+            sketch=encode_sketch(self._sketches[index] for index in range(self._layout.chunk_count)),
         )
 
     async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
@@ -142,6 +146,10 @@ class StagedSubmission(Submission):
         else:
             results = self._mask_chunks(masked, chunks, base_chunks)
         self._measurements.update({index: item.measurement for index, item in results.items()})
+        for index, chunk in chunks.items():
+            self._sketches[index] = compute_chunk_sketch(
+                get_ring_layout(self._layout), index, chunk, base_chunks[index]
+            )
         return {index: (chunks[index], item.squared_distance) for index, item in results.items()}
 
 
