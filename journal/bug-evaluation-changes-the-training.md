@@ -16,6 +16,8 @@
 
 **`max_norm`.** A forward pass scales rows of such an embedding in place. After `evaluate_model`, `on_merged_model` therefore saved other bytes than the ledger's, and a module with no other shared parameter seemed to hold another model. Evaluations and hooks now restore the rows that were only scaled.
 
+**`save_model`** wrote the folded weights of a `loralib` layer in evaluation mode, so the adapter was applied twice after a load. A model acting as tester of the clients found it. It now reads in training mode too.
+
 **Regressions.** A model acting as tester of this fix found three, each now with a test: `train()` raised for a module of `torch.export`, the skipped Lightning hook made the module unpicklable, and a subset that `on_merged_model` drew from NumPy was the same in every round.
 
 **Cost.** Each Lightning checkpoint swaps the weights.

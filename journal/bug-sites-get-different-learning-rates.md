@@ -12,6 +12,10 @@ A model acting as tester of the clients then showed that a group from `add_param
 
 The same tester showed that a checkpoint before the step after `add_param_group` lacked the key, and that a copy of a group's options inherited it. A `state_dict` pre-hook now records it, and it names the group's index. The first attempt at that hook raised in every Hugging Face script: Accelerate's wrapper inherits the method, but skips the constructor that creates the hooks. The hook is now on the wrapped optimizers.
 
+A checkpoint that was loaded after `on_train_begin` shifted the schedule permanently, as another model acting as tester showed. Each load of the optimizer or of a scheduler now causes a replay. A checkpoint of 0.3.0 has neither the position nor the first rate of an added group, so the changelog gives an upgrade step for it.
+
+With the fixes reverted, the differential cases for `max_rounds` still passed: their site restarted before the change, and their schedules had no long warm-up. Further cases now restart after it, during a warm-up.
+
 **Cost.** A length that depends on the site is now refused without `max_rounds` too. There, `OneCycleLR` counts as 1,000 steps unless `total_steps` is passed, since its own length usually follows from the data. Lightning's default of 1,000 epochs cannot be told from a script's own, which hid such a length, so it counts as a limit. Four existing tests changed with these rules.
 
 **Tests.** `tests/client/test_learning_rates.py`, the schedule tests in `test_lightning.py` and `test_transformers.py`, and `tests/differential/test_study_changes.py`.

@@ -9,7 +9,7 @@ import importlib.util
 import math
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from typing import Any, Unpack
 
 import torch
@@ -41,6 +41,8 @@ _PROBLEM_BY_CALLBACK = {
 # Lightning sets a `max_epochs` of 1,000 for a script without limits, before any callback runs. So that value
 # is neither known to be the script's length, nor known not to be.
 _DEFAULT_LIMITS = (1000, -1)
+# Lightning's finders continue the training from such a checkpoint, so it must have the local weights.
+_FINDER_CHECKPOINT_PREFIXES = (".lr_find_", ".scale_batch_size_")
 
 
 def _create_base_class() -> type:
@@ -81,11 +83,12 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         self._has_stepped_in_epoch = False
         self._resumed_round: int | None = None
         self._checkpoint_rounds: dict[str, int] = {}
+        self._connected_objects: list[object] = []
         self._schedule_resets: list[Callable[[], None]] = []
 
     def __getstate__(self) -> dict[str, Any]:
         """Lightning pickles its callbacks for other processes, which cannot share the connection to the peer."""
-        return vars(self) | {"swarm": None, "_limits": None, "_schedule_resets": []}
+        return vars(self) | {"swarm": None, "_limits": None, "_schedule_resets": [], "_connected_objects": []}
 
     def state_dict(self) -> dict[str, Any]:
         """A resumed Trainer must know which of its checkpoints a revert has undone."""
@@ -130,24 +133,21 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         adapter = self._adapter
         # `fast_dev_run` trains on the first batches only, which must not reach the study.
-        swarm = self.swarm = adapter.create_callback(pl_module, trainer.optimizers, bool(trainer.fast_dev_run))
+        swarm = self.swarm = adapter.create_callback(pl_module, list(trainer.optimizers), bool(trainer.fast_dev_run))
         while self._schedule_resets:
             self._schedule_resets.pop()()
         if self._limits is not None:
             swarm.framework.create_schedule_scope = self._limits.use_script_limits
-        for config in trainer.lr_scheduler_configs:
-            if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
-                adapter.follow_metric_scheduler(swarm, config.scheduler, [config.monitor] if config.monitor else [])
-            elif self._limits is not None:
-                adapter.attach_scheduler(swarm, config.scheduler, self._limits.infer_schedule_length(config))
+        self._connect_optimizers(trainer, swarm)
+        adapter.add_override(
+            wrap_method(trainer.strategy, "setup_optimizers", lambda: self._rebuild_optimizers(trainer))
+        )
         for callback in trainer.early_stopping_callbacks:
             adapter.call_once_per_model(swarm, callback, "_run_early_stopping_check")
         swarm.framework.resumed_round, self._resumed_round = self._resumed_round, None
         swarm.framework.handle_revert = lambda reverted_ranges: self._discard_best_scores(trainer, reverted_ranges)
         # `on_merged_model` may save a checkpoint during `on_train_begin`.
         self._override_checkpoints(trainer, swarm)
-        if not pl_module.automatic_optimization:
-            self._watch_optimizer_steps(trainer.optimizers)
         self._is_in_fit = True
         swarm.on_train_begin()
         # The scope encloses the validation hooks of all callbacks, in any order.
@@ -155,6 +155,9 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         adapter.add_override(wrap_method(validation_loop, "run", lambda: _validate_committed_model(swarm, pl_module)))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
+
+    def on_train_batch_start(self, trainer: Any, pl_module: Any, batch: Any, batch_idx: int) -> None:
+        self._follow_optimizers(trainer)
 
     def on_train_batch_end(self, trainer: Any, pl_module: Any, outputs: Any, batch: Any, batch_idx: int) -> None:
         assert self.swarm is not None
@@ -197,11 +200,39 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         """Lightning's `Tuner` ends its `fit` without another hook."""
         self._release_trainer()
 
+    def _connect_optimizers(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
+        adapter, self._connected_objects = self._adapter, _list_optimization_objects(trainer)
+        for config in trainer.lr_scheduler_configs:
+            if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
+                adapter.follow_metric_scheduler(swarm, config.scheduler, [config.monitor] if config.monitor else [])
+            elif self._limits is not None:
+                adapter.attach_scheduler(swarm, config.scheduler, self._limits.infer_schedule_length(config))
+        if not trainer.lightning_module.automatic_optimization:
+            self._watch_optimizer_steps(trainer.optimizers)
+
+    def _follow_optimizers(self, trainer: Any) -> None:
+        """A script may replace its optimizers or schedulers, as after it has unfrozen a layer."""
+        assert self.swarm is not None
+        if _list_optimization_objects(trainer) != self._connected_objects and not self.swarm.should_stop:
+            self.swarm.replace_optimizers(list(trainer.optimizers))
+            self._connect_optimizers(trainer, self.swarm)
+
+    @contextmanager
+    def _rebuild_optimizers(self, trainer: Any) -> Iterator[None]:
+        with nullcontext() if self._limits is None else self._limits.use_script_limits():
+            yield
+        self._follow_optimizers(trainer)
+
     def _override_checkpoints(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
         """`on_save_checkpoint` may read the module itself. A background writer needs tensors that do not change."""
         save_checkpoint = type(trainer).save_checkpoint
+        get_local_state_dict = type(trainer.strategy).lightning_module_state_dict
 
         def save_committed_model(trainer: Any, filepath: Any, *arguments: Any, **options: Any) -> None:
+            if os.path.basename(filepath).startswith(_FINDER_CHECKPOINT_PREFIXES):
+                with override_members(trainer.strategy, lightning_module_state_dict=get_local_state_dict):
+                    save_checkpoint(trainer, filepath, *arguments, **options)
+                return
             self._checkpoint_rounds[str(filepath)] = swarm.model_round
             with swarm.use_committed_model():
                 save_checkpoint(trainer, filepath, *arguments, **options)
@@ -365,6 +396,10 @@ def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) 
                 "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
                 "the committed model, so restore them in on_validation_end, or change them in a training hook"
             )
+
+
+def _list_optimization_objects(trainer: Any) -> list[object]:
+    return [*trainer.optimizers, *(config.scheduler for config in trainer.lr_scheduler_configs)]
 
 
 def _create_worst_score(mode: str) -> torch.Tensor:

@@ -1,5 +1,7 @@
 """A learning rate depends on the ledger alone: not on a site's size, its restarts or its checkpoints."""
 
+import copy
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -231,3 +233,20 @@ def test_counter_with_an_unknown_initial_value_is_refused():
     (scheduler := CycleScheduler(create_optimizer(), True)).step()
     with pytest.raises(SwarmLedgerError, match="counts in its attribute 'call_count'"):
         StudySchedule(scheduler, 20).advance(0.5)
+
+
+@pytest.mark.parametrize("order", [(0,), (1,), (0, 1), (1, 0)])
+@pytest.mark.parametrize("name", ["ExponentialLR", "CosineAnnealingLR", "SequentialLR"])
+def test_checkpoint_that_is_loaded_after_the_start_does_not_shift_the_schedule(name, order):
+    schedulers = [workload.create_scheduler(name, create_optimizer(), 20) for _ in range(2)]
+    running, restarted = (StudySchedule(scheduler, 20) for scheduler in schedulers)
+    running.advance(3 / 20)
+    states = copy.deepcopy([running.optimizer.state_dict(), schedulers[0].state_dict()])
+    for schedule in (running, restarted):
+        schedule.advance(9 / 20)
+    for index in order:
+        (restarted.optimizer, schedulers[1])[index].load_state_dict(states[index])
+    for step in (10, 11):
+        assert restarted.optimizer.param_groups[0]["lr"] == running.optimizer.param_groups[0]["lr"]
+        for schedule in (running, restarted):
+            schedule.advance(step / 20)

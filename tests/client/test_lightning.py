@@ -16,8 +16,10 @@ import lightning
 import safetensors.torch
 import torch
 from lightning.pytorch.callbacks import (
+    BatchSizeFinder,
     EarlyStopping,
     LambdaCallback,
+    LearningRateFinder,
     ModelCheckpoint,
     OnExceptionCheckpoint,
     StochasticWeightAveraging,
@@ -438,3 +440,54 @@ def test_module_can_be_pickled_at_a_merge(create_trainer):
     options = {"on_merged_model": lambda module, round_number: copies.append(pickle.loads(pickle.dumps(module)))}
     create_trainer([PicklingCheckpoint()], options, max_epochs=1).fit(module := CounterModule(), LOADER)
     assert [type(item) for item in (module, *copies)] == [CounterModule] * 21
+
+
+@pytest.mark.parametrize("is_assigned", [False, True])
+def test_rebuilt_optimizer_follows_the_schedule_and_a_revert(peer, create_trainer, is_assigned):
+    class Module(CounterModule):
+        def configure_optimizers(self):
+            optimizer, length = torch.optim.SGD(self.parameters(), lr=1.0, momentum=0.5), self.trainer.max_steps
+            scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda position: length - position)
+            return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+        def on_train_epoch_start(self):
+            if self.current_epoch == 1 and is_assigned:
+                config = self.trainer.lr_scheduler_configs[0]
+                self.trainer.optimizers = [optimizer := torch.optim.SGD(self.parameters(), lr=1.0, momentum=0.5)]
+                config.scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda position: 4 - position)
+            elif self.current_epoch == 1:
+                self.trainer.strategy.setup_optimizers(self.trainer)
+
+    peer.changes, state_sizes = {3: [{"type": "revert", "round": 0}]}, []
+    options = {"on_merged_model": lambda module, _: state_sizes.append(len(module.trainer.optimizers[0].state))}
+    create_trainer(options=options, max_steps=4).fit(module := Module(), LOADER)
+    assert (module.rates, state_sizes) == ([4] * 4 + [3] * 4 + [2] * 4 + [1] * 4, [1, 1, 0, 1])
+
+
+@pytest.mark.parametrize("finds_rate", [True, False])
+def test_finder_during_a_round_keeps_its_training(peer, create_trainer, finds_rate):
+    class Module(CounterModule):
+        batch_size, validation_step = 1, None
+
+        def train_dataloader(self):
+            return LOADER
+
+    class RateFinder(LearningRateFinder):
+        def on_fit_start(self, trainer, module):
+            pass
+
+        def on_train_epoch_start(self, trainer, module):
+            if trainer.current_epoch == 1:
+                self.lr_find(trainer, module)
+
+    class SizeFinder(BatchSizeFinder):
+        def on_fit_start(self, trainer, module):
+            pass
+
+        def on_train_epoch_start(self, trainer, module):
+            if trainer.current_epoch == 1:
+                self.scale_batch_size(trainer, module)
+
+    finder = RateFinder(num_training_steps=4, update_attr=False) if finds_rate else SizeFinder(max_trials=1)
+    create_trainer([finder], max_steps=16).fit(Module())
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]

@@ -21,6 +21,7 @@ from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback, frameworks, load_model, local_tensors, save_model  # noqa: E402
 from swarmledger.torch import callback as callback_module  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
+from tests.support.cluster import wait_until  # noqa: E402
 
 
 @pytest.fixture
@@ -328,15 +329,21 @@ def test_buffer_that_was_infinite_at_the_founding_stays_local(start_study):
     assert (len(peer.updates), model.best_loss) == (3, 3)
 
 
-def test_optimizer_of_a_checkpoint_from_before_a_revert_is_reset(start_study):
+@pytest.mark.parametrize("is_loaded_first", [True, False])
+def test_optimizer_of_a_checkpoint_from_before_a_revert_is_reset(start_study, is_loaded_first):
     model = nn.Linear(1, 1)
     peer, optimizer = start_study(model), torch.optim.Adam(model.parameters())
     model(torch.ones(1)).backward()
     optimizer.step()
     checkpoint, peer.changes = copy.deepcopy(optimizer.state_dict()), {2: [{"type": "revert", "round": 0}]}
     train_model(model, peer.site_directory, lambda module: module.bias.sum())
-    optimizer.load_state_dict(checkpoint)
-    SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer).on_train_begin()
+    peer.state = "ready"
+    if is_loaded_first:
+        optimizer.load_state_dict(checkpoint)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer)
+    callback.on_train_begin()
+    if not is_loaded_first:
+        optimizer.load_state_dict(checkpoint)
     assert not optimizer.state
 
 
@@ -422,3 +429,20 @@ def test_pruning_mask_that_removes_the_noise_of_an_encoding_is_no_discarded_mode
         model.weight.data *= mask
         callback.on_batch_end()
     assert callback.model_round == 3
+
+
+def test_module_in_evaluation_mode_is_saved_without_its_folded_adapter(tmp_path):
+    model, loaded_model = FoldingLayer(), FoldingLayer()
+    model.adapter.data += 3
+    save_model(model.eval(), tmp_path / "model")
+    load_model(loaded_model, tmp_path / "model")
+    assert (loaded_model(), model(), model.training) == (103, 103, False)
+
+
+def test_close_in_the_first_round_ends_the_lease(found_study, tmp_path):
+    save_model(model := nn.Linear(1, 1), tmp_path / "initial")
+    peer = found_study(tmp_path / "initial", round_interval_seconds=3600)[0]
+    callback = SwarmCallback(model, peer.path, sample_count=1)
+    callback.on_train_begin()
+    callback.close()
+    wait_until(lambda: peer.get_status()["trainer"] == "lost", "the loss of the trainer")

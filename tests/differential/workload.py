@@ -16,6 +16,7 @@ BATCH_COUNTS = (STEP_COUNT // EPOCH_COUNT, 7)
 LEARNING_RATE = 0.05
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
+WARM_UP_STEP_COUNT = 100
 EXTRA_CALLBACK_OPTIONS = {}
 """What a test adds to the callback's arguments in its worker process."""
 
@@ -80,6 +81,8 @@ def create_scheduler(name, optimizer, length):
         # No score improves by this threshold, so the rate falls with every score that the scheduler counts.
         "ReduceLROnPlateau": lambda: ["min", 0.5, 0, 0.99],
     }
+    if name == "warm-up":
+        return lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / WARM_UP_STEP_COUNT, 1))
     if name == "ChainedScheduler":
         parts = [create_scheduler(part, optimizer, length) for part in ("ConstantLR", "ExponentialLR")]
         return lr_scheduler.ChainedScheduler(parts)

@@ -116,6 +116,11 @@ class Task:
         weakref.finalize(self, lease.close)
         lease.close_later(self.seconds_left + self._interval_seconds)
 
+    def close_lease(self) -> None:
+        """End an adopted lease now, because no update follows."""
+        if self._lease is not None:
+            self._lease.close()
+
     def resubmit_if_lost(self) -> bool:
         """Make one attempt to send the submitted update again if the peer no longer has it.
 

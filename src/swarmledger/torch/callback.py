@@ -11,7 +11,7 @@ import signal
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import Any, TypedDict
 
@@ -38,6 +38,7 @@ from swarmledger.torch.optimization import (
     record_revert,
     reset_averaged_models,
     reset_optimizer_state,
+    reset_outdated_checkpoints,
     unwrap_optimizers,
 )
 from swarmledger.torch.pacing import GapPredictor
@@ -160,6 +161,8 @@ class SwarmCallback:
         self._on_merged_model = on_merged_model
         self._on_revert = on_revert
         self._optimizers = optimizers
+        self._proximal_mu = proximal_mu
+        self._load_hooks = ExitStack()
         self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._dry_run = dry_run
         self._schedules: list[StudySchedule] = []
@@ -227,6 +230,10 @@ class SwarmCallback:
             raise SystemExit(128 + signal.SIGTERM)
         if not self._is_closed:
             self._termination.watch_signal()
+            if self._revert_round:
+                # The script may load its checkpoint until its first step.
+                optimizers = self._continuity.optimizers
+                self._load_hooks.enter_context(reset_outdated_checkpoints(optimizers, self._revert_round))
 
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
@@ -268,10 +275,7 @@ class SwarmCallback:
         self._termination.release()
         if self._session is not None:
             self._session.close()
-        for schedule in reversed(self._schedules):
-            schedule.release()
-        if self._proximal_term is not None:
-            self._proximal_term.release()
+        self._release_optimizers()
         if self._training is not None:
             self._continuity.release()
             self._keeper.release()
@@ -300,6 +304,25 @@ class SwarmCallback:
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
         """Call one of `framework.collective_functions`, also from a hook that runs on rank 0 alone."""
         return self._ranks.call_on_all_ranks(name, *arguments, **options)
+
+    def replace_optimizers(self, optimizers: Sequence[torch.optim.Optimizer]) -> None:
+        """For a framework that has rebuilt its optimizers during the training. It then attaches their schedulers."""
+        anchors = {} if self._proximal_term is None else self._proximal_term.anchors
+        self._release_optimizers()
+        self._schedules, self._optimizers = [], optimizers
+        self._continuity.replace_optimizers(optimizers)
+        if self._revert_round:
+            record_revert(self._continuity.optimizers, self._revert_round)
+        if self._proximal_term is not None:
+            self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), self._proximal_mu)
+            self._proximal_term.anchors = anchors
+
+    def _release_optimizers(self) -> None:
+        self._load_hooks.close()
+        for schedule in reversed(self._schedules):
+            schedule.release()
+        if self._proximal_term is not None:
+            self._proximal_term.release()
 
     def _create_session(self) -> None:
         self._session = StudySession(self._site_directory, self._dry_run)
@@ -350,6 +373,7 @@ class SwarmCallback:
         if not training.has_trained:
             self._replica.check_tensor_names()
             self._check_schedulers()
+            self._load_hooks.close()
         training.has_trained = True
         self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))

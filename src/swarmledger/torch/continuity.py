@@ -112,6 +112,10 @@ class ContinuityCheck:
                 "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
             )
 
+    def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
+        self._script_optimizers = script_optimizers
+        self._check_optimizers()
+
     def update_optimizers(self) -> list[Optimizer]:
         """Return `optimizers` with those that the script has created since, such as for a second phase."""
         self._check_optimizers()

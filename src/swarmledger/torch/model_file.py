@@ -52,6 +52,11 @@ def save_model(model: torch.nn.Module, path: str | os.PathLike[str], local_tenso
     reproduces that file's canonical form instead, unless it has frozen local tensors.
     """
     module = unwrap_model(model)
+    with use_mode(module, is_training=True):
+        _write_model(module, path, local_tensors)
+
+
+def _write_model(module: torch.nn.Module, path: str | os.PathLike[str], local_tensors: Patterns) -> None:
     selection = TensorSelection(module, local_tensors)
     tensors = selection.select_file_tensors()
     _, parts = encode_weights({name: convert_to_array(name, tensor) for name, tensor in tensors.items()})

@@ -2,7 +2,9 @@
 
 import gc
 import inspect
-from collections.abc import Callable, Iterable
+import logging
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
@@ -10,6 +12,8 @@ from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
 
 from swarmledger.torch.state import unwrap_model
+
+logger = logging.getLogger("swarmledger.torch")
 
 # The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
 _REVERT_KEY = "swarmledger_revert_round"
@@ -90,6 +94,23 @@ def has_state_before_revert(optimizers: Iterable[Optimizer], revert_round: int) 
         and all(group.get(_REVERT_KEY, 0) < revert_round for group in optimizer.param_groups)
         for optimizer in unwrap_optimizers(optimizers)
     )
+
+
+@contextmanager
+def reset_outdated_checkpoints(optimizers: Iterable[Optimizer], revert_round: int) -> Iterator[None]:
+    """Reset an optimizer that loads state from before the revert of `revert_round` during the block."""
+
+    def check_state(optimizer: Optimizer) -> None:
+        if has_state_before_revert([optimizer], revert_round):
+            logger.warning("the optimizer's checkpoint precedes the revert of round %d; reset its state", revert_round)
+            reset_optimizer_state([optimizer])
+        record_revert([optimizer], revert_round)
+
+    with ExitStack() as hooks:
+        for optimizer in unwrap_optimizers(optimizers):
+            if "_optimizer_load_state_dict_post_hooks" in vars(optimizer):
+                hooks.callback(optimizer.register_load_state_dict_post_hook(check_state).remove)
+        yield
 
 
 class ProximalTerm:

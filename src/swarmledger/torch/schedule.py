@@ -78,7 +78,9 @@ class StudySchedule:
         self.metric_tracks: list[MetricTrack] = []
         self._tracks: list[_Track] = []
         self._scores: Sequence[tuple[float, Mapping[str, float]]] = ()
-        self._has_new_scores = False
+        self._needs_replay = False
+        self._last_arguments: tuple[float | None, float] | None = None
+        self._replaced_groups: list[dict[str, Any]] = []
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
         self._is_holding = self._has_warned = False
@@ -88,7 +90,12 @@ class StudySchedule:
         for optimizer in flatten_optimizers([self.optimizer]):
             # A wrapper, such as Accelerate's, may skip `Optimizer.__init__`, and then has no hooks.
             if "_optimizer_state_dict_pre_hooks" in vars(optimizer):
-                self._overrides.callback(optimizer.register_state_dict_pre_hook(self._prepare_checkpoint).remove)
+                for hook in (
+                    optimizer.register_state_dict_pre_hook(self._prepare_checkpoint),
+                    optimizer.register_load_state_dict_pre_hook(self._prepare_load),
+                    optimizer.register_load_state_dict_post_hook(self._finish_load),
+                ):
+                    self._overrides.callback(hook.remove)
 
     def add_scheduler(self, scheduler: Any, total_steps: float | None, metric_names: Sequence[str] = ()) -> None:
         if is_metric_scheduler(scheduler) != bool(metric_names):
@@ -100,7 +107,14 @@ class StudySchedule:
             self.metric_tracks.append(MetricTrack(scheduler, metric_names))
         else:
             self._tracks.append(_Track(scheduler, total_steps))
-        self._overrides.enter_context(override_members(scheduler, step=lambda *arguments, **options: None))
+        load_state_dict = type(scheduler).load_state_dict
+
+        def load_and_replay(*arguments: object, **options: object) -> None:
+            load_state_dict(*arguments, **options)
+            self._replay_after_load()
+
+        members = {"step": lambda *arguments, **options: None, "load_state_dict": load_and_replay}
+        self._overrides.enter_context(override_members(scheduler, **members))
         self._has_end = None
 
     def release(self) -> None:
@@ -109,21 +123,21 @@ class StudySchedule:
     def set_scores(self, scores: Sequence[tuple[float, Mapping[str, float]]]) -> None:
         """Give the metric schedulers all scores so far, each with the `progress` or `step_count` of its commit."""
         if self.metric_tracks and scores != self._scores:
-            self._has_new_scores, self._scores = True, scores
+            self._needs_replay, self._scores = True, scores
 
     def advance(self, progress: float | None, step_count: float = 0) -> None:
         """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
-        has_end = progress is not None
+        has_end, self._last_arguments = progress is not None, (progress, step_count)
         targets = self._compute_positions(step_count if progress is None else progress, has_end)
         self._record_added_groups()
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
             is_ahead = any(target < track.position for track, target in zip(self._tracks, targets, strict=True))
-            if is_ahead or has_end != self._has_end or self._has_new_scores:
+            if is_ahead or has_end != self._has_end or self._needs_replay:
                 self._restart_schedulers()
                 self._replay_scores(has_end)
-                self._has_end, self._has_new_scores = has_end, False
+                self._has_end, self._needs_replay = has_end, False
             self._step_schedulers(targets, has_end)
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
@@ -186,6 +200,24 @@ class StudySchedule:
         """The script may have added a group since the last `advance`."""
         if self._has_end is not None:
             self._record_added_groups()
+
+    def _prepare_load(self, optimizer: object, state_dict: object) -> None:
+        self._prepare_checkpoint(optimizer)
+        self._replaced_groups = list(self._get_groups())
+
+    def _finish_load(self, optimizer: object) -> None:
+        """The checkpoint may be from before the study, and lack the rates from which a replay starts."""
+        for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
+            for key in replaced_group.keys() & {"initial_lr", _ORIGIN_KEY}:
+                group.setdefault(key, replaced_group[key])
+        self._replay_after_load()
+
+    def _replay_after_load(self) -> None:
+        """Correct the rates for the next step. The next `advance` repeats this in the framework's scope."""
+        if self._last_arguments is not None:
+            self._needs_replay = True
+            self.advance(*self._last_arguments)
+            self._needs_replay = True
 
     def _record_added_groups(self) -> None:
         """A scheduler's constructor sets `initial_lr`, which tells its own groups before the first `advance`."""

@@ -127,6 +127,8 @@ class StudySession:
     def close(self) -> None:
         """Close the trainer's lease, because the process may live on, as in a notebook."""
         self._tasks.close()
+        if self.task is not None:
+            self.task.close_lease()
 
     def fetch_entry(self, round_number: int) -> dict[str, Any]:
         """Return the entry of a committed round. Waits through outages."""
