@@ -14,6 +14,8 @@
 
 **Open.** A model acting as tester of the clients showed that a validation's reset of a buffer is lost in the elements that the training has changed. A block that turns -1 into -2 may have assigned or subtracted, and the training's value must be dropped in one case and kept in the other. Both rules were tried, and each failed a tester's script. Leaving such a buffer out of the committed state would score the committed model with later values. The callback warns if the block changed such an element.
 
+**Extra state.** The same tester showed that a restart reset what a layer keeps in `get_extra_state`. Changed values are now in the file's metadata, which costs their serialization at each write.
+
 **Cost.** Up to 256 MiB of copies per rank, and one SHA-256 pass over a larger backbone per round. Not measured.
 
 **Tests.** `tests/client/test_trained_local_tensors.py`, `test_lightning.py::test_validation_hook_sets_a_local_buffer`.

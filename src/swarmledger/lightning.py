@@ -6,10 +6,12 @@ describes the weights that are saved with it. After `fit`, the Trainer has the s
 
 import importlib
 import importlib.util
+import logging
 import math
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from typing import Any, Unpack
 
 import torch
@@ -27,6 +29,8 @@ from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
 
 __all__ = ["SwarmCallback"]
+
+logger = logging.getLogger("swarmledger.torch")
 
 _SHARDING_STRATEGIES = {"FSDPStrategy", "XLAFSDPStrategy", "DeepSpeedStrategy", "ModelParallelStrategy"}
 _AVERAGING_PROBLEM = (
@@ -152,7 +156,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         swarm.on_train_begin()
         # The scope encloses the validation hooks of all callbacks, in any order.
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
-        adapter.add_override(wrap_method(validation_loop, "run", lambda: _validate_committed_model(swarm, pl_module)))
+        create_scope = partial(_validate_committed_model, swarm, pl_module, set())
+        adapter.add_override(wrap_method(validation_loop, "run", create_scope))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
 
@@ -384,7 +389,9 @@ def _restore_stop_conditions(trainer: Any) -> Iterator[None]:
 
 
 @contextmanager
-def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) -> Iterator[None]:
+def _validate_committed_model(
+    swarm: torch_callback.SwarmCallback, module: Any, reported_names: set[str]
+) -> Iterator[None]:
     """A hook that leaves other weights in the module would write the committed model over the local training later."""
     parameters = select_sampled_parameters(module)
     with swarm.use_committed_model():
@@ -395,6 +402,14 @@ def _validate_committed_model(swarm: torch_callback.SwarmCallback, module: Any) 
             raise SwarmLedgerError(
                 "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
                 "the committed model, so restore them in on_validation_end, or change them in a training hook"
+            )
+        # A forward pass may clamp or mask a parameter in place, which must not end the training.
+        if names := swarm.list_changed_shared_names() - reported_names:
+            reported_names |= names
+            logger.warning(
+                "a validation has changed the shared tensors %s of the committed model, and that change is discarded; "
+                "make it in a training hook, or list them in local_tensors",
+                ", ".join(sorted(names)[:10]),
             )
 
 

@@ -250,3 +250,41 @@ def test_checkpoint_that_is_loaded_after_the_start_does_not_shift_the_schedule(n
         assert restarted.optimizer.param_groups[0]["lr"] == running.optimizer.param_groups[0]["lr"]
         for schedule in (running, restarted):
             schedule.advance(step / 20)
+
+
+@pytest.mark.parametrize("has_initial_values", [False, True])
+def test_later_phase_with_warm_restarts_is_replayed_from_its_start(has_initial_values):
+    """Without initial values, the scheduler was stepped before it was attached, as in a checkpoint of 0.3.0."""
+
+    def create_scheduler():
+        optimizer = create_optimizer()
+        phases = [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 7)]
+        return lr_scheduler.SequentialLR(optimizer, phases, [3])
+
+    expected_scheduler, scheduler = create_scheduler(), create_scheduler()
+    expected_scheduler.optimizer.step()
+    for _ in range(8):
+        expected_scheduler.step()
+    if not has_initial_values:
+        scheduler.load_state_dict(expected_scheduler.state_dict())
+    schedule = StudySchedule(scheduler, 20)
+    for step in (12, 8):
+        schedule.advance(step / 20)
+    assert scheduler.get_last_lr() == expected_scheduler.get_last_lr()
+
+
+@pytest.mark.parametrize("extends_scheduler", [False, True])
+def test_replay_passes_a_warm_up_that_ended_before_a_group_was_added(extends_scheduler):
+    optimizer = create_optimizer()
+    phases = [lr_scheduler.LambdaLR(optimizer, lambda step: 1), lr_scheduler.CosineAnnealingLR(optimizer, 17)]
+    schedule = StudySchedule(scheduler := lr_scheduler.SequentialLR(optimizer, phases, [3]), 20)
+    schedule.advance(6 / 20)
+    optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})
+    if extends_scheduler:
+        phases[1].base_lrs.append(0.01)
+    schedule.advance(9 / 20)
+    expected_rates = scheduler.get_last_lr()
+    for step in (2, 9):
+        schedule.advance(step / 20)
+    assert [group["lr"] for group in optimizer.param_groups] == expected_rates
+    assert expected_rates[1] < 0.01

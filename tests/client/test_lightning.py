@@ -491,3 +491,23 @@ def test_finder_during_a_round_keeps_its_training(peer, create_trainer, finds_ra
     finder = RateFinder(num_training_steps=4, update_attr=False) if finds_rate else SizeFinder(max_trials=1)
     create_trainer([finder], max_steps=16).fit(Module())
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+@pytest.fixture
+def calibrated_module(peer, create_trainer, serialize_model):
+    """Each validation sets `temperature`, which is shared, to 3."""
+    module = CounterModule()
+    module.temperature = torch.nn.Parameter(torch.ones(()))
+    peer.models[0] = serialize_model(module)
+    calibrate = LambdaCallback(on_validation_epoch_end=lambda trainer, module: module.temperature.data.fill_(3))
+    create_trainer([calibrate], max_epochs=1).fit(module, LOADER, LOADER)
+    return module
+
+
+def test_discarded_change_of_a_validation_is_reported_once(caplog, calibrated_module):
+    assert ["shared tensors temperature" in record.message for record in caplog.get_records("setup")].count(True) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a validation's change is computed from the committed model")
+def test_validation_calibrates_a_shared_parameter(calibrated_module):
+    assert calibrated_module.temperature == 3

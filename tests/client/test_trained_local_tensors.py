@@ -456,3 +456,25 @@ def test_discarded_write_of_a_block_is_reported_once(start_trainer, caplog):
 def test_block_resets_a_buffer_that_the_training_has_changed(start_trainer):
     reset_trained_buffer(model := create_model(), start_trainer(model))
     assert model.head.prototypes.tolist() == [-1, -1]
+
+
+@pytest.mark.parametrize("is_loadable", [True, False])
+def test_extra_state_that_has_changed_survives_a_restart(start_fake_peer, serialize_model, caplog, is_loadable):
+    class CountingLayer(nn.Linear):
+        step_count = 0
+
+        def get_extra_state(self):
+            return {"step_count": self.step_count, "other": None if is_loadable else self.forward}
+
+        def set_extra_state(self, state):
+            self.step_count = state["step_count"]
+
+    def count_step(module):
+        module.step_count += 1
+        return module.bias.sum()
+
+    peer = start_fake_peer(serialize_model(CountingLayer(1, 1), "_extra_state"), auto_commit=True)
+    for round_number in (1, 2, 3):
+        peer.state, peer.max_rounds, peer.max_steps, peer.seconds_left = "ready", round_number, 2, 10**6
+        train_model(model := CountingLayer(1, 1), peer.site_directory, count_step, "_extra_state")
+    assert (model.step_count, "is not stored" in caplog.text) == ((6, False) if is_loadable else (2, True))

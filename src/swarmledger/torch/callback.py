@@ -301,6 +301,11 @@ class SwarmCallback:
         self._get_training()
         return self._replica.get_committed_state_dict()
 
+    def list_changed_shared_names(self) -> set[str]:
+        """Return the shared tensors in which the module differs from the committed model."""
+        with use_mode(self._model, is_training=True):
+            return set(self._replica.iterate_changed_names())
+
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
         """Call one of `framework.collective_functions`, also from a hook that runs on rank 0 alone."""
         return self._ranks.call_on_all_ranks(name, *arguments, **options)

@@ -17,6 +17,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
+from swarmledger.torch.extra_state import ExtraState
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
     compare_with_catalog,
@@ -74,6 +75,8 @@ class LocalTensorKeeper:
         self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
         self._history_names = [] if self._files is None else self._files.list_history_names({})
         self._dry_run = dry_run
+        self._extra_state = ExtraState(module, selection)
+        self._stored_metadata: dict[str, str] = {}
         self._stored_names: set[str] = set()
         self._stored_round = 0
         self.reverted_model_hash: str | None = None
@@ -96,6 +99,7 @@ class LocalTensorKeeper:
         ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
         tensors = ranks.broadcast_tensors(stored_tensors)
         load_tensors(self._module, tensors, allow_resize=True)
+        self._extra_state.load_metadata(ranks.run_on_rank_zero(lambda: self._stored_metadata))
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
 
@@ -139,6 +143,7 @@ class LocalTensorKeeper:
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
+        metadata |= self._extra_state.create_metadata()
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
         write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
@@ -248,6 +253,7 @@ class LocalTensorKeeper:
                     f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
                 )
             self._may_have_lost_tensors = True
+        self._stored_metadata = metadata
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
         if tensors:

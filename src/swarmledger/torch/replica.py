@@ -75,8 +75,12 @@ class Replica:
             load_tensors(self._module, tensors, allow_resize=True)
 
     def has_committed_model(self) -> bool:
+        return next(self.iterate_changed_names(), None) is None
+
+    def iterate_changed_names(self) -> Iterator[str]:
+        """Yield the shared tensors that differ from the committed model."""
         state = self._get_current_state()
-        return all(are_identical(state[name], value) for name, value in self._match.values.items())
+        return (name for name, value in self._match.values.items() if not are_identical(state[name], value))
 
     @contextmanager
     def hold_committed_state(self) -> Iterator[None]:

@@ -6,7 +6,7 @@ import logging
 import math
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from torch.optim.lr_scheduler import LRScheduler, PolynomialLR, ReduceLROnPlateau, SequentialLR
@@ -27,6 +27,8 @@ _MAX_SCHEDULE_LENGTH = 10**7
 _OWN_LENGTH_STEP_COUNT = 1000
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 _ORIGIN_KEY = "swarmledger_origin"
+# The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
+_GROUP_LIST_NAMES = ("base_lrs", "lr_lambdas", "max_lrs", "base_momentums", "max_momentums")
 
 
 def is_step_scheduler(scheduler: object) -> bool:
@@ -160,8 +162,9 @@ class StudySchedule:
             if self._is_holding:
                 break
             rates = self._get_rates()
-            for _, index in simultaneous_steps:
-                self._tracks[index].step_scheduler()
+            with self._hide_later_groups(self._get_total_position()):
+                for _, index in simultaneous_steps:
+                    self._tracks[index].step_scheduler()
             self._restore_added_rates()
             if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
                 self._hold_rates(rates)
@@ -185,8 +188,9 @@ class StudySchedule:
             metric_track.restart_scheduler()
         for group in self._get_groups():
             _set_rate(group, group.get("initial_lr", group["lr"]))
-        for track in self._tracks:
-            track.restart_scheduler()
+        with self._hide_later_groups(0):
+            for track in self._tracks:
+                track.restart_scheduler()
         self._restore_added_rates()
         self._is_holding = False
 
@@ -230,6 +234,25 @@ class StudySchedule:
             if "initial_lr" not in group or (has_started and index >= self._group_count):
                 group.setdefault(_ORIGIN_KEY, (position, float(group["lr"]), index))
         self._group_count = len(groups)
+
+    @contextmanager
+    def _hide_later_groups(self, position: int) -> Iterator[None]:
+        """A phase of the schedule that has ended before a group was added may lack the settings for it."""
+        groups, removed_items = self._get_groups(), []
+        indexes = [index for index, group in enumerate(groups) if group.get(_ORIGIN_KEY, (0,))[0] > position]
+        try:
+            if indexes:
+                parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
+                for items in [groups, *(vars(part).get(name) for part in parts for name in _GROUP_LIST_NAMES)]:
+                    if isinstance(items, list):
+                        removed_items.append((items, items[indexes[0] :]))
+                        del items[indexes[0] :]
+            yield
+        finally:
+            for items, tail in removed_items:
+                items.extend(tail)
+        if indexes:
+            self._publish_rates()
 
     def _restore_added_rates(self) -> None:
         """Undo the replayed steps that precede the addition of a group."""
@@ -308,7 +331,7 @@ def _reset_position(scheduler: Any, sets_rate: bool) -> None:
     elif not children:
         scheduler.last_epoch = -1
         if hasattr(scheduler, "T_0"):
-            scheduler.T_i = scheduler.T_0
+            scheduler.T_i, scheduler.T_cur = scheduler.T_0, 0
         if sets_rate:
             scheduler._initial_step()
     scheduler._last_lr = [float(group["lr"]) for group in scheduler.optimizer.param_groups]
