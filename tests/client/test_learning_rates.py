@@ -258,7 +258,7 @@ def test_later_phase_with_warm_restarts_is_replayed_from_its_start(has_initial_v
 
     def create_scheduler():
         optimizer = create_optimizer()
-        phases = [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 7)]
+        phases = [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingWarmRestarts(optimizer, 11)]
         return lr_scheduler.SequentialLR(optimizer, phases, [3])
 
     expected_scheduler, scheduler = create_scheduler(), create_scheduler()
@@ -288,3 +288,14 @@ def test_replay_passes_a_warm_up_that_ended_before_a_group_was_added(extends_sch
         schedule.advance(step / 20)
     assert [group["lr"] for group in optimizer.param_groups] == expected_rates
     assert expected_rates[1] < 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="a checkpoint of 0.3.0 lacks an added group's position and first rate")
+def test_added_group_of_an_earlier_release_does_not_decay_twice():
+    schedule = StudySchedule(lr_scheduler.ExponentialLR(optimizer := create_optimizer(), 0.5), 20)
+    optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})
+    checkpoint = optimizer.state_dict()
+    checkpoint["param_groups"][1]["lr"] = 0.01 * 0.5**3
+    optimizer.load_state_dict(checkpoint)
+    schedule.advance(8 / 20)
+    assert optimizer.param_groups[1]["lr"] == 0.01 * 0.5**3
