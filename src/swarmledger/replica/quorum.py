@@ -65,8 +65,7 @@ class Quorum:
             if self.is_recovered:
                 logger.warning("a majority is available again" if has_quorum else "no majority: rounds stall")
         if is_confirmed or not has_quorum:
-            margins = [] if counter.has_quorum else [detector.online[key].progress.quorum_margin for key in reporters]
-            self.margin = max([len(counter.trusted_keys) - state.members.majority, *margins])
+            self.margin = self._compute_margin(state)
         full_margin = len(state.members) - state.members.majority
         if self.margin == full_margin or self.margin > _THIN_MARGIN_FRACTION * full_margin:
             self.thin_since = None
@@ -82,3 +81,15 @@ class Quorum:
             # The campaign turns must not run out during the wait.
             self.is_recovered, self.gained_at = True, now if self.margin < 0 else self.gained_at
             logger.info("caught up with a majority at round %d", state.round)
+
+    def _compute_margin(self, state: StudyState) -> int:
+        """With several groups, a follower may hear a majority but not all, and then takes a coordinator's margin.
+
+        A coordinator with a quorum takes none, so that no two members keep an outdated margin alive.
+        """
+        table = self._table
+        margin, keys = len(table.counter.trusted_keys) - state.members.majority, set(table.reporters)
+        if table.counter.has_quorum:
+            is_partial = state.members.group_count > 1 and margin >= 0 and self._detector.key not in table.coordinators
+            keys = keys & table.coordinators.keys() if is_partial else set()
+        return max([margin, *(self._detector.online[key].progress.quorum_margin for key in keys)])
