@@ -199,3 +199,10 @@ def test_majority_turns_it_on_and_only_all_members_turn_it_off(off_value):
         commit_setting(off_value, 4)
     commit_setting(off_value, 5)
     assert not study.state.settings.secure_aggregation
+
+
+def test_leader_that_adopts_a_list_of_format_2_keeps_its_scale():
+    """The summaries of that format have another size."""
+    study = Study(3, secure_aggregation=True)
+    updates = [replace(item, amplitudes=b"\0") for item in create_updates(study, [0, 1, 2])]
+    assert RoundRing(study.state, MATRIX_LAYOUT).select_scale(FORMAT_2_SCALE, updates, is_final=True) == FORMAT_2_SCALE

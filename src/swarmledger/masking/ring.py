@@ -26,8 +26,12 @@ class _Format2Scale(msgspec.Struct):
 
 def has_format_2_scale(masked_list: MaskedList) -> bool:
     """Return whether the list was proposed before the upgrade to ledger format 3. Its codes are never merged."""
+    return _is_format_2_scale(masked_list.scale)
+
+
+def _is_format_2_scale(data: bytes) -> bool:
     try:
-        msgspec.msgpack.decode(masked_list.scale, type=_Format2Scale)
+        msgspec.msgpack.decode(data, type=_Format2Scale)
     except msgspec.DecodeError:
         return False
     return True
@@ -129,6 +133,9 @@ class RoundRing:
 
     def select_scale(self, data: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
         """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
+        if _is_format_2_scale(data):
+            # A new leader has adopted the directive of a list that was decided before the upgrade.
+            return data
         weighted_updates = self._weigh_updates(updates)
         current = decode_scale(data) if data else None
         if (scale := self._fitter.select_scale(current, weighted_updates, is_final)) is None:
