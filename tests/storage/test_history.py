@@ -90,6 +90,31 @@ def test_ledger_of_format_1_restarts_from_a_snapshot(database, tmp_path):
     assert describe_history(load_history(database, genesis), entries) == describe_history(expected, entries)
 
 
+def store_format_3_ledger(database):
+    """Return the history of a study whose best model was scored before the last two snapshots."""
+    study = Study(format_version=3, retention={"keep_best": {"metric": "auc", "mode": "max"}})
+    for round_number in range(1, 11):
+        updates = [study.create_update(index, base_model_metrics={"auc": 1 / round_number}) for index in range(3)]
+        entry = replace(study.create_entry(updates), format_version=3)
+        database.write({}, [study.certify_entry(entry)])
+        study.commit_entry(entry)
+    load_history(database, study.genesis)
+    return study.history
+
+
+def test_snapshot_of_format_3_reads_the_scores_of_an_earlier_snapshot(database):
+    expected = store_format_3_ledger(database)
+    assert load_snapshot(database, expected.genesis).state.round == 9
+    assert load_history(database, expected.genesis).retained.model_hashes == expected.retained.model_hashes
+
+
+def test_snapshot_without_its_rows_is_rebuilt_from_the_entries(database, tmp_path):
+    expected = store_format_3_ledger(database)
+    with contextlib.closing(LocalDisk(tmp_path).connect_database()) as connection:
+        assert connection.execute("DELETE FROM named_values WHERE name LIKE 'row/%'").rowcount
+    assert load_history(database, expected.genesis).retained.model_hashes == expected.retained.model_hashes
+
+
 def test_reader_moves_rows_out_of_memory_without_writing_to_the_database(ledger, database, tmp_path):
     study, entries = ledger
     database.write({}, entries)

@@ -45,17 +45,18 @@ def load_history(database: Database, genesis: Genesis) -> History:
 
 
 def load_snapshot(database: Database, genesis: Genesis) -> History:
-    """Return an empty history if there is no snapshot, or only one of another release that does not decode."""
-    history = create_history(database, genesis)
-    with contextlib.suppress(msgspec.DecodeError, LedgerError):
+    """Return an empty history if no snapshot can be restored, such as one of another release."""
+    with contextlib.suppress(msgspec.DecodeError, LedgerError, CorruptDatabaseError):
         snapshot = msgspec.msgpack.decode(database.read_value(SNAPSHOT_NAME, bytes) or b"", type=Snapshot)
         saved_round, versions = database.read_value(_ROW_VERSIONS_NAME, tuple[int, dict[str, int]]) or (0, {})
         # The rounds differ if a running peer has stored its next snapshot between the two reads.
         if saved_round == snapshot.checkpoint.round + 1:
             for committed in database.read_entries(saved_round, saved_round):
-                history.restore_snapshot(snapshot, committed.entry)
+                history = create_history(database, genesis)
                 history.rows.versions = versions
-    return history
+                history.restore_snapshot(snapshot, committed.entry)
+                return history
+    return create_history(database, genesis)
 
 
 def replay_entries(database: Database, history: History, last_round: int = 2**62) -> None:
