@@ -1,18 +1,43 @@
 """How a member's own removal, concurrent requests and a restored disk interact with other requests."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from simulator.disk import SimulatedDisk
+from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.storage.data_directory import confirm_data_directory
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_proposal_requests import FINISH, list_states, open_round, propose_at_sites, send_request
 from tests.simulator.test_score_copies import restart_with_disk, stop_rounds
 
 SECURE_AGGREGATION = SetSettings({"secure_aggregation": True})
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_stopped_peer_of_a_finished_study_confirms_a_replaced_disk_unless_rolled_back(is_rolled_back):
+    async def run_scenario(study):
+        await stop_rounds(study, "finish")
+        site, _, offline_site = study.sites
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        snapshot = site.disk.create_snapshot()
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.3})
+        offline_site.stop_process(loses_power=False)
+        site.stop_process(loses_power=not is_rolled_back)
+        if is_rolled_back:
+            snapshot.marker, site.disk = site.disk.marker, snapshot
+        with pytest.raises(RequestError, match="lost votes") if is_rolled_back else contextlib.nullcontext():
+            confirm_data_directory(site.disk, study.genesis, site.key, site.generator.randbytes)
+        study.start_site(site)
+        await asyncio.sleep(5)
+        assert site.peer.gossip.has_records != is_rolled_back
+
+    assert_scenario_passes(run_scenario, 3)
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])

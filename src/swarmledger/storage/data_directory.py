@@ -7,7 +7,14 @@ from collections.abc import Callable
 import msgspec
 
 from swarmledger.consensus.acceptor import VoterState
-from swarmledger.consensus.recovery import DistrustCause, VoteWitness, check_marker, confirm_disk, renew_incarnation
+from swarmledger.consensus.recovery import (
+    DistrustCause,
+    VoteWitness,
+    check_marker,
+    confirm_disk,
+    is_known_lost,
+    renew_incarnation,
+)
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import LedgerError, hash_value
 from swarmledger.ledger.entry import CommittedDecision, Evaluation
@@ -81,9 +88,7 @@ def open_data_directory(
     values: dict[str, object] = {}
     if stored.distrust_cause is not None:
         incarnation = create_token(INCARNATION_SIZE)
-        names = RECOVERED_INCARNATION_NAME, CONFIRMABLE_INCARNATION_NAME
-        had_records = any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
-        if had_records and not stored.distrust_cause.shows_lost_state:
+        if _has_confirmable_records(stored) and not stored.distrust_cause.shows_lost_state:
             values[CONFIRMABLE_INCARNATION_NAME] = incarnation
         stored.voter = renew_incarnation(stored.voter, state, key, stored.distrust_cause, incarnation)
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
@@ -100,7 +105,17 @@ def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token:
     """Store the operator's statement that the directory of a stopped peer was not rolled back."""
     stored = open_data_directory(disk, genesis, key, create_token)
     with contextlib.closing(stored.database):
-        write_voter(disk, stored.database, confirm_disk(stored.voter, stored.history.state, key))
+        state, voter = stored.history.state, stored.voter
+        # No entry of a finished study records a replaced disk, so only its records can be confirmed.
+        if state.is_finished and is_known_lost(voter, state, key) and _has_confirmable_records(stored):
+            stored.database.write({RECOVERED_INCARNATION_NAME: voter.incarnation})
+        else:
+            write_voter(disk, stored.database, confirm_disk(voter, state, key))
+
+
+def _has_confirmable_records(stored: StoredState) -> bool:
+    names = RECOVERED_INCARNATION_NAME, CONFIRMABLE_INCARNATION_NAME
+    return any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
 
 
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
