@@ -21,6 +21,7 @@ class SettingsRequest:
     last_round: float = math.inf
     is_acknowledged: bool = False
     proposal_id: str | None = None
+    withdrawn_ids: Sequence[str] = ()
 
     def overrides(self, earlier: "SettingsRequest") -> bool:
         if self.is_withdrawal:

@@ -8,10 +8,10 @@
 
 **Fix.**
 - A generation sums counters of the change's subjects (`ledger/governance.py`), so an entry ends every other proposal about them. The proposals of one entry are checked against the state before it, so overlapping settings that agree are all applied.
-- A site's request withdraws its approvals of contradicting proposals. Two majorities intersect, so only one of two such proposals has a majority. If the other sites apply the mistake first, the site renews its correction. That memory does not survive a restart; the correction then ends like any proposal, and `proposal list` shows that.
+- A site's request withdraws its approvals of contradicting proposals. Two majorities intersect, so only one of two such proposals has a majority. If the other sites apply the mistake first, the site renews its correction.
 - A change that is in effect becomes a proposal if an approved one would undo it. For a member it is refused, because the proof of the members cannot carry a change without effect.
 - `finish`, and a `max_rounds` that ends the study at once, wait for the approved proposals that can still apply.
-- Format 3 raised no counters. Its pending proposals end if they are in effect, conflict with the members, admit a former member, or set a key that differs from the genesis. Two that contradict each other and both have a majority wait until a site chooses.
+- Format 3 raised no counters. Its pending proposals end if they are in effect, conflict with the members, admit a former member, or may precede an entry about their subject. Two that contradict each other and both have a majority wait until a site chooses.
 
 **Cost.** An approved joiner that never starts delays `finish` until its approvals are withdrawn. Such a proposal must be repeated after the upgrade, even if it was current. `pause` and `resume` end a pending `finish`. In one simulated run, ten members admitted 50 running joiners in the round of their approval.
 

@@ -13,8 +13,6 @@
 
 **Cost.** If a majority removes a member after one site has corrected that removal, the site must repeat `member add`. A setting that overtakes a deferred removal can make that invalid; `proposal list` says why. The data directory has one more optional value.
 
-**Still open.** The hash is not found if the restoring change had other keys, or spelled a float as a whole number. The entries have the keys, but a peer that started from a checkpoint lacks them, and all peers must derive the same proposal ID. Approving all selects its proposals before the lock; no race with it was tried.
+**Follow-ups.** The search for hashes was replaced (`bug-mistake-survives-the-upgrade.md`), and corrections now expire (`bug-corrections-are-lost-or-outdated.md`).
 
-**Not done.** A correction back to a setting in effect does not expire once the mistake has no approver, because the other sites may send the same mistake later. Its renewal has only a minority.
-
-**Tests.** `tests/simulator/test_proposal_interactions.py`, and `tests/ledger/test_restored_settings.py`, whose expected failure shows the open case.
+**Tests.** `tests/simulator/test_proposal_interactions.py` and `tests/ledger/test_restored_settings.py`.

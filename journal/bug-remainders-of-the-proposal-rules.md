@@ -14,7 +14,7 @@
 | `resume` in a finished study answered `applied`. | "Not paused" counted as resumed. | A finished study is not resumed. |
 | In a finished study, a replaced disk refused scores after a reboot while a member was away. | No entry records that disk, so `confirm-disk` refused it. | There, `confirm-disk` at the running peer confirms a disk that has read all records, and was only rebooted or moved since. |
 
-A change that becomes invalid only after its approval still waits, with its reason in `proposal list`, and applies once it is valid again.
+A change that becomes invalid only after its approval still waits, with its reason in `proposal list`, and applies once it is valid again (`proposal-invariants.md`).
 
 **Cost.** The upgrade also ends current proposals about a changed key, which must be repeated. Each request is validated together with the approved changes. Not measured.
 

@@ -1,6 +1,7 @@
 """Operators that make overlapping, corrected, redundant and withdrawn requests about a few keys of `training`."""
 
 import asyncio
+import itertools
 import random
 from collections.abc import Iterator
 
@@ -11,18 +12,21 @@ from simulator.site import Site
 from simulator.study import Study
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import SetSettings
+from swarmledger.ledger.governance import SetSettings, compute_proposal_id
 from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.peer import Peer
 
 FIRST_REQUEST_SEED = 100_000
 """The schedules from this seed on have these operators."""
+FIRST_CORRECTION_SEED = 200_000
+"""From this seed on, the first site corrects one request and sends no other, while the others repeat its mistake."""
 
 _KEYS = ("training.first", "training.second", "training.third")
 _VALUES = (1, 2, 3)
 _WITHDRAWAL_PROBABILITY = 0.2
 _REPETITION_PROBABILITY = 0.75
 _MAX_PAUSE_INTERVALS = 0.25
+_MAX_MISTAKE_DELAY_INTERVALS = 8
 _SPREAD_TIMEOUT_SECONDS = 60
 
 
@@ -32,11 +36,16 @@ class SettingsOperators:
         self._checker = study.checker
         self._generator = random.Random(f"{study.schedule.seed}/requests")
         self._requests: dict[Site, list[SettingsRequest]] = {site: [] for site in study.sites}
+        self._damage_counts: dict[Site, dict[int, int]] = {site: {} for site in study.sites}
+        """The site's `damage_count` before each request, by its index."""
         self._last_values: Values = {_KEYS[0]: _VALUES[0]}
 
     async def run_operator(self, site: Site) -> None:
         """Send one request at a time until the faults have ended."""
         interval_seconds = min(self._checker.state.settings.round_interval_seconds, 60)
+        if self._study.schedule.seed >= FIRST_CORRECTION_SEED:
+            await self._run_correction(site, interval_seconds)
+            return
         while not self._study.is_healed:
             await self._run_request(site)
             await asyncio.sleep(self._generator.uniform(0, _MAX_PAUSE_INTERVALS) * interval_seconds)
@@ -51,7 +60,7 @@ class SettingsOperators:
                 raise Violation("request", message)
         self._checker.counters["requested changes checked"] += len(changes)
         end_time = self._study.loop.now + _SPREAD_TIMEOUT_SECONDS
-        while loss := next(self._find_lost_approvals(), None):
+        while loss := next(itertools.chain(self._find_lost_approvals(), self._find_lost_corrections()), None):
             if self._study.loop.now > end_time:
                 raise Violation("lost_approval", loss)
             await asyncio.sleep(1)
@@ -78,9 +87,46 @@ class SettingsOperators:
                         if site.key not in approvers.get(bytes.fromhex(request.proposal_id), ()):
                             yield f"{member.name} lacks the approval of {request.values} by {site.name}"
 
+    def _find_lost_corrections(self) -> Iterator[str]:
+        """A correction outlasts the entries that apply what it has withdrawn, unless its site loses its disk."""
+        study_id = self._checker.state.study_id
+        applied = [
+            (round_number, compute_proposal_id(study_id, proposal).hex(), proposal.change.values.keys())
+            for round_number, entry in self._checker.entries.items()
+            for proposal in entry.proposals
+            if isinstance(proposal.change, SetSettings)
+        ]
+        for site in self._study.members:
+            for index, request in enumerate(requests := self._requests[site]):
+                keys = request.values.keys()
+                ids = {
+                    item for number, item, other_keys in applied if number > request.first_round and keys & other_keys
+                }
+                is_last = not any(keys & later.values.keys() for later in requests[index + 1 :])
+                is_intact = self._damage_counts[site][index] == site.damage_count
+                if request.proposal_id and ids and ids.issubset(request.withdrawn_ids) and is_last and is_intact:
+                    self._checker.counters["renewals checked"] += 1
+                    for member in self._study.members:
+                        approved = member.peer.gossip.pending.select_approved_by(site.key) if member.peer else {}
+                        if SetSettings(request.values) not in [proposal.change for proposal in approved.values()]:
+                            yield f"{member.name} lacks the renewal of {request.values} by {site.name}"
+
+    async def _run_correction(self, site: Site, interval_seconds: float) -> None:
+        """The other sites start at random times, so that any of the schedule's faults may precede their entry."""
+        mistake, correction = {_KEYS[0]: _VALUES[0]}, {_KEYS[0]: _VALUES[1]}
+        is_first = site is self._study.sites[0]
+        if not is_first:
+            await asyncio.sleep(self._generator.uniform(1, _MAX_MISTAKE_DELAY_INTERVALS) * interval_seconds)
+        for values in (mistake, correction) if is_first else (mistake,):
+            is_acknowledged = False
+            while not (is_acknowledged or self._study.is_healed):
+                await self._submit_request(site, request := SettingsRequest(values, False, self._checker.state.round))
+                is_acknowledged = request.is_acknowledged
+                await asyncio.sleep(_MAX_PAUSE_INTERVALS * interval_seconds)
+
     async def _run_request(self, site: Site) -> None:
         """Most requests repeat the previous one of any site, so that majorities form."""
-        if (peer := site.peer) is None or site.process is None:
+        if site.peer is None or site.process is None:
             return
         generator, requests = self._generator, self._requests[site]
         if generator.random() >= _REPETITION_PROBABILITY:
@@ -91,6 +137,13 @@ class SettingsOperators:
         if approvals and generator.random() < _WITHDRAWAL_PROBABILITY:
             approval = generator.choice(approvals)
             request = SettingsRequest(approval.values, True, request.first_round, proposal_id=approval.proposal_id)
+        await self._submit_request(site, request)
+
+    async def _submit_request(self, site: Site, request: SettingsRequest) -> None:
+        if (peer := site.peer) is None or site.process is None:
+            return
+        requests = self._requests[site]
+        self._damage_counts[site][len(requests)] = site.damage_count
         requests.append(request)
         task = self._study.loop.start_task(site.process, self._send_request(peer, request))
         await self._study.wait_until(lambda: task.done() or site.peer is not peer)
@@ -111,6 +164,7 @@ class SettingsOperators:
             return
         request.is_acknowledged, request.last_round = True, peer.history.state.round
         checker.counters[f"{'withdrawals' if request.is_withdrawal else 'requests'} answered {response['state']}"] += 1
+        request.withdrawn_ids = response.get("withdrawn_proposal_ids", ())
         checker.counters["corrections"] += "withdrawn_proposal_ids" in response
         if response["state"] != "applied":
             request.proposal_id = response["proposal_id"]

@@ -41,11 +41,11 @@ def create_member(site_index):
 class Study:
     """Sites 0 to `founder_count - 1` are the founders. All `SITE_COUNT` sites have a record and a signer."""
 
-    def __init__(self, founder_count=3, **settings):
+    def __init__(self, founder_count=3, format_version=LEDGER_FORMAT_VERSION, **settings):
         self.records = [create_member(index) for index in range(SITE_COUNT)]
         self.keys = [record.key for record in self.records]
         self.genesis = Genesis(
-            format_version=LEDGER_FORMAT_VERSION,
+            format_version=format_version,
             created_at_milliseconds=0,
             settings=parse_settings({"name": "test-study", "min_updates": 1, **settings}),
             founders=tuple(self.records[:founder_count]),
@@ -77,10 +77,13 @@ class Study:
     def create_proposal(self, change):
         return Proposal(change, self.state.configuration.get_generation(change))
 
-    def create_approvals(self, proposals, site_indices):
+    def create_approvals(self, proposals, site_indices, sequence=1):
         proposal_ids = tuple(compute_proposal_id(self.state.study_id, proposal) for proposal in proposals)
-        approval_record = SignedApprovals(b"", b"", 1, None, proposal_ids)
-        return tuple(self.signers[index].sign_record(approval_record) for index in site_indices)
+        generations = {index: self.state.configuration.get_key_generation(self.keys[index]) for index in site_indices}
+        return tuple(
+            self.signers[index].sign_record(SignedApprovals(b"", b"", sequence, None, proposal_ids, generations[index]))
+            for index in site_indices
+        )
 
     def create_claim(self, site_index, incarnation):
         previous_incarnation = self.state.members.get_member(self.keys[site_index]).incarnation

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger import format_3_proposals
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import (
     AddMember,
@@ -25,15 +24,14 @@ REMOVAL = RemoveMember(JOINER.name, JOINER.key)
 
 
 def create_pending(study, proposals, approvers=(0, 1, 2)):
-    return PendingProposals(study.history, [*proposals, *study.create_approvals(proposals, approvers)])
+    """The approval records are newer than those in the entries."""
+    return PendingProposals(study.history, [*proposals, *study.create_approvals(proposals, approvers, sequence=2)])
 
 
 def commit_format_3_change(study, change):
-    """The builders create entries of the newest format, so the state is set directly."""
-    proposal = Proposal(change, study.state.configuration.get_generation(change))
-    configuration = format_3_proposals.apply_proposal(study.state.configuration, proposal, 3)
-    study.commit_change(change)
-    object.__setattr__(study.state, "configuration", configuration)
+    proposals = (study.create_proposal(change),)
+    entry = study.create_entry((), proposals, [study.keys.index(key) for key in study.state.members.keys])
+    study.commit_entry(replace(entry, format_version=3))
 
 
 @pytest.mark.parametrize(
@@ -92,7 +90,7 @@ def test_overlapping_settings_that_agree_are_applied_by_one_entry():
     ],
 )
 def test_upgrade_ends_the_leftover_proposals_of_format_3_and_keeps_the_others(applied_changes, leftover):
-    study = Study()
+    study = Study(format_version=3)
     for change in [*applied_changes, SetLifecycle("pause"), SetLifecycle("resume")]:
         commit_format_3_change(study, change)
     second_pause = Proposal(SetLifecycle("pause"), 1)
@@ -103,7 +101,7 @@ def test_upgrade_ends_the_leftover_proposals_of_format_3_and_keeps_the_others(ap
 
 
 def test_setting_that_format_3_has_changed_can_be_proposed_again():
-    study, change = Study(), SetSettings({"retention.keep_last": 1})
+    study, change = Study(format_version=3), SetSettings({"retention.keep_last": 1})
     commit_format_3_change(study, SetSettings({"retention.keep_last": 10}))
     proposals = [create_proposal(study.history, change), Proposal(SetSettings({"retention.keep_every": 5}), 0)]
     assert len(create_pending(study, proposals).approved) == 2
@@ -111,7 +109,7 @@ def test_setting_that_format_3_has_changed_can_be_proposed_again():
 
 
 def test_site_that_left_under_format_3_can_be_admitted_again():
-    study = Study()
+    study = Study(format_version=3)
     for change in (AddMember(JOINER), REMOVAL):
         commit_format_3_change(study, change)
     assert JOINER.key in create_pending(study, [create_proposal(study.history, AddMember(JOINER))]).learners

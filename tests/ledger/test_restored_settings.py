@@ -1,21 +1,88 @@
-"""A proposal that format 3 left pending ends also if an entry has restored the genesis value of its key."""
+"""A proposal that format 3 left pending ends if it may precede an entry about its subject, whatever that entry set."""
 
 import pytest
+from msgspec.structs import replace
 
-from swarmledger.ledger.governance import Proposal, SetSettings
+from swarmledger.ledger.governance import Proposal, Revert, SetLifecycle, SetSettings
+from swarmledger.ledger.history import History
+from swarmledger.protocol.changes import select_changes, select_revert
 from swarmledger.protocol.proposals import create_proposal
-from tests.ledger.builders import Study
+from tests.ledger.builders import Study, hash_text
 from tests.ledger.test_generations import commit_format_3_change, create_pending
 
-UNKNOWN_KEYS = pytest.mark.xfail(strict=True, reason="the state has only the hashes of the changes of format 3")
+FINISH = SetLifecycle("finish")
 
 
-@pytest.mark.parametrize("other_values", [{}, pytest.param({"training.rate": 2}, marks=UNKNOWN_KEYS)])
-def test_upgrade_ends_a_mistake_whose_correction_restored_the_genesis_value(other_values):
-    study, mistake = Study(), SetSettings({"retention.keep_last": 1})
-    initial_count = study.state.settings.retention.keep_last
-    commit_format_3_change(study, SetSettings({"retention.keep_last": 20}))
-    commit_format_3_change(study, SetSettings({"retention.keep_last": initial_count, **other_values}))
-    repetition = create_proposal(study.history, mistake)
-    assert not create_pending(study, [Proposal(mistake, 0)]).proposals
+def create_revert(round_number):
+    return Revert(round_number, hash_text(f"model {round_number}"), hash_text(f"manifest {round_number}"))
+
+
+def commit_format_3_merges(study, merge_count):
+    for _ in range(merge_count):
+        study.commit_entry(replace(study.create_entry([study.create_update(0)]), format_version=3))
+
+
+@pytest.mark.parametrize(
+    ("mistake", "applied_tables"),
+    [
+        ({"retention.keep_last": 1}, [{"retention.keep_last": 20}, {"retention.keep_last": None}]),
+        ({"retention.keep_last": 1}, [{"retention.keep_last": 20}, {"retention.keep_last": None, "training.rate": 2}]),
+        ({"retention.keep_last": 1}, [{"retention.keep_last": None, "training.rate": 2}]),
+        ({"retention.keep_last": 1}, [{"retention": {"keep_last": 20}}, {"retention": {}}]),
+        ({"round_interval_seconds": 6}, [{"round_interval_seconds": 60}, {"round_interval_seconds": 600}]),
+    ],
+)
+def test_upgrade_ends_a_mistake_whose_correction_restored_the_genesis_value(mistake, applied_tables):
+    study, change = Study(format_version=3), SetSettings(mistake)
+    for values in applied_tables:
+        commit_format_3_change(study, SetSettings(values))
+    repetition = create_proposal(study.history, change)
+    assert not create_pending(study, [Proposal(change, 0)]).proposals
     assert list(create_pending(study, [repetition]).approved.values()) == [repetition]
+
+
+@pytest.mark.parametrize("was_paused", [False, True])
+def test_upgrade_ends_a_finish_only_after_a_pause(was_paused):
+    study = Study(format_version=3)
+    commit_format_3_change(study, SetLifecycle("pause") if was_paused else SetSettings({"max_rounds": 9}))
+    assert bool(create_pending(study, [Proposal(FINISH, 0)]).proposals) != was_paused
+    assert create_pending(study, [create_proposal(study.history, FINISH)]).approved
+
+
+def test_upgrade_ends_a_revert_only_if_its_target_precedes_an_applied_revert():
+    study = Study(format_version=3)
+    commit_format_3_merges(study, 2)
+    study.commit_entry(replace(study.create_revert(1), format_version=3))
+    commit_format_3_merges(study, 2)
+    later_proposals = [Proposal(replace(create_revert(1), round=3), 0), Proposal(create_revert(4), 0)]
+    pending = create_pending(study, [Proposal(create_revert(2), 0), *later_proposals])
+    assert sorted(pending.proposals.values(), key=lambda item: item.change.round) == later_proposals
+
+
+def test_repeated_request_counts_for_the_pending_proposal_of_format_3():
+    study, proposal = Study(format_version=3), Proposal(SetSettings({"retention.keep_last": 5}), 0)
+    assert create_pending(study, [proposal], [0]).select_proposal(proposal.change) == proposal
+    assert create_pending(study, []).select_proposal(proposal.change).is_deliberate
+
+
+def test_peer_without_the_old_entries_defers_a_proposal_of_format_3_until_it_has_them():
+    study, mistake = Study(format_version=3), SetSettings({"retention.keep_last": 1})
+    commit_format_3_change(study, SetSettings({"retention.keep_last": 20}))
+    complete, study.history = study.history, History(study.genesis)
+    study.history.start_at_state(complete.state, {})
+    assert create_proposal(study.history, mistake) == create_proposal(complete, mistake)
+    commit_format_3_merges(study, 1)
+    complete.append_entry(study.history.last_entry)
+    commit_format_3_merges(study, 1)
+    complete.append_entry(study.history.last_entry)
+    revert = create_revert(2)
+    proposals = [
+        create_proposal(complete, change) for change in (SetSettings({"max_rounds": 9}), SetLifecycle("pause"))
+    ]
+    pending = create_pending(study, [Proposal(mistake, 0), Proposal(revert, 0), *proposals])
+    assert list(select_changes(study.history, pending, {}).proposals.values()) == proposals
+    assert select_revert(study.history, pending) is None
+    study.history.adopt_history(complete)
+    pending.handle_commit()
+    assert list(pending.ended.values()) == [Proposal(mistake, 0)]
+    assert select_revert(study.history, pending) == revert

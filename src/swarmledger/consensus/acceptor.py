@@ -45,6 +45,8 @@ class VoterState(Record, frozen=True):
     """The indices of the members that took part in every promised all-member ballot with their recorded incarnation."""
     is_copy: bool = False
     """Whether the files were copied, so that they may be a backup of any age."""
+    has_earlier_promise: bool = False
+    """Whether a ballot below `promised` was promised in this instance."""
 
     @property
     def position(self) -> Position:
@@ -129,4 +131,6 @@ def _admit_ballot(voter: VoterState, state: StudyState, key: Key, prepare: Prepa
     if not is_voter(state, prepare, key, voter):
         return None
     current = voter.for_position(prepare.position)
-    return None if current.promised is not None and current.promised > prepare.ballot else current
+    if current.promised is None or current.promised == prepare.ballot:
+        return current
+    return None if current.promised > prepare.ballot else msgspec.structs.replace(current, has_earlier_promise=True)

@@ -40,6 +40,7 @@ class VoterReport(Record, frozen=True):
     confirmed_incarnation: bytes = b""
     unnamed_members: tuple[int, ...] = ()
     is_copy: bool = False
+    has_earlier_promise: bool = False
 
     @property
     def is_replaced(self) -> bool:

@@ -160,6 +160,8 @@ class Entry(Record, frozen=True):
     membership_hash: bytes = b""
     awaited_keys: tuple[Key, ...] = ()
     """The recovering peers for which the deadline was extended."""
+    pending_proposals: tuple[Proposal, ...] = ()
+    """If the members change, the proposals that are not applied. `approvals` then has every member's record."""
 
     @property
     def position(self) -> Position:

@@ -2,11 +2,10 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Container
-
-import msgspec
+from collections.abc import Container, Iterable
 
 from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -15,13 +14,14 @@ from swarmledger.ledger.governance import (
     Proposal,
     RemoveMember,
     ReplaceMember,
+    Revert,
+    SetLifecycle,
     SetSettings,
     apply_change,
     check_difference,
     count_common_subjects,
     is_in_effect,
 )
-from swarmledger.ledger.settings import StudySettings, flatten_table
 from swarmledger.ledger.signing import Key
 
 
@@ -35,21 +35,18 @@ def apply_proposal(configuration: Configuration, proposal: Proposal, format_vers
     return dataclasses.replace(next_configuration, generations=generations)
 
 
-def has_changed_setting(initial_settings: StudySettings, configuration: Configuration, change: Change) -> bool:
-    """Return whether only entries of these formats have changed a setting of `change`, before or after its proposal."""
-    if not isinstance(change, SetSettings):
-        return False
-    if configuration.get_generation(change) != configuration.generations.get(hash_value(change), 0):
-        return False
-    initial, current = (
-        dict(flatten_table(msgspec.to_builtins(item))) for item in (initial_settings, configuration.settings)
-    )
-    # A key may have returned to its initial value. `generations` shows that only by the hash of the whole change.
-    for keys in (change.values, *([key] for key in change.values)):
-        if hash_value(SetSettings({key: current.get(key) for key in keys})) in configuration.generations:
-            return True
-    changed_keys = (key for key in initial | current if initial.get(key) != current.get(key))
-    return count_common_subjects(SetSettings(dict.fromkeys(changed_keys)), change) > 0
+def needs_entries(genesis: Genesis, change: Change) -> bool:
+    """Return whether `change` may be pending since these formats, and `is_leftover` cannot tell if it has ended."""
+    return genesis.format_version < 4 and (isinstance(change, SetSettings | Revert) or change == SetLifecycle("finish"))
+
+
+def may_precede_change(change: Change, applied_changes: Iterable[tuple[int, Change]]) -> bool:
+    """Return whether a proposal of `change` may precede one of `applied_changes` that has one of its subjects.
+
+    Each has the round of its entry. Only a revert shows when it was proposed: after the round of its target.
+    """
+    first_round = change.round + 1 if isinstance(change, Revert) else 0
+    return any(number >= first_round and count_common_subjects(other, change) for number, other in applied_changes)
 
 
 def is_leftover(configuration: Configuration, model_hash: bytes, former_keys: Container[Key], change: Change) -> bool:

@@ -55,7 +55,7 @@ Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle |
 
 
 class Proposal(Record, frozen=True):
-    """`is_deliberate` marks a change that `ledger/format_3_proposals.py` would take for a leftover of format 3.
+    """`is_deliberate` marks a change that `ledger/format_3_proposals.py` could take for a leftover of format 3.
 
     Such a change may admit a former member, or be in effect already and serve to end a contradicting proposal.
     """
@@ -71,6 +71,8 @@ class SignedApprovals(SignedRecord, frozen=True):
     sequence: int
     address: str | None
     proposal_ids: tuple[bytes, ...]
+    key_generation: int = 0
+    """The counter of the signer's key. A removal raises it, which ends the record also for a readmitted site."""
 
     @classmethod
     def get_signature_type(cls) -> str:
@@ -95,6 +97,9 @@ class Configuration:
     def get_generation(self, change: Change) -> int:
         counter_names = (change, *_iterate_counter_names(change, is_raised=False))
         return sum(self.generations.get(hash_value(name), 0) for name in counter_names)
+
+    def get_key_generation(self, key: Key) -> int:
+        return self.generations.get(hash_value(("member_key", key)), 0)
 
     def find_applied_generation(self, change: Change) -> int | None:
         """Return the generation of the last applied proposal of exactly `change`."""

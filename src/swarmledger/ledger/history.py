@@ -12,7 +12,7 @@ from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Evaluation, ExclusionReason, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import compute_proposal_id, find_revert
+from swarmledger.ledger.governance import Change, MembershipChange, compute_proposal_id, find_revert
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import Divergence, find_divergences
 from swarmledger.ledger.reports import get_data_size
@@ -64,6 +64,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     change_rounds: list[int]
     membership_rounds: list[int]
     settings_rounds: list[int]
+    format_3_changes: list[tuple[int, Change]]
     last_updates: tuple[UpdateHeader, ...]
     sample_counts: dict[Key, int]
 
@@ -108,6 +109,8 @@ class History:
         """The rounds whose entries change the members. `rows` has the checkpoint of each."""
         self.settings_rounds: list[int] = []
         """The rounds whose entries change the settings. `rows` has the settings of each."""
+        self.format_3_changes: list[tuple[int, Change]] = []
+        """The changes that entries of formats 1 to 3 have applied, with their rounds, except those of the members."""
         self.recent_exclusions = collections.deque[dict[Key, ExclusionReason]](maxlen=RECENT_MERGE_COUNT)
         """The excluded members of the last rounds that merged updates, oldest first."""
         self.recent_divergences = collections.deque[list[Divergence]](maxlen=RECENT_MERGE_COUNT)
@@ -236,6 +239,8 @@ class History:
     def _record_proposals(self, entry: Entry, previous: StudyState) -> None:
         for proposal in entry.proposals:
             self.applied_proposal_rounds[compute_proposal_id(self.state.study_id, proposal)] = entry.round
+            if entry.format_version < 4 and not isinstance(proposal.change, MembershipChange):
+                self.format_3_changes.append((entry.round, proposal.change))
         if previous.settings is not self.state.settings:
             self.rows.set_row(f"settings/{entry.round}", msgspec.msgpack.encode(previous.settings))
             self.settings_rounds.append(entry.round)

@@ -1,8 +1,12 @@
 """Stores this site's approval record on a majority, and waits until no entry can ignore it.
 
 A leader reads the approvals of enough members after their promises (`replica/entry_builder.py`), so every later ballot
-has the record. The current ballot has it if its leader is among the holders, and no earlier ballot can succeed once a
-majority has promised that one. An entry that was proposed without the record is awaited if it affects the answer.
+has the record. The current ballot has it if its leader is among the holders. The value of an earlier ballot can succeed
+until its instance ends, so a leader that is not the first ends it with an empty decision (`replica/leader.py`). An
+entry that was proposed without the record is awaited if it affects the answer.
+
+An entry that changes the members carries its leader's records to the next majority. One that lacks this record is
+awaited too, and the next majority then stores the record.
 """
 
 import asyncio
@@ -11,7 +15,14 @@ from collections.abc import Collection
 
 from swarmledger import tuning
 from swarmledger.errors import RequestError
-from swarmledger.ledger.governance import Change, Proposal, Revert, compute_proposal_id, count_common_subjects
+from swarmledger.ledger.governance import (
+    Change,
+    MembershipChange,
+    Proposal,
+    Revert,
+    compute_proposal_id,
+    count_common_subjects,
+)
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.peer.peer import Peer
@@ -28,22 +39,33 @@ async def publish_approvals(peer: Peer, approved: Collection[Proposal], other_ch
     end_time = peer.now + tuning.STALL_TIMEOUTS * detector.timeout_seconds
     open_round: int | None = None
     """The last round whose entry may ignore the record."""
+    stored_membership_hash = history.state.membership_hash
+    """That of the members whose majority has set `open_round`."""
 
-    def is_applied() -> bool:
-        """A site that has removed itself gets no more reports."""
-        return bool(approved_ids) and approved_ids <= history.applied_proposal_rounds.keys()
+    def is_decided() -> bool:
+        """A site that is removed gets no more reports, and its record no longer counts."""
+        is_applied = bool(approved_ids) and approved_ids <= history.applied_proposal_rounds.keys()
+        return is_applied or peer.key not in history.state.members
+
+    def have_members_changed() -> bool:
+        return history.state.membership_hash != stored_membership_hash
 
     def is_settled() -> bool:
         state = history.state
-        return is_applied() or (open_round is not None and (state.round >= open_round or state.is_finished))
+        is_committed = open_round is not None and (
+            state.is_finished or (state.round >= open_round and not have_members_changed())
+        )
+        return is_committed or is_decided()
 
     while not is_settled():
         if peer.now >= end_time:
             subject = "is not yet on a majority of the members" if open_round is None else "awaits a leader's entry"
             raise RequestError("no_quorum", f"this site's decision {subject}, and may take effect; repeat the request")
+        peer.gossip.request_leader_report()
         records = peer.own_records.get_approval_records()
-        reports = await quorum.collect_reports(records, lambda items: quorum.has_majority(items) or is_applied())
-        if open_round is None and quorum.has_majority(reports):
+        reports = await quorum.collect_reports(records, lambda items: quorum.has_majority(items) or is_decided())
+        if (open_round is None or have_members_changed()) and quorum.has_majority(reports):
+            stored_membership_hash = history.state.membership_hash
             open_round = max(report.voter.position[0] for report in reports.values())
         wait_seconds = detector.heartbeat_seconds / 2
         if leader := _find_leader(history.state, reports):
@@ -52,7 +74,7 @@ async def publish_approvals(peer: Peer, approved: Collection[Proposal], other_ch
                     return
             else:
                 wait_seconds = detector.timeout_seconds / 2
-        await peer.stepper.wait_until(is_settled, wait_seconds)
+        await peer.stepper.wait_until(lambda: is_settled() or have_members_changed(), wait_seconds)
 
 
 def _find_leader(state: StudyState, reports: Reports) -> tuple[Key, LeaderReport] | None:
@@ -77,6 +99,9 @@ def _is_entry_awaited(
     if leader.pinned_rounds is None:
         return bool(target_rounds) and is_last_round and (leader.has_value or state.masked_list is not None)
     if not target_rounds.issubset(leader.pinned_rounds) or (waiting_changes and is_last_round):
+        return True
+    # The next members have another majority, which must store the record, and decides whether a proposal is approved.
+    if any(isinstance(proposal.change, MembershipChange) for proposal in leader.proposals):
         return True
     return any(
         is_final_change(state, proposal.change) or count_common_subjects(proposal.change, change)

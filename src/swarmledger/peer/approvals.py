@@ -3,6 +3,7 @@
 A site's request replaces its approvals of contradicting proposals. Each answer follows `publish_approvals`.
 """
 
+import contextlib
 from collections.abc import Callable, Collection
 from typing import Any
 
@@ -31,7 +32,6 @@ from swarmledger.peer.queries import read_entry, require_history, require_member
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
 from swarmledger.protocol.conflicts import find_incompatibility, is_combination_valid, is_contradiction
-from swarmledger.protocol.proposals import create_proposal
 
 MAX_PENDING_PROPOSALS = 256
 
@@ -81,7 +81,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
             applied_round = history.applied_proposal_rounds[applied_id]
             return {**_describe_state(peer, applied_id, replaced), "applied_round": applied_round}
         _check_may_approve(peer)
-        proposal = create_proposal(history, change)
+        proposal = pending.select_proposal(change)
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
         if _needs_proposal(peer, proposal_id, proposal):
             replaced |= await _approve_if_compatible(peer, proposal)
@@ -93,7 +93,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
             continue
         if not history.state.is_finished:
             replaced |= await _change_approvals(peer, confirm=[change])
-        if create_proposal(history, change) == proposal and not _needs_proposal(peer, proposal_id, proposal):
+        if pending.select_proposal(change) == proposal and not _needs_proposal(peer, proposal_id, proposal):
             applied_id = _find_applied_id(peer, change)
             if not (proposal.generation or replaced):
                 # No entry has changed its subjects, so the request repeats nothing.
@@ -104,7 +104,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
 async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     proposal_id, replaced = await _find_proposal_id(peer, id_prefix), dict[bytes, Proposal]()
     if proposal_id in peer.history.applied_proposal_rounds:
-        return _describe_state(peer, proposal_id)
+        return _describe_state(peer, proposal_id, await _confirm_applied_proposal(peer, proposal_id))
     _check_may_approve(peer)
     proposal = (peer.gossip.pending.ended | peer.gossip.pending.proposals)[proposal_id]
     if not _has_ended(peer, proposal):
@@ -129,20 +129,8 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     await peer.gossip.synchronize_records()
     history, pending = peer.history, peer.gossip.pending
     proposals = {} if history.state.is_finished else dict(pending.proposals)
-    configuration, changes = history.state.configuration, [proposal.change for proposal in proposals.values()]
-    is_valid = is_combination_valid(configuration, changes)
-
-    def is_conflicting(change: Change) -> bool:
-        is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
-        return bool(is_incompatible or _find_contradiction(peer, change, proposals))
-
-    selected = [
-        proposal
-        for proposal_id, proposal in proposals.items()
-        if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
-    ]
-    if selected:
-        await _change_approvals(peer, approve=selected)
+    if _select_compatible_proposals(peer, proposals):
+        await _change_approvals(peer, lambda: _select_compatible_proposals(peer, proposals))
     approved_ids = pending.select_approved_by(peer.key).keys() | history.applied_proposal_rounds.keys()
     return {
         "proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id in approved_ids],
@@ -211,23 +199,57 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     return descriptions
 
 
+async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[bytes, Proposal]:
+    """Withdraw this site's approvals that would undo the proposal, as a repetition of its command does."""
+    entry = (await read_entry(peer, peer.history.applied_proposal_rounds[proposal_id])).entry
+    state = peer.history.state
+    change = next(item.change for item in entry.proposals if compute_proposal_id(state.study_id, item) == proposal_id)
+    if state.is_finished or peer.key not in state.members or not peer.own_records.may_contradict(change):
+        return {}
+    with contextlib.suppress(LedgerError):
+        if isinstance(change, Revert) or is_in_effect(state.configuration, state.model_hash, change):
+            return await _change_approvals(peer, confirm=[change])
+    return {}
+
+
+def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) -> list[Proposal]:
+    """Return those that are still pending, and that this site approves or that conflict with no pending proposal."""
+    pending, configuration = peer.gossip.pending, peer.history.state.configuration
+    changes = [proposal.change for proposal in pending.proposals.values()]
+    is_valid = is_combination_valid(configuration, changes)
+
+    def is_conflicting(change: Change) -> bool:
+        is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
+        return bool(is_incompatible or _find_contradiction(peer, change, pending.proposals))
+
+    return [
+        proposal
+        for proposal_id, proposal in pending.proposals.items()
+        if proposal_id in proposal_ids
+        if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
+    ]
+
+
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
-    return await _change_approvals(peer, approve=[proposal], check_request=lambda: _check_compatibility(peer, proposal))
+    def select_proposals() -> list[Proposal]:
+        _check_compatibility(peer, proposal)
+        return [proposal]
+
+    return await _change_approvals(peer, select_proposals)
 
 
 async def _change_approvals(
     peer: Peer,
-    approve: Collection[Proposal] = (),
+    select_proposals: Callable[[], Collection[Proposal]] = tuple,
     withdraw: Collection[bytes] = (),
     confirm: Collection[Change] = (),
-    check_request: Callable[[], None] = lambda: None,
 ) -> dict[bytes, Proposal]:
     """Return the contradicting proposals whose approvals this has withdrawn."""
     known = peer.gossip.pending.ended | peer.gossip.pending.proposals
     withdrawn_changes = [known[proposal_id].change for proposal_id in withdraw if proposal_id in known]
     if not peer.history.state.is_finished:
         require_quorum(peer)
-    replaced = await peer.own_records.sign_approvals(approve, withdraw, confirm, check_request)
+    approve, replaced = await peer.own_records.sign_approvals(select_proposals, withdraw, confirm)
     await publish_approvals(peer, approve, [*confirm, *withdrawn_changes, *(item.change for item in replaced.values())])
     return replaced
 

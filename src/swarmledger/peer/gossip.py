@@ -68,7 +68,7 @@ class Gossip:
     ) -> None:
         self._key = key = replica.key
         self._history = stored.history
-        self._database = stored.database
+        self.database = stored.database
         self._replica = replica
         self._detector = replica.detector
         self._rpc = rpc
@@ -79,6 +79,8 @@ class Gossip:
         self.pending = PendingProposals(
             stored.history, [*stored.approval_records, *stored.proposals, *stored.evaluations, *reservations]
         )
+        for committed in stored.database.select_entries(stored.history.membership_rounds[-1:], max_bytes=0):
+            self.pending.add_entry_records(committed.entry)
         self.handover = EvaluationHandover(
             key, stored.history, self.pending, rpc, context, lambda: replica.environment.get_linked_keys()
         )
@@ -138,9 +140,15 @@ class Gossip:
             await self._store_recovered_incarnation(incarnation)
         return self.has_records
 
+    def request_leader_report(self) -> None:
+        """A site waits until no entry can ignore its approval record."""
+        if (leadership := self._replica.election.leadership) is not None:
+            leadership.is_first_ballot_required = True
+            self._stepper.wake()
+
     def create_report(self, caller: Key) -> RecordReport:
         leadership, leader_report = self._replica.election.leadership, None
-        if leadership is not None and leadership.builder.has_all_approvals:
+        if leadership is not None and leadership.builder.has_all_approvals and leadership.is_first_ballot:
             directive, entry = leadership.directive, leadership.directive.entry
             leader_report = LeaderReport(
                 leadership.prepare.ballot,
@@ -155,6 +163,7 @@ class Gossip:
             self.pending.approval_digest,
             self.pending.get_last_sequence(caller),
             leader_report,
+            self._find_membership_round(),
         )
 
     async def pull_all_records(self, source: Key, *, is_approvals_only: bool = False) -> None:
@@ -176,6 +185,9 @@ class Gossip:
         if not list_records(records):
             return
         await self.store_records(records)
+        # An earlier vote for other members would keep its voter from counting as a holder until the instance ends.
+        if records.approval_records or ((leader := self._replica.election.leadership) and leader.has_earlier_vote):
+            self.request_leader_report()
         # Such a disk counts as no holder anyway, and a higher sequence would hide its lost votes from the witnesses.
         if not self.has_records:
             return
@@ -220,11 +232,17 @@ class Gossip:
             return
         values: dict[str, object | None] = dict.fromkeys(map(self._get_value_name, pending.discarded))
         values |= {self._get_value_name(record): record for record in new_records}
-        await self._context.runtime.run_blocking(lambda: self._database.write(values))
+        await self._context.runtime.run_blocking(lambda: self.database.write(values))
         del pending.discarded[:discarded_count]
         learners = pending.learners
         pending.add_records(new_records)
         self._on_change(pending.learners != learners)
+
+    def _find_membership_round(self) -> int:
+        history, entry = self._history, self._replica.voter.current.accepted_entry
+        if entry is not None and entry.changes_members:
+            return entry.round
+        return history.membership_rounds[-1] if history.membership_rounds else history.first_round - 1
 
     def _is_read_due(self) -> bool:
         quorum = self._replica.quorum
@@ -262,7 +280,7 @@ class Gossip:
 
     async def _store_recovered_incarnation(self, incarnation: bytes) -> None:
         values = {RECOVERED_INCARNATION_NAME: incarnation}
-        await self._context.runtime.run_blocking(lambda: self._database.write(values))
+        await self._context.runtime.run_blocking(lambda: self.database.write(values))
         self._recovered_incarnation = incarnation
 
     def _list_leader_sources(self) -> list[Key]:

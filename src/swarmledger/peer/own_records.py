@@ -7,45 +7,26 @@ reservation a majority has stored, and reserves them above the site's newest res
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Collection, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Collection
 
 from swarmledger.errors import RequestError, TransientError
-from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Evaluation
-from swarmledger.ledger.governance import (
-    AddMember,
-    Change,
-    Proposal,
-    Revert,
-    SignedApprovals,
-    apply_proposal,
-    compute_proposal_id,
-    count_common_subjects,
-)
+from swarmledger.ledger.governance import Change, Proposal, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.signing import Signer
 from swarmledger.peer.gossip import Gossip
 from swarmledger.peer.record_quorum import NO_RECORDS
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.conflicts import is_contradiction
+from swarmledger.protocol.corrections import Corrections, add_corrections, update_corrections
 from swarmledger.protocol.messages import ProposalRecords, SequenceReservation
-from swarmledger.protocol.proposals import create_proposal
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.transport.rpc import RpcError
 
 _RESERVED_SEQUENCE_COUNT = 2**20
-
-
-class _Correction(NamedTuple):
-    """A request of this site, and its earlier proposals that it contradicts, by ID.
-
-    If `is_confirmation`, the change was in effect, and `proposal` was not approved.
-    """
-
-    proposal: Proposal
-    replaced: dict[bytes, Proposal]
-    is_confirmation: bool
+_FORMAT_3_SEQUENCE_LIMIT = 2**42
+"""Release 0.3.0 used the wall clock's milliseconds, and an absent member may keep a record that all others dropped."""
+_CORRECTIONS_NAME = "corrections"
 
 
 class OwnRecords:
@@ -62,6 +43,7 @@ class OwnRecords:
     ) -> None:
         self._signer = signer
         self._address = address
+        self._database = database = gossip.database
         self._gossip = gossip
         self._pending = gossip.pending
         self._replica = replica
@@ -72,7 +54,8 @@ class OwnRecords:
         self._job = context.create_job()
         self._sequence = self._sequence_limit = 0
         self._reserved_incarnation = b""
-        self._corrections: dict[bytes, _Correction] = {}
+        self._corrections = dict(database.read_value(_CORRECTIONS_NAME, list[tuple[bytes, Corrections]]) or ())
+        """By the signature of their approval record, so that a restored disk renews nothing after a later request."""
 
     def get_deadline(self) -> float:
         return -math.inf if self._is_approval_record_outdated() else math.inf
@@ -84,23 +67,24 @@ class OwnRecords:
 
     async def sign_approvals(
         self,
-        approve: Collection[Proposal] = (),
+        select_proposals: Callable[[], Collection[Proposal]] = tuple,
         withdraw: Collection[bytes] = (),
         confirm: Collection[Change] = (),
-        check_request: Callable[[], None] = lambda: None,
-    ) -> dict[bytes, Proposal]:
-        """Withdraw also the approvals that contradict `approve` or `confirm`, and return their proposals.
+    ) -> tuple[Collection[Proposal], dict[bytes, Proposal]]:
+        """Approve the result of `select_proposals`, which runs once this peer has all of the site's earlier approvals.
 
-        `check_request` runs once this peer has all of the site's earlier approvals.
+        Withdraw also the approvals that contradict it or `confirm`. Return it, and their proposals.
         """
         async with self._lock:
-            await self._reserve_sequences()
-            check_request()
-            state = self._history.state
+            while True:
+                await self._reserve_sequences()
+                approved = self._pending.select_approved_by(self._signer.key)
+                renewals, corrections = self._update_corrections()
+                if not renewals:
+                    break
+                await self._sign_approval_record(approved | renewals, corrections)
+            state, approve = self._history.state, select_proposals()
             changes = [*confirm, *(proposal.change for proposal in approve)]
-            approved = self._pending.select_approved_by(self._signer.key)
-            renewals, corrections = self._select_renewals()
-            approved |= renewals
             withdrawn_changes = [item.change for key, item in self._pending.ended.items() if key in withdraw]
             replaced = {
                 proposal_id: proposal
@@ -113,26 +97,18 @@ class OwnRecords:
                 if not (proposal_id in replaced or proposal_id in withdraw or proposal.change in withdrawn_changes)
             }
             approved |= {compute_proposal_id(state.study_id, proposal): proposal for proposal in approve}
-            overridden = dict(replaced)
-            for key, item in list(corrections.items()):
-                if any(is_contradiction(state.settings, item.proposal.change, change) for change in changes):
-                    overridden |= corrections.pop(key).replaced
-            # A renewal would repeat a revert, or readmit a member whose own removal has the ID of the mistaken one.
-            renewable = (change for change in confirm if not isinstance(change, Revert | AddMember))
-            confirmed = [create_proposal(self._history, change) for change in renewable]
-            for proposal in (*approve, *confirmed):
-                proposal_id = compute_proposal_id(state.study_id, proposal)
-                earlier = corrections[proposal_id].replaced if proposal_id in corrections else {}
-                if earlier or overridden:
-                    corrections[proposal_id] = _Correction(proposal, earlier | overridden, proposal_id not in approved)
-            self._sequence += 1
-            unsigned = SignedApprovals(b"", b"", self._sequence, self._address, tuple(sorted(approved)))
-            records = ProposalRecords((self._signer.sign_record(unsigned),), tuple(approved.values()))
-            await self._store_records(records)
-            self._corrections = {
-                key: item for key, item in corrections.items() if key in approved or item.is_confirmation
-            }
-            return replaced
+            corrections = add_corrections(self._history, corrections, approved, replaced.values(), approve, confirm)
+            await self._sign_approval_record(approved, corrections)
+            return approve, replaced
+
+    def may_contradict(self, change: Change) -> bool:
+        """Return whether an approval or a correction of this site contradicts `change`, or this disk cannot know."""
+        approved = self._pending.select_approved_by(self._signer.key).values()
+        proposals = (*approved, *(correction.proposal for correction in self._get_corrections()))
+        settings = self._history.state.settings
+        return not self._gossip.has_records or any(
+            is_contradiction(settings, item.change, change) for item in proposals
+        )
 
     def get_approval_records(self) -> ProposalRecords:
         record = self._pending.approval_records.get(self._signer.key)
@@ -167,6 +143,32 @@ class OwnRecords:
     def _get_recorded_sequence(self, round_number: int) -> int:
         reports = self._history.scoreboard.list_site_reports(self._signer.key, round_number)
         return max((report.sequence for report in reports), default=0)
+
+    async def _sign_approval_record(self, approved: dict[bytes, Proposal], corrections: Corrections) -> None:
+        self._sequence += 1
+        key_generation = self._history.state.configuration.get_key_generation(self._signer.key)
+        unsigned = SignedApprovals(b"", b"", self._sequence, self._address, tuple(sorted(approved)), key_generation)
+        record = self._signer.sign_record(unsigned)
+        # The previous record keeps its corrections, because the process may end between the two writes.
+        await self._store_corrections({self._get_signature(): self._get_corrections(), record.signature: corrections})
+        await self._store_records(ProposalRecords((record,), tuple(approved.values())))
+
+    def _get_signature(self) -> bytes:
+        record = self._pending.approval_records.get(self._signer.key)
+        return b"" if record is None else record.signature
+
+    def _get_corrections(self) -> Corrections:
+        return self._corrections.get(self._get_signature(), ())
+
+    def _update_corrections(self) -> tuple[dict[bytes, Proposal], Corrections]:
+        return update_corrections(self._history, self._pending, self._signer.key, self._get_corrections())
+
+    async def _store_corrections(self, corrections: dict[bytes, Corrections]) -> None:
+        corrections = {signature: items for signature, items in corrections.items() if items}
+        if corrections != self._corrections:
+            values = {_CORRECTIONS_NAME: list(corrections.items())}
+            await self._context.runtime.run_blocking(lambda: self._database.write(values))
+            self._corrections = corrections
 
     async def _store_records(self, records: ProposalRecords) -> None:
         try:
@@ -205,7 +207,8 @@ class OwnRecords:
             raise RequestError("recovering", "this peer is still fetching entries, or this site's earlier records")
         # Release 0.3.0 reserved no sequence numbers.
         unreserved = (item.sequence for item in self._pending.evaluations.values() if item.signer == key)
-        sequence = max(self._pending.get_last_sequence(key), recorded_sequence, *unreserved)
+        min_sequence = _FORMAT_3_SEQUENCE_LIMIT if self._history.genesis.format_version < 4 else 0
+        sequence = max(self._pending.get_last_sequence(key), recorded_sequence, min_sequence, *unreserved)
         reservation = self._signer.sign_record(SequenceReservation(b"", b"", sequence + _RESERVED_SEQUENCE_COUNT))
         await self._store_records(records := ProposalRecords((), (), (), (reservation,)))
         if not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
@@ -216,44 +219,19 @@ class OwnRecords:
         key, quorum = self._signer.key, self._replica.quorum
         if key not in self._history.state.members or not (quorum.is_recovered and self._gossip.has_records):
             return False
-        has_ended_correction = not all(map(self._is_current, self._corrections))
-        return self._pending.get_address(key) != self._address or has_ended_correction
-
-    def _is_current(self, correction_id: bytes) -> bool:
-        proposal, _, is_confirmation = self._corrections[correction_id]
-        if is_confirmation:
-            return proposal.generation == self._history.state.configuration.get_generation(proposal.change)
-        return correction_id in self._pending.proposals
+        return (
+            self._pending.get_address(key) != self._address or self._update_corrections()[1] != self._get_corrections()
+        )
 
     async def _renew_approval_record(self) -> None:
         try:
             async with self._lock:
-                renewals, corrections = self._select_renewals()
+                renewals, corrections = self._update_corrections()
                 if not renewals and self._pending.get_address(self._signer.key) == self._address:
-                    self._corrections = corrections
+                    await self._store_corrections({self._get_signature(): corrections})
                     return
             await self.sign_approvals()
         except RequestError:
             self._job.delay(self._context.get_timeout_seconds() / 2)
         else:
             await self._gossip.quorum.collect_reports(self.get_approval_records(), self._gossip.quorum.has_majority)
-
-    def _select_renewals(self) -> tuple[Mapping[bytes, Proposal], dict[bytes, _Correction]]:
-        """Return new proposals for the ended corrections, and the corrections that are still pending.
-
-        The other sites' approvals may apply a change that this site has already corrected. That alone does not end the
-        correction, which is the site's newer request. Any other change of its subjects does.
-        """
-        history, renewals, corrections = self._history, {}, {}
-        for proposal_id, (proposal, replaced, _) in self._corrections.items():
-            if self._is_current(proposal_id):
-                corrections[proposal_id] = self._corrections[proposal_id]
-            elif not (proposal_id in history.applied_proposal_rounds or history.state.is_finished):
-                applied = [item.change for key, item in replaced.items() if key in history.applied_proposal_rounds]
-                increment = sum(count_common_subjects(change, proposal.change) for change in applied)
-                renewal = create_proposal(history, proposal.change)
-                if increment and renewal.generation == proposal.generation + increment:
-                    with contextlib.suppress(LedgerError):
-                        apply_proposal(history.state.configuration, renewal)
-                        renewals[compute_proposal_id(history.state.study_id, renewal)] = renewal
-        return renewals, corrections

@@ -39,7 +39,9 @@ class RecordQuorum:
         self._create_own_report = create_own_report
 
     def has_majority(self, reports: Reports) -> bool:
-        return len(reports) >= self._replica.history.state.members.majority
+        """A member that has voted for other members counts only once this peer has committed that round too."""
+        state = self._replica.history.state
+        return sum(report.membership_round <= state.round for report in reports.values()) >= state.members.majority
 
     async def collect_reports(self, records: ProposalRecords, is_sufficient: Callable[[Reports], bool]) -> Reports:
         """Return the reports of the current members that have stored `records`, after at most one failure timeout.

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
+from swarmledger.ledger.format_3_proposals import needs_entries
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -83,6 +84,8 @@ def _select_changes(
         try:
             if other_id := next(_iterate_contradicting_ids(state, pending, proposal), None):
                 raise LedgerError(f"it contradicts the approved proposal {other_id.hex()}; withdraw one of the two")
+            if _may_have_ended(history, proposal):
+                raise LedgerError("it precedes the upgrade, and this peer still fetches entries that may have ended it")
             _check_order(state, pending, proposal.change, waiting_ids)
             if isinstance(proposal.change, AddMember):
                 _check_majorities(pending, next_configuration.members, protected_ids)
@@ -109,7 +112,10 @@ def select_revert(history: History, pending: PendingProposals) -> Revert | None:
         if isinstance(change := proposal.change, Revert):
             is_retained = history.retained.model_hashes.get(change.round) == change.model_hash
             is_current = proposal.generation == state.configuration.get_generation(change)
-            if is_retained and is_current and not any(_iterate_contradicting_ids(state, pending, proposal)):
+            is_deferred = _may_have_ended(history, proposal) or any(
+                _iterate_contradicting_ids(state, pending, proposal)
+            )
+            if is_retained and is_current and not is_deferred:
                 return change
     return None
 
@@ -138,13 +144,13 @@ def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Stat
 
 
 def select_approvals(state: StudyState, pending: PendingProposals, changes: ChangeSet) -> tuple[SignedApprovals, ...]:
-    """Return few approval records that together approve every proposal of `changes`."""
+    """Return few approval records that together approve every proposal of `changes`, or all for the next members."""
+    if changes.changes_members:
+        return tuple(record for _, record in sorted(pending.approval_records.items()))
     signers: set[Key] = set()
     for proposal_id, proposal in changes.proposals.items():
         approvers = pending.approvers[proposal_id]
-        if isinstance(proposal.change, RemoveMember) and proposal.change.key in approvers:
-            signers.add(proposal.change.key)
-        elif not is_approved(proposal.change, approvers & signers, state.members):
+        if not is_approved(proposal.change, approvers & signers, state.members):
             missing_count = count_required_approvals(proposal.change, state.members) - len(approvers & signers)
             signers.update(sorted(approvers - signers)[:missing_count])
     return tuple(pending.approval_records[key] for key in sorted(signers))
@@ -218,6 +224,10 @@ def _iterate_contradicting_ids(state: StudyState, pending: PendingProposals, pro
     for other_id, other in pending.approved.items():
         if is_contradiction(state.settings, proposal.change, other.change) and not _is_own_removal(pending, other):
             yield other_id
+
+
+def _may_have_ended(history: History, proposal: Proposal) -> bool:
+    return not (history.is_complete or proposal.is_deliberate) and needs_entries(history.genesis, proposal.change)
 
 
 def _is_own_removal(pending: PendingProposals, proposal: Proposal) -> bool:

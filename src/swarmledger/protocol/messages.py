@@ -369,7 +369,10 @@ class StoreRequest(Record, frozen=True, tag=17):
 
 
 class LeaderReport(Record, frozen=True):
-    """A leader that has read every acknowledged approval. `pinned_rounds` is None until it has proposed its entry."""
+    """A leader that has read every acknowledged approval, in the first ballot of its instance that can propose.
+
+    `pinned_rounds` is None until it has proposed its entry.
+    """
 
     ballot: Ballot
     has_value: bool
@@ -386,6 +389,8 @@ class RecordReport(Record, frozen=True):
     approval_digest: int
     caller_sequence: int
     leader: LeaderReport | None
+    membership_round: int
+    """No later entry that the member has committed or voted for changes the members."""
 
 
 class ModelCopiesRequest(Record, frozen=True, tag=40):

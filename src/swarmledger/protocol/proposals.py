@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
-from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
-from swarmledger.ledger.format_3_proposals import has_changed_setting, is_leftover
+from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Entry, Evaluation
+from swarmledger.ledger.format_3_proposals import is_leftover, may_precede_change, needs_entries
 from swarmledger.ledger.governance import (
     Change,
     JoinChange,
@@ -94,7 +94,7 @@ class PendingProposals:
     def is_newer(self, record: PendingRecord) -> bool:
         state = self._history.state
         if isinstance(record, SignedApprovals):
-            return record.signer in state.members and _supersedes(record, self.approval_records.get(record.signer))
+            return self._is_of_member(record) and _supersedes(record, self.approval_records.get(record.signer))
         if isinstance(record, SequenceReservation):
             return _supersedes(record, self.reservations.get(record.signer))
         if isinstance(record, Evaluation):
@@ -131,8 +131,7 @@ class PendingProposals:
 
     def handle_commit(self) -> None:
         """Discard what the history's newest entry has recorded or made obsolete."""
-        members = self._history.state.members
-        for key in [key for key in self.approval_records if key not in members]:
+        for key in [key for key, record in self.approval_records.items() if not self._is_of_member(record)]:
             self._discard_record(self.approval_records.pop(key))
             for approvers in self.approvers.values():
                 approvers.discard(key)
@@ -143,6 +142,21 @@ class PendingProposals:
                 self.approvers[proposal_id].clear()
         self.lapsed_ids.update(self.approved)
         self._count_approvals()
+        if (entry := self._history.last_entry) is not None and entry.changes_members:
+            self.add_entry_records(entry)
+
+    def add_entry_records(self, entry: Entry) -> None:
+        """Add the records of the newest entry that has changed the members, which also keeps them on the disk.
+
+        A majority of the next members may include nobody who has stored them otherwise.
+        """
+        self.add_records(self.select_new_records([*entry.approvals, *entry.pending_proposals]))
+
+    def select_proposal(self, change: Change) -> Proposal:
+        """Return the proposal of `change` that format 3 has left pending, or else that of `create_proposal`."""
+        proposal = create_proposal(self._history, change)
+        unmarked_id = compute_proposal_id(self._history.state.study_id, Proposal(change, proposal.generation))
+        return self.proposals.get(unmarked_id, proposal)
 
     def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
         return {proposal_id: item for proposal_id, item in self.proposals.items() if key in self.approvers[proposal_id]}
@@ -185,12 +199,19 @@ class PendingProposals:
             return self._records
         return {key: item for key, item in self._records.items() if isinstance(item, SignedApprovals | Proposal)}
 
+    def _is_of_member(self, record: SignedApprovals) -> bool:
+        state, key = self._history.state, record.signer
+        return key in state.members and record.key_generation >= state.configuration.get_key_generation(key)
+
     def _is_applicable(self, proposal: Proposal) -> bool:
         """A higher generation follows entries that this peer lacks."""
-        generation = self._history.state.configuration.get_generation(proposal.change)
-        if proposal.generation != generation:
-            return proposal.generation > generation
-        return proposal.is_deliberate or not _needs_deliberate_proposal(self._history, proposal.change)
+        history, change = self._history, proposal.change
+        generation = history.state.configuration.get_generation(change)
+        if proposal.generation != generation or proposal.is_deliberate:
+            return proposal.generation >= generation
+        if needs_entries(history.genesis, change) and may_precede_change(change, history.format_3_changes):
+            return False
+        return not _is_leftover(history, change)
 
     def _has_new_metric(self, evaluation: Evaluation, others: Iterable[Evaluation]) -> bool:
         is_redundant = is_superseded(create_report(evaluation), map(create_report, others))
@@ -258,9 +279,12 @@ class PendingProposals:
 
 
 def create_proposal(history: History, change: Change) -> Proposal:
-    """Return the proposal that every site creates for `change` until an entry changes one of its subjects."""
+    """Return the proposal that every site creates for `change` until an entry changes one of its subjects.
+
+    It depends on no entry that a checkpoint skips.
+    """
     generation = history.state.configuration.get_generation(change)
-    return Proposal(change, generation, _needs_deliberate_proposal(history, change))
+    return Proposal(change, generation, needs_entries(history.genesis, change) or _is_leftover(history, change))
 
 
 def has_read_quorum(members: MemberSet, has_records: Mapping[Key, bool]) -> bool:
@@ -279,10 +303,8 @@ def get_evaluation_id(evaluation: Evaluation) -> bytes:
     return evaluation.signature[:_RECORD_ID_SIZE]
 
 
-def _needs_deliberate_proposal(history: History, change: Change) -> bool:
-    configuration = history.state.configuration
-    is_doubtful = has_changed_setting(history.genesis.settings, configuration, change)
-    return is_doubtful or is_leftover(configuration, history.state.model_hash, history.departures, change)
+def _is_leftover(history: History, change: Change) -> bool:
+    return is_leftover(history.state.configuration, history.state.model_hash, history.departures, change)
 
 
 def _supersedes(

@@ -209,7 +209,8 @@ class EntryBuilder:
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
         own_key, online, next_members = self._detector.key, self._detector.online, changes.configuration.members
         evaluations = [item for item in pending.evaluations.values() if item.round <= state.round]
-        waiting_changes = [item.change for key, item in pending.proposals.items() if key not in changes.proposals]
+        waiting_proposals = tuple(item for key, item in pending.proposals.items() if key not in changes.proposals)
+        waiting_changes = [proposal.change for proposal in waiting_proposals]
         weights = planner.compute_next_weights(next_members)
 
         def is_voting(key: Key) -> bool:
@@ -247,4 +248,5 @@ class EntryBuilder:
             pinned_rounds=tuple(sorted({change.round for change in waiting_changes if isinstance(change, Revert)})),
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
+            pending_proposals=waiting_proposals if changes.changes_members else (),
         )

@@ -90,6 +90,7 @@ class Voter:
             confirmed_incarnation=current.confirmed_incarnation,
             unnamed_members=current.unnamed_members,
             is_copy=is_unrecorded_copy(current, self._history.state, self._signer.key),
+            has_earlier_promise=current.has_earlier_promise,
         )
 
     def create_claim(self, recorded_incarnation: bytes) -> IncarnationClaim | None:

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 from swarmledger import tuning
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.governance import apply_change
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.view import PeerView
@@ -108,6 +110,17 @@ def check_proposals(view: PeerView) -> Iterator[Alert]:
             "approval of a majority; ask the sites that `swarmledger proposal list SITE_DIR` names to approve",
             lapsed_ids,
         )
+    for proposal_id, proposal in ({} if view.state.is_finished else pending.approved).items():
+        try:
+            apply_change(view.state.configuration, proposal.change)
+        except LedgerError as error:
+            yield Alert(
+                "proposal_waiting",
+                f"the approved proposal to {format_change(describe_change(proposal.change))} has become invalid: "
+                f"{error}; it applies as soon as it is valid again, unless its approvers run "
+                f"`swarmledger proposal withdraw SITE_DIR {proposal_id.hex()[:12]}`",
+                [proposal_id.hex()],
+            )
     proposal_ids = [key for key in pending.proposals if key not in pending.approved]
     proposal_ids = [key for key in proposal_ids if view.key not in pending.approvers[key]]
     if not proposal_ids or view.key not in view.state.members:

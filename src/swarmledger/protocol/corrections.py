@@ -1,0 +1,127 @@
+"""A site's requests that replaced its approvals of other proposals, and the renewal of those requests.
+
+The other sites' approvals may apply a mistake that this site has already corrected. That entry ends the correction's
+proposal, but the correction is the site's newer request, so the site approves it again. Any other change of its
+subjects ends it.
+"""
+
+from collections.abc import Collection, Container, Iterable
+
+import msgspec
+
+from swarmledger.ledger.encoding import LedgerError, Record
+from swarmledger.ledger.governance import (
+    AddMember,
+    Change,
+    Proposal,
+    Revert,
+    apply_proposal,
+    compute_proposal_id,
+    count_common_subjects,
+)
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.conflicts import find_incompatibility, is_contradiction
+from swarmledger.protocol.proposals import PendingProposals, create_proposal
+
+_CONFIRMATION_ROUND_COUNT = 2
+"""The open round may be about to commit, so the other sites get the next one too."""
+
+
+class Correction(Record, frozen=True):
+    """A request of this site, and its earlier proposals that it contradicts.
+
+    If `is_confirmation`, the change was in effect, and `proposal` was not approved. No list shows such a correction, so
+    it expires: `last_round` is set while nobody approves a replaced proposal, and a later entry is a new decision.
+    """
+
+    proposal: Proposal
+    replaced: tuple[Proposal, ...]
+    is_confirmation: bool = False
+    last_round: int | None = None
+
+
+Corrections = tuple[Correction, ...]
+
+
+def add_corrections(
+    history: History,
+    corrections: Corrections,
+    approved_ids: Container[bytes],
+    replaced: Iterable[Proposal],
+    approve: Collection[Proposal],
+    confirm: Collection[Change],
+) -> Corrections:
+    """Return `corrections` after a request that has `replaced` some approvals, and leaves those of `approved_ids`."""
+    state, changes = history.state, [*confirm, *(proposal.change for proposal in approve)]
+    mistakes, remaining = list(replaced), dict[bytes, Correction]()
+    for correction in corrections:
+        proposal_id = compute_proposal_id(state.study_id, correction.proposal)
+        if any(is_contradiction(state.settings, correction.proposal.change, change) for change in changes):
+            mistakes += correction.replaced
+        elif correction.is_confirmation or proposal_id in approved_ids:
+            remaining[proposal_id] = correction
+    # A renewal would repeat a revert, or readmit a member whose own removal has the ID of the mistaken one.
+    confirmed = [create_proposal(history, change) for change in confirm if not isinstance(change, Revert | AddMember)]
+    for proposal_id, proposal in _index_proposals(history, (*approve, *confirmed)).items():
+        corrected = [item for item in mistakes if is_contradiction(state.settings, item.change, proposal.change)]
+        corrected += remaining[proposal_id].replaced if proposal_id in remaining else ()
+        if distinct := tuple(_index_proposals(history, corrected).values()):
+            remaining[proposal_id] = Correction(proposal, distinct, proposal_id not in approved_ids)
+    return tuple(remaining.values())
+
+
+def update_corrections(
+    history: History, pending: PendingProposals, key: Key, corrections: Corrections
+) -> tuple[dict[bytes, Proposal], Corrections]:
+    """Return the proposals that the site `key` must approve again, and its corrections once it has done so."""
+    state, renewals, remaining = history.state, list[Proposal](), list[Correction]()
+    for correction in () if state.is_finished else corrections:
+        if not _is_current(history, correction.proposal):
+            renewal = _create_renewal(history, correction)
+            if renewal is not None and _is_compatible(history, pending, key, renewal, renewals):
+                renewals.append(renewal)
+                if replaced := tuple(item for item in correction.replaced if _is_current(history, item)):
+                    remaining.append(Correction(renewal, replaced))
+        elif not correction.is_confirmation or pending.proposals.keys() & _index_proposals(
+            history, correction.replaced
+        ):
+            remaining.append(msgspec.structs.replace(correction, last_round=None))
+        elif state.round < (last_round := correction.last_round or state.round + _CONFIRMATION_ROUND_COUNT):
+            remaining.append(msgspec.structs.replace(correction, last_round=last_round))
+    return _index_proposals(history, renewals), tuple(remaining)
+
+
+def _index_proposals(history: History, proposals: Iterable[Proposal]) -> dict[bytes, Proposal]:
+    return {compute_proposal_id(history.state.study_id, proposal): proposal for proposal in proposals}
+
+
+def _is_current(history: History, proposal: Proposal) -> bool:
+    return proposal.generation == history.state.configuration.get_generation(proposal.change)
+
+
+def _create_renewal(history: History, correction: Correction) -> Proposal | None:
+    """Return the correction's next proposal, if nothing but the replaced ones has changed its subjects."""
+    proposal, applied_rounds = correction.proposal, history.applied_proposal_rounds
+    last_round = correction.last_round or history.state.round
+    increment = sum(
+        count_common_subjects(item.change, proposal.change)
+        for key, item in _index_proposals(history, correction.replaced).items()
+        if key in applied_rounds and applied_rounds[key] <= last_round
+    )
+    renewal = create_proposal(history, proposal.change)
+    return renewal if renewal.generation == proposal.generation + increment else None
+
+
+def _is_compatible(
+    history: History, pending: PendingProposals, key: Key, renewal: Proposal, renewals: Collection[Proposal]
+) -> bool:
+    """A renewal must be valid now, and after the changes that the site `key` or a majority approves."""
+    configuration = history.state.configuration
+    try:
+        apply_proposal(configuration, renewal)
+    except LedgerError:
+        return False
+    majority_proposals = {item: pending.approved[item] for item in pending.approved if pending.has_majority(item)}
+    others = [*(majority_proposals | pending.select_approved_by(key)).values(), *renewals]
+    return find_incompatibility(configuration, renewal.change, [item.change for item in others]) is None

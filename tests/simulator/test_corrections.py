@@ -1,0 +1,157 @@
+"""A site's correction outlasts its mistake and a restart, but not a later decision of the site or of the members."""
+
+import asyncio
+
+import pytest
+
+from simulator.operators import apply_change
+from simulator.requests import FIRST_CORRECTION_SEED
+from swarmledger.ledger.governance import SetSettings
+from swarmledger.peer import approvals
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
+from tests.simulator.test_schedules import assert_seeds_pass
+from tests.simulator.test_score_copies import restart_with_disk
+
+
+def list_approved_changes(site):
+    return [proposal.change for proposal in site.peer.gossip.pending.select_approved_by(site.key).values()]
+
+
+@pytest.mark.parametrize("is_in_effect", [False, True])
+@pytest.mark.parametrize(("offline_round_count", "loses_power"), [(0, False), (4, False), (4, True)])
+def test_correction_is_renewed_after_a_restart(offline_round_count, loses_power, is_in_effect):
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(1 if is_in_effect else 5))
+        await open_round(study)
+        first, second, third = study.sites
+        await propose_at_sites(study, [first, second], set_rate(10))
+        await propose_at_sites(study, [first], set_rate(1))
+        first.stop_process(loses_power=loses_power)
+        await wait_for_more_rounds(study, offline_round_count)
+        await propose_at_sites(study, [third], set_rate(10))
+        study.start_site(first)
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.training == {"rate": 10}
+        assert list_states(await propose_at_sites(study, [second], set_rate(1))) == ["approved"]
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.state.settings.training == {"rate": 1}
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_restored_disk_does_not_renew_a_correction_that_was_withdrawn_since():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        await propose_at_sites(study, [site], set_rate(10))
+        (response,) = await propose_at_sites(study, [site], set_rate(1))
+        backup = site.disk.copy_files()
+        await send_request(study, site, approvals.withdraw_approval, response["proposal_id"])
+        await propose_at_sites(study, others, set_rate(10))
+        await wait_for_more_rounds(study, 2)
+        restart_with_disk(study, site, backup)
+        await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the recovery")
+        await wait_for_more_rounds(study, 2)
+        assert not list_approved_changes(site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("is_mistake_pending", [False, True])
+def test_correction_to_the_value_in_effect_expires_unless_its_mistake_is_pending(is_mistake_pending, is_offline):
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(1))
+        await open_round(study)
+        site, *others = study.sites
+        await propose_at_sites(study, study.sites[: 1 + is_mistake_pending], set_rate(9))
+        await propose_at_sites(study, [site], set_rate(1))
+        await asyncio.sleep(1)
+        if is_offline:
+            site.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 4)
+        await propose_at_sites(study, others, set_rate(9))
+        await wait_for_more_rounds(study, 2)
+        study.start_site(site)
+        await wait_for_more_rounds(study, 3)
+        assert list_approved_changes(site) == [set_rate(1)] * is_mistake_pending
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_correction_of_two_mistakes_outlasts_both():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        mistakes = set_rate(10), SetSettings({"training.epochs": 10})
+        correction = SetSettings({"training.rate": 1, "training.epochs": 1})
+        for change in (*mistakes, correction):
+            await propose_at_sites(study, [site], change)
+        for change in mistakes:
+            await propose_at_sites(study, others, change)
+            await open_round(study)
+        assert list_approved_changes(site) == [correction]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_correction_is_not_renewed_if_it_excludes_an_approved_change():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        median, mistake = SetSettings({"merge": "median"}), SetSettings({"merge": "mean"})
+        await apply_change(study, median)
+        await open_round(study)
+        for change in (mistake, median):
+            await propose_at_sites(study, [site], change)
+        site.peer.own_records.start_job = lambda: None
+        await propose_at_sites(study, others, mistake)
+        await wait_for_more_rounds(study, 1)
+        await asyncio.sleep(0.2)
+        await propose_at_sites(study, others, SetSettings({"compression": "int8"}))
+        del site.peer.own_records.start_job
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.compression == "int8" and not list_approved_changes(site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_correction_first", [False, True])
+def test_approving_all_does_not_undo_a_concurrent_correction(is_correction_first):
+    async def run_scenario(study):
+        await open_round(study)
+        site = study.sites[0]
+        await propose_at_sites(study, study.sites[:2], set_rate(10))
+        await asyncio.sleep(0.5)
+        requests = [send_request(study, site, approvals.approve_all_proposals)]
+        requests.insert(not is_correction_first, propose_at_sites(study, [site], set_rate(1)))
+        await asyncio.gather(*requests)
+        assert list_approved_changes(site) == [set_rate(1)]
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+@pytest.mark.parametrize("is_in_effect", [False, True])
+def test_approval_of_an_applied_proposal_withdraws_the_correction_while_it_is_in_effect(is_in_effect):
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        response, _ = await propose_at_sites(study, others, set_rate(10))
+        await open_round(study)
+        if not is_in_effect:
+            await apply_change(study, set_rate(5))
+            await open_round(study)
+        await propose_at_sites(study, [site], set_rate(1))
+        response = await send_request(study, site, approvals.approve_proposal, response["proposal_id"])
+        assert response["state"] == "applied" and ("withdrawn_proposal_ids" in response) == is_in_effect
+        assert list_approved_changes(site) == [set_rate(1)] * (not is_in_effect)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.slow
+def test_corrections_are_renewed_under_random_faults():
+    assert assert_seeds_pass(range(FIRST_CORRECTION_SEED, FIRST_CORRECTION_SEED + 40))["renewals checked"] > 0
