@@ -15,4 +15,4 @@
 
 **Cost.** Such an entry has up to twice as many approval records, and a site's removal of itself has all instead of one. A request or a score during the vote waits for the commit, and gets 503 if that is late. Entries and approval records each have one more field.
 
-**Tests.** `tests/simulator/test_changed_majority.py`, and the last one of `tests/protocol/test_proposal_rules.py`.
+**Tests.** `tests/simulator/test_changed_majority.py`, and the readmission in `tests/protocol/test_proposal_rules.py`.

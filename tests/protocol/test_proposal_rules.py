@@ -161,3 +161,15 @@ def test_approval_record_from_before_a_removal_does_not_count_after_the_readmiss
     restored.handle_commit()
     assert not restored.proposals and not restored.select_new_records(old_records)
     assert create_pending(study, [proposal], [2]).proposals
+
+
+def test_peer_that_lacks_the_later_rounds_keeps_a_revert_to_its_newest_model():
+    study, proposal = create_trained_study(2), Proposal(create_revert(2), 0)
+    assert list(create_pending(study, [proposal], [0]).proposals.values()) == [proposal]
+
+
+def test_equal_value_of_another_type_is_a_change():
+    study, change = Study(training={"shuffle": 1}), SetSettings({"training.shuffle": True})
+    assert not is_in_effect(study.state.configuration, study.state.model_hash, change)
+    study.commit_change(change)
+    assert study.state.settings.training["shuffle"] is True

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
 from simulator.requests import FIRST_CORRECTION_SEED
 from swarmledger.ledger.governance import SetSettings
@@ -155,3 +156,19 @@ def test_approval_of_an_applied_proposal_withdraws_the_correction_while_it_is_in
 @pytest.mark.slow
 def test_corrections_are_renewed_under_random_faults():
     assert assert_seeds_pass(range(FIRST_CORRECTION_SEED, FIRST_CORRECTION_SEED + 40))["renewals checked"] > 0
+
+
+@pytest.mark.xfail(strict=True, reason="only the site's own disk knows which proposals a correction has replaced")
+def test_correction_is_renewed_after_the_loss_of_the_disk():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        for rate in (10, 1):
+            await propose_at_sites(study, [site], set_rate(rate))
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the recovery")
+        await propose_at_sites(study, others, set_rate(10))
+        await wait_for_more_rounds(study, 3)
+        assert list_approved_changes(site) == [set_rate(1)]
+
+    assert_scenario_passes(run_scenario, 3)

@@ -61,6 +61,7 @@ def is_leftover(configuration: Configuration, model_hash: bytes, former_keys: Co
         namesake = members.find_by_name(change.member.name)
         is_name_taken = namesake is not None and (isinstance(change, AddMember) or namesake.key != change.key)
         return is_name_taken or change.member.key in members or change.member.key in former_keys
+    # A peer that lacks the rounds after a revert's target has that model too.
     with contextlib.suppress(LedgerError):
-        return is_in_effect(configuration, model_hash, change)
+        return not isinstance(change, Revert) and is_in_effect(configuration, model_hash, change)
     return False

@@ -9,7 +9,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, Record, hash_value
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, Record, encode_value, hash_value
 from swarmledger.ledger.masked_sums import check_masking_members
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, Member, MemberSet, check_member
 from swarmledger.ledger.settings import StudySettings, update_settings
@@ -206,7 +206,7 @@ def apply_change(
 def check_difference(configuration: Configuration, change: Change, format_version: int = LEDGER_FORMAT_VERSION) -> None:
     """Refuse settings, a pause or a resume that `configuration` has already."""
     if isinstance(change, SetSettings):
-        if update_settings(configuration.settings, change.values, format_version) == configuration.settings:
+        if _has_values(configuration.settings, change.values, format_version):
             raise LedgerError("the settings already have these values")
     elif change == SetLifecycle("pause" if configuration.is_paused else "resume"):
         raise LedgerError("the study is already paused" if configuration.is_paused else "the study is not paused")
@@ -223,7 +223,7 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
         case ReplaceMember(_, key, member):
             return key not in members and is_in_effect(configuration, model_hash, AddMember(member))
         case SetSettings(values):
-            return update_settings(configuration.settings, values) == configuration.settings
+            return _has_values(configuration.settings, values, LEDGER_FORMAT_VERSION)
         case Revert():
             return model_hash == change.model_hash
         case SetLifecycle("finish"):
@@ -232,6 +232,12 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
             return not (configuration.is_paused or configuration.is_finished)
         case _:
             return configuration.is_paused
+
+
+def _has_values(settings: StudySettings, values: Mapping[str, Any], format_version: int) -> bool:
+    """Before format 4, the values 1, 1.0 and true of a `training` key were equal."""
+    updated = update_settings(settings, values, format_version)
+    return updated == settings and (format_version < 4 or encode_value(updated) == encode_value(settings))
 
 
 def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:
