@@ -126,6 +126,15 @@ def test_resume_does_not_wait_for_an_absent_joiner():
     assert list(select_changes(study.history, pending, {}).proposals.values()) == [Proposal(RESUME, 0)]
 
 
+def test_changes_of_the_members_wait_for_the_model_and_additions_come_first():
+    study = Study()
+    proposals = [Proposal(change, 0) for change in (AddMember(JOINER), REMOVAL)]
+    pending = create_pending(study, proposals)
+    reasons = select_changes(study.history, pending, {}, allows_membership=False).deferral_reasons
+    assert [pending.proposals[proposal_id] for proposal_id in reasons] == proposals
+    assert all("has not stored the model" in reason for reason in reasons.values())
+
+
 def test_removal_and_replacement_by_two_majorities_contradict_unless_the_member_approves_its_removal():
     study = Study()
     proposals = [Proposal(REMOVAL, 0), Proposal(ReplaceMember(MEMBER.name, MEMBER.key, JOINER), 0)]

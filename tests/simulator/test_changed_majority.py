@@ -98,11 +98,15 @@ def test_withdrawal_survives_the_replacement_of_one_holder_and_the_failure_of_th
         assert joiner not in study.members
         assert (await send_request(study, site, withdraw_approval, finish_id))["state"] == "withdrawn"
         await wait_until(study, lambda: joiner.key in joiner.peer.history.state.members, "the replacement")
-        for item in (site, replaced, *[joiner] * is_restarted):
+        for item in (site, replaced):
             item.stop_process(loses_power=False)
-        for item in (absent, joiner):
-            study.start_site(item)
+        study.start_site(absent)
         await wait_for_more_rounds(study, 2)
+        if is_restarted:
+            for item in (absent, joiner):
+                item.stop_process(loses_power=False)
+                study.start_site(item)
+            await wait_for_more_rounds(study, 2)
         assert list_states(await propose_at_sites(study, [absent], FINISH)) == ["pending"]
         await wait_for_more_rounds(study, 2)
 

@@ -54,6 +54,21 @@ def test_vote_of_an_isolated_leader_does_not_override_a_withdrawal(is_leader_wit
     assert_scenario_passes(run_scenario, 3)
 
 
+def test_later_ballot_answers_no_request_before_it_has_ended_its_instance():
+    async def run_scenario(study):
+        leader, successor, follower = await pause_study(study)
+        successor.peer.gossip.request_leader_report = lambda: None
+        leader.stop_process(loses_power=False)
+        await wait_until(study, lambda: successor.peer.replica.election.leadership, "a ballot")
+        assert list_states(await propose_at_sites(study, [follower], set_rate(1))) == ["no_quorum"]
+        del successor.peer.gossip.request_leader_report
+        for rate in (1, 2):
+            assert list_states(await propose_at_sites(study, [follower], set_rate(rate))) == ["pending"]
+        assert len(study.checker.state.decisions) == 1
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores():
     async def run_scenario(study):
         isolated, successor, follower = await pause_study(study)
