@@ -2,10 +2,11 @@
 
 import pytest
 
-from swarmledger.ledger.governance import Proposal, SetSettings, compute_proposal_id
+from swarmledger.ledger.governance import AddMember, Proposal, SetSettings, compute_proposal_id
 from swarmledger.protocol.corrections import Correction, add_corrections, update_corrections
 from swarmledger.protocol.proposals import create_proposal
 from tests.ledger.builders import Study
+from tests.ledger.test_generations import MEMBER
 from tests.protocol.test_proposal_rules import INT8, MEDIAN, REMOVAL, create_pending_by_site
 
 MISTAKE, FIRST, SECOND = (Proposal(SetSettings({"training.rate": value}), 0) for value in (9, 1, 2))
@@ -77,3 +78,13 @@ def test_another_members_own_removal_does_not_end_a_correction():
     study.commit_change(MISTAKE.change)
     proposals_by_site = {2: [create_proposal(study.history, REMOVAL)]}
     assert select_renewals(study, Correction(Proposal(change, 0), (MISTAKE,)), proposals_by_site)[0] == [change]
+
+
+def test_confirmation_has_no_last_round_while_its_mistake_has_an_approver():
+    study, confirmation = Study(), Correction(FIRST, (MISTAKE,), True)
+    _, (expiring,) = select_renewals(study, confirmation)
+    assert select_renewals(study, expiring, {1: [MISTAKE]}) == ([], (confirmation,)) != ([], (expiring,))
+
+
+def test_addition_that_is_in_effect_is_never_renewed():
+    assert add_corrections(Study().history, (), (), [Proposal(REMOVAL, 0)], (), [AddMember(MEMBER)]) == ()
