@@ -1,6 +1,7 @@
 """The command line. The exit code is 0 for a pass, 1 for a violation or a vacuous run, and 2 if the checker failed."""
 
 import argparse
+import dataclasses
 import json
 import logging
 import os
@@ -27,6 +28,7 @@ from checker.disks import remove_markers
 from checker.faults import LINK_SCENARIOS, PROCESS_SCENARIOS, STUDY_SCENARIOS
 from checker.history import find_histories, read_events
 from checker.provisioning import provision_host
+from checker.scoring import INITIAL_POLICY_LINES
 from checker.settings import Settings, parse_settings
 from harness import HarnessError
 from harness.processes import raise_open_file_limit
@@ -109,6 +111,8 @@ def build_parser() -> argparse.ArgumentParser:
     run = commands.add_parser("run", parents=[common, study, load], help="set up, record and analyze on this machine")
     run.add_argument("--faults", help=f"any of {','.join(ALL_SCENARIOS)}; default: all that --peers allows")
     run.add_argument("--directory", type=Path, help="keep sites and history here; default: only after a failure")
+    run.add_argument("--lifecycle", action="store_true", help="grow from one founder, replace all disks and keys")
+    run.add_argument("--scores", action="store_true", help="score every model, also late, and change the retention")
     setup = commands.add_parser("setup", parents=[common, study], help="create one machine's sites")
     setup.add_argument("state_directory", type=Path)
     setup.add_argument("--hosts", required=True, metavar="H0,H1,...")
@@ -157,7 +161,17 @@ def check_single_machine(options: argparse.Namespace) -> bool:
     # A loopback address derived from the process ID keeps concurrent runs apart.
     host = ".".join(map(str, (127, *(os.getpid() + (64 << 16)).to_bytes(3))))
     settings = build_settings(options, [host], spare_count=0, uses_proxies=options.peers <= MAX_PROXIED_PEER_COUNT)
-    plan = Plan(options.seconds, select_scenarios(options.faults, options.peers), options.fault_gap)
+    if options.scores:
+        lines = [*INITIAL_POLICY_LINES, *settings.study_lines]
+        settings = dataclasses.replace(settings, scores_every_model=True, study_lines=lines)
+    if options.lifecycle:
+        if not settings.uses_proxies:
+            raise HarnessError(f"--lifecycle needs at most {MAX_PROXIED_PEER_COUNT} --peers")
+        settings = dataclasses.replace(settings, peer_count=1, final_peer_count=options.peers)
+        scenarios = parse_scenarios(options.faults or "", (*PROCESS_SCENARIOS, *STUDY_SCENARIOS, *LINK_SCENARIOS))
+    else:
+        scenarios = select_scenarios(options.faults, options.peers)
+    plan = Plan(options.seconds, scenarios, options.fault_gap)
     directory = options.directory or Path(tempfile.mkdtemp(prefix="swarmledger-check-"))
     print(f"Recording in {directory}", flush=True)
     provision_host(directory, settings, 0)

@@ -16,8 +16,10 @@ from checker.corrections import make_corrections
 from checker.disks import find_markers
 from checker.faults import FaultInjector
 from checker.history import get_time
+from checker.lifecycle import Lifecycle
 from checker.machine import Machine
 from checker.membership import MEMBER_CHANGE_KINDS, change_batch, change_member
+from checker.scoring import Scoring
 from checker.site import Site
 from checker.study_changes import STUDY_CHANGE_KINDS, change_study, pause_and_revert, resume_study, set_values
 from harness import HarnessError
@@ -97,6 +99,9 @@ class Agent:
     def __init__(self, machine: Machine, plan: Plan) -> None:
         self.machine, self.plan, self.settings = machine, plan, machine.settings
         self.injector = FaultInjector(machine, plan.max_fault_site_count)
+        self.lifecycle, self.scoring = Lifecycle(self.injector, self.start_client), Scoring(machine)
+        self.clients: dict[Site, SiteClient] = {}
+        self.client_tasks: dict[Site, asyncio.Task[None]] = {}
         previous_events = machine.recorder.previous_events
         self.start_time: float = previous_events[0]["time"] if previous_events else get_time()
         self.end_time = self.start_time + plan.duration_seconds
@@ -149,8 +154,16 @@ class Agent:
                 site.has_lost_disk = True
                 self.machine.record("disk_loss", site=site.site_id, kind="reboot")
 
-    def start_client(self, site: Site) -> None:
-        self.background_tasks.append(self.task_group.create_task(SiteClient(self.machine, site, self.session).run()))
+    def start_client(self, site: Site, first_round: int | None = None) -> None:
+        """A second call restarts the site's observer and trainer at `first_round`."""
+        if site in self.clients:
+            self.client_tasks[site].cancel()
+        else:
+            self.clients[site] = SiteClient(self.machine, site, self.session)
+            if self.settings.scores_every_model:
+                self.background_tasks.append(self.task_group.create_task(self.scoring.score_models(self.clients[site])))
+        self.client_tasks[site] = self.task_group.create_task(self.clients[site].run(first_round))
+        self.background_tasks.append(self.client_tasks[site])
 
     async def run_plan(self) -> None:
         machine = self.machine
@@ -160,21 +173,43 @@ class Agent:
         windows = [self.task_group.create_task(self.run_stop_window(window)) for window in self.plan.stop_windows]
         if self.plan.pause_window is not None:
             windows.append(self.task_group.create_task(self.run_pause_window(self.plan.pause_window)))
-        if await poll_until(lambda: machine.latest_round >= 2, max(self.end_time - get_time(), 30)):
+        if self.settings.scores_every_model:
+            self.background_tasks.append(self.task_group.create_task(self.scoring.change_policies()))
+        has_started = await poll_until(lambda: machine.latest_round >= 2, max(self.end_time - get_time(), 30))
+        if has_started and self.settings.final_peer_count:
+            await self.run_lifecycle()
+        elif has_started:
             faults = self.task_group.create_task(self.run_faults())
             if set(CHANGE_SCENARIOS) & set(self.plan.scenarios):
                 await self.run_changes(faults.done)
             await faults
+            if self.settings.scores_every_model:
+                await self.scoring.wait_for_min_round()
         await asyncio.gather(*windows)
         if len(self.settings.hosts) == 1:
-            await machine.wait_for_rounds(4)
+            await machine.wait_for_rounds(0 if machine.is_finished else 4)
             await poll_until(self.is_settled, self.settings.stall_limit_seconds)
+            if self.settings.scores_every_model:
+                await self.scoring.record_final_scores(self.clients)
             machine.record("finish")
         else:
             # Machines cannot wait for each other, so all keep running for a fixed time and a margin.
             await asyncio.sleep(self.end_time + self.settings.stall_limit_seconds - get_time())
             machine.record("finish")
             await asyncio.sleep(5)
+
+    async def run_lifecycle(self) -> None:
+        """The selected faults run once, after the growth."""
+        try:
+            await self.lifecycle.grow_study()
+            await self.injector.run_scenarios(self.plan.scenarios, 0, self.plan.gap_seconds)
+            await self.lifecycle.wait_for_voters()
+            await self.lifecycle.replace_disks_and_keys()
+            if self.settings.scores_every_model:
+                await self.scoring.wait_for_min_round()
+            await self.lifecycle.finish_study()
+        except TimeoutError as error:
+            self.machine.record("error", site=None, message=str(error))
 
     async def run_faults(self) -> None:
         """The scenarios end before a replacement of all disks, because both together could exceed a minority."""
@@ -218,7 +253,8 @@ class Agent:
             await set_values(self.machine, generator, revision, change.values)
 
     def is_settled(self) -> bool:
-        return all(site.status.get("state") == "ready" and site.status["voting"] for site in self.machine.get_members())
+        state = "finished" if self.machine.is_finished else "ready"
+        return all(site.status.get("state") == state and site.status["voting"] for site in self.machine.get_members())
 
     async def run_batch(self, batch: Batch) -> None:
         await asyncio.sleep(self.start_time + batch.start_seconds - get_time())

@@ -43,6 +43,15 @@ OTHER_METRICS = ("dice", "loss", "recall")
 STATUS_FIELDS = ("state", "voting", "committed_round", "model_round", "training")
 
 
+def list_scores(answer: dict[str, Any]) -> list[list[Any]]:
+    """Return the member, the metric, the value and the sample count of each score in a round's evaluations."""
+    return [
+        [item["member"], metric, value, item.get("sample_counts", {}).get(metric, item["sample_count"])]
+        for item in answer["evaluations"]
+        for metric, value in item["metrics"].items()
+    ]
+
+
 class SiteClient:
     def __init__(self, machine: Machine, site: Site, session: aiohttp.ClientSession) -> None:
         self.machine, self.site, self.session = machine, site, session
@@ -55,9 +64,11 @@ class SiteClient:
         # Site sizes span two orders of magnitude.
         self.sample_count = int(20 * 100 ** random.Random(f"{self.settings.seed}/{site.index}").random())
 
-    async def run(self) -> None:
+    async def run(self, first_round: int | None = None) -> None:
+        """After a restore, `first_round` is the last round of the backup."""
+        observer = self.observe_rounds(first_round)
         await asyncio.gather(
-            self.observe_rounds(), self.poll_status(), self.probe_latest(), self.train_rounds(), self.evaluate_models()
+            observer, self.poll_status(), self.probe_latest(), self.train_rounds(), self.evaluate_models()
         )
 
     def record(self, event_type: str, **fields: Any) -> None:
@@ -84,9 +95,10 @@ class SiteClient:
             self.record("error", message=f"{method} {path} answered 500: {content[:300]!r}")
         return response.status, content
 
-    async def observe_rounds(self) -> None:
+    async def observe_rounds(self, first_round: int | None) -> None:
         """Read every entry in order, by long polling. After a restart of the peer, read the last ones again."""
         next_round, start_count = max(self.machine.first_round, self.machine.latest_round), 0
+        next_round = next_round if first_round is None else first_round
         while True:
             if start_count != self.site.start_count:
                 next_round, start_count = max(0, next_round - 3), self.site.start_count
@@ -169,7 +181,7 @@ class SiteClient:
         """Some trainers change no matrix. All machines select the same idle rounds, in which hardly any does."""
         generator = random.Random(f"{self.settings.seed}/idle/{round_number}")
         if generator.random() < self.settings.bad_submission_fraction / 3:
-            indices = range(self.settings.peer_count)
+            indices = range(self.settings.full_peer_count)
             trainer_count = generator.randint(0, min(len(indices), MAX_IDLE_ROUND_TRAINER_COUNT))
             is_idle = self.site.index not in generator.sample(indices, trainer_count)
         else:
@@ -208,29 +220,30 @@ class SiteClient:
         while True:
             await asyncio.sleep(self.settings.interval_seconds)
             known_round = self.site.reported_round
-            if known_round < 1 or generator.random() > EVALUATIONS_PER_ROUND / self.settings.peer_count:
+            if known_round < 1 or generator.random() > EVALUATIONS_PER_ROUND / self.settings.full_peer_count:
                 continue
             round_number = max(0, known_round - generator.randint(0, MAX_EVALUATION_LAG_ROUNDS))
-            if round_number in self.machine.model_hashes:
+            if round_number in self.machine.model_hashes and not self.settings.scores_every_model:
                 metrics = [RANKED_METRIC, *generator.sample(OTHER_METRICS, 2)]
-                await asyncio.gather(*(self.send_evaluation(round_number, metric) for metric in metrics))
+                value = compute_model_score(self.machine.model_hashes[round_number]) + self.site.index
+                await asyncio.gather(*(self.send_evaluation(round_number, metric, value) for metric in metrics))
             round_number = generator.randrange(known_round)
             status_code, content = await self.send_request(f"/rounds/{round_number}/evaluations")
             if status_code == 200 and self.site.reported_round >= known_round:
-                scores = [
-                    [item["member"], metric, value, item.get("sample_counts", {}).get(metric, item["sample_count"])]
-                    for item in json.loads(content)["evaluations"]
-                    for metric, value in item["metrics"].items()
-                ]
+                scores = list_scores(json.loads(content))
                 self.record("evaluations", round=round_number, known_round=known_round, scores=scores)
 
-    async def send_evaluation(self, round_number: int, metric: str) -> None:
-        """Each metric has its own sample count. A repeated request has the same content."""
-        value = compute_model_score(self.machine.model_hashes[round_number]) + self.site.index
+    async def send_evaluation(self, round_number: int, metric: str, value: int) -> bool:
+        """Return whether it was acknowledged. Each metric has its own sample count."""
+        if not self.site.is_started:
+            return False
         sample_count = self.sample_count + (RANKED_METRIC, *OTHER_METRICS).index(metric)
         body = json.dumps({"sample_count": sample_count, "metrics": {metric: value}}).encode()
-        if (await self.send_request(f"/rounds/{round_number}/evaluation", body))[0] == 200:
-            self.record("evaluation", round=round_number, score=[self.site.name, metric, value, sample_count])
+        fields, sent_time = {"round": round_number, "score": [self.site.name, metric, value, sample_count]}, get_time()
+        self.record("evaluation_request", time=sent_time, **fields)
+        if is_acknowledged := (await self.send_request(f"/rounds/{round_number}/evaluation", body))[0] == 200:
+            self.record("evaluation", sent_time=sent_time, **fields)
+        return is_acknowledged
 
     async def submit_update(self, round_number: int, kind: str = "valid", content: str = "trained") -> int:
         model_hashes = self.machine.model_hashes

@@ -42,7 +42,7 @@ CHECKPOINT_ROUND_COUNT = 100
 class FaultInjector(FaultActions):
     async def run_scenarios(self, names: list[str], end_time: float, gap_seconds: float) -> None:
         """Run shuffled passes over `names`. On a single machine the first pass is completed even after `end_time`."""
-        for pass_index in itertools.count():
+        for pass_index in itertools.count() if names else ():
             # `checkpoint` comes last, so that the rounds that it waits for have the other faults.
             for name in sorted(self.random.sample(names, len(names)), key="checkpoint".__eq__):
                 if get_time() > end_time and (pass_index > 0 or len(self.settings.hosts) > 1):

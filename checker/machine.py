@@ -75,6 +75,10 @@ class Machine:
     def is_paused(self) -> bool:
         return self.change_rounds["pause"] > self.change_rounds["resume"]
 
+    @property
+    def is_finished(self) -> bool:
+        return self.change_rounds["finish"] > 0
+
     def get_members(self) -> list[Site]:
         """Return the local members of the open round."""
         names = set(self.member_names)

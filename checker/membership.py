@@ -62,7 +62,9 @@ async def retire_site(machine: Machine, site: Site) -> None:
         await site.kill_process()
 
 
-async def add_spare(machine: Machine, name: str | None, start_client: Callable[[Site], None]) -> Site:
+async def add_spare(
+    machine: Machine, name: str | None, start_client: Callable[[Site], None], *, is_started: bool = True
+) -> Site:
     index, settings = len(machine.sites), machine.settings
     site = await asyncio.to_thread(create_site, machine.study, settings, index, name)
     seeds = [f"--seed={address}" for address in machine.list_seed_addresses()]
@@ -70,7 +72,8 @@ async def add_spare(machine: Machine, name: str | None, start_client: Callable[[
     machine.record("site", **site.describe())
     machine.sites.append(site)
     start_client(site)
-    machine.start_peer(site)
+    if is_started:
+        machine.start_peer(site)
     return site
 
 

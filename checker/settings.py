@@ -20,6 +20,13 @@ class Settings:
     study_lines: list[str] = field(default_factory=list)
     # Every n-th site has no open port; 0 means none.
     outbound_only_period: int = 0
+    # The member count to which a study with `--lifecycle` grows; 0 means that it does not.
+    final_peer_count: int = 0
+    scores_every_model: bool = False
+
+    @property
+    def full_peer_count(self) -> int:
+        return self.final_peer_count or self.peer_count
 
     def format_study(self) -> str:
         return "\n".join(['name = "checked"', f"round_interval_seconds = {self.interval_seconds}", *self.study_lines])

@@ -27,6 +27,10 @@ SCENARIO_COVERAGE = {
     "membership": "membership changes",
     "settings": "study changes: set",
 }
+SCORING_COVERAGE = (
+    *("best models compared", "evaluations replaced by their key", "models kept for a slow evaluator"),
+    *("pruned models requested", "study changes: set"),
+)
 
 
 def analyze_events(
@@ -47,6 +51,7 @@ def analyze_events(
     durability.check_disks(timeline, report)
     durability.check_final_copies(timeline, report)
     scores.check_evaluations(timeline, report)
+    scores.check_best_models(timeline, report)
     durability.check_pruning(timeline, report)
     durability.check_votes_after_disk_loss(timeline, report)
     updates.check_answers(timeline, report)
@@ -92,7 +97,20 @@ def check_coverage(timeline: Timeline, report: Report) -> None:
     if 0 < timeline.settings.outbound_only_period <= timeline.settings.peer_count:
         required |= {"votes of outbound-only sites": 1, "timely updates of outbound-only sites merged": 1}
     if "retention.keep_best" in timeline.studies[0]:
-        required["models that keep_best had to keep"] = 1
+        required["models kept among the best"] = 1
+    if timeline.settings.scores_every_model:
+        required |= dict.fromkeys(SCORING_COVERAGE, 1)
+    if final_peer_count := timeline.settings.final_peer_count:
+        wiped_sites = {event["site"] for event in timeline.get_events("disk_loss") if event["kind"] == "wipe"}
+        report.coverage["sites wiped"] = len(wiped_sites)
+        required |= {
+            "membership changes: add": final_peer_count - 1,
+            "membership changes: replace": final_peer_count,
+            "sites wiped": final_peer_count,
+            "disk losses: backup": final_peer_count,
+            "study changes: finish": 1,
+            "retained rounds checked at the end": 1,
+        }
     if timeline.settings.bad_submission_fraction:
         required["bad submissions refused"] = 1
     if len(timeline.settings.hosts) == 1:

@@ -141,7 +141,7 @@ def check_progress(timeline: Timeline, report: Report) -> None:
     longest_seconds = 0.0
     # Round 1 is not judged, because machines start at different times.
     for round_number, (start_time, end_time) in enumerate(itertools.pairwise(times[1:]), start=2):
-        if timeline.studies.get(round_number, {}).get("is_paused"):
+        if any(map(timeline.studies.get(round_number, {}).get, ("is_paused", "is_finished"))):
             continue
         overlapping = [fault for fault in faults if fault.overlaps(start_time, end_time)]
         edges = {time for fault in overlapping for time in (fault.start_time, fault.end_time)}
@@ -190,5 +190,6 @@ def check_final_state(timeline: Timeline, report: Report) -> None:
         report.coverage["members checked at the end"] += 1
         status = (timeline.get_events_between("status", site, 0, end_time) or [{}])[-1]
         is_current = (status.get("model_round") or 0) >= latest_round - RECOVERY_ROUND_LIMIT
-        if not (is_current and status.get("voting") and status["state"] in ("ready", "catching_up")):
+        expected_states = ("finished",) if timeline.is_finished else ("ready", "catching_up")
+        if not (is_current and status.get("voting") and status["state"] in expected_states):
             report.add_violation("final_state", end_time, f"{site} has the status {status} at round {latest_round}")

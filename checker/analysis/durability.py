@@ -8,7 +8,7 @@ replaced or damaged since the proposal, count as possible holders, so a violatio
 import math
 
 from checker.analysis.report import Report
-from checker.analysis.scores import compute_best_hashes
+from checker.analysis.retention import RequiredModels, get_model_hash
 from checker.analysis.timeline import Timeline
 from checker.disks import VOTE_PRESERVING_KINDS
 from checker.history import Event
@@ -30,42 +30,15 @@ def check_disks(timeline: Timeline, report: Report) -> None:
 
 def check_pruning(timeline: Timeline, report: Report) -> None:
     """A peer answers 410 only for a round that retention no longer keeps."""
-    retained_hashes = compute_retained_hashes(timeline, len(timeline.commit_times))
+    required = RequiredModels(timeline, len(timeline.commit_times))
+    retained_hashes = required.hashes
+    report.coverage.update({f"models kept {reason}": count for reason, count in required.reason_counts.items()})
     for event in timeline.get_events("pruned"):
         report.coverage["pruned models requested"] += 1
         # The peer may know of one commit that no client has seen yet.
         peer_round = timeline.get_latest_round(event["time"] + timeline.skew_seconds) + 1
         if get_model_hash(timeline, event["round"]) in retained_hashes[peer_round]:
             report.add_violation("pruned", event["time"], f"{event} is still retained after round {peer_round}")
-
-
-def get_model_hash(timeline: Timeline, round_number: int) -> str:
-    """A round that nobody reported counts as a new model."""
-    return str(timeline.first_reports.get(round_number, {}).get("model_hash", round_number))
-
-
-def compute_retained_hashes(timeline: Timeline, last_round: int) -> list[set[str]]:
-    """Return the model hashes that retention must keep after each round, as in docs/configuration.md.
-
-    Both policies apply to an entry that changes the policy.
-    """
-    rounds_by_hash: dict[str, list[int]] = {}
-    retained_hashes, best_hashes = [], compute_best_hashes(timeline, last_round)
-    for round_number in range(last_round + 1):
-        model_hash = get_model_hash(timeline, round_number)
-        rounds_by_hash[model_hash] = [*rounds_by_hash.pop(model_hash, []), round_number]
-        for study_round in (round_number, round_number + 1):
-            study = timeline.studies[min(study_round, len(timeline.studies) - 1)]
-            if any(key.startswith("retention") for key in study):
-                newest_hashes = list(rounds_by_hash)[-study.get("retention.keep_last", 1) :]
-                period = study.get("retention.keep_every")
-                rounds_by_hash = {
-                    value: rounds
-                    for value, rounds in rounds_by_hash.items()
-                    if value in newest_hashes or (period and any(number % period == 0 for number in rounds))
-                }
-        retained_hashes.append(set(rounds_by_hash) | best_hashes[round_number])
-    return retained_hashes
 
 
 def check_final_copies(timeline: Timeline, report: Report) -> None:
@@ -76,7 +49,12 @@ def check_final_copies(timeline: Timeline, report: Report) -> None:
         disk for site in members for disk in timeline.get_events_between("disk", site, timeline.end_time, math.inf)[-1:]
     ]
     last_round = max([0, latest_round, *(disk["committed_round"] for disk in disks)])
-    retained_hashes = compute_retained_hashes(timeline, last_round)[-1]
+    retained_hashes = RequiredModels(timeline, last_round).hashes[-1]
+    for event in timeline.get_events("final_scores"):
+        for answer in event["best"]:
+            if get_model_hash(timeline, answer["round"]) in retained_hashes:
+                if answer["best_retained_round"] != answer["round"]:
+                    report.add_violation("pruned", event["time"], f"{event['site']} has pruned the model of {answer}")
     for round_number, first in timeline.first_reports.items():
         if round_number > latest_round:
             continue

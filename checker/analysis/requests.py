@@ -6,13 +6,31 @@ from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.corrections import CHOICE_KEY
 from checker.settings import compute_majority
-from harness.request_rules import SettingsRequest, find_unrequested_changes
+from harness.request_rules import SettingsRequest, Values, find_unrequested_changes
+
+
+def collect_requests(timeline: Timeline, *, has_implicit_approvals: bool) -> dict[str, list[SettingsRequest]]:
+    """With `has_implicit_approvals`, `cluster approve --all` is a request of each site for every earlier proposal."""
+    requests: dict[str, list[SettingsRequest]] = defaultdict(list)
+    proposed_values: list[Values] = []
+    for event in timeline.events:
+        if event["type"] == "request":
+            requests[event["site"]].append(request := SettingsRequest(**event["request"]))
+            proposed_values += [] if request.values in proposed_values else [request.values]
+        elif event["type"] == "approve" and has_implicit_approvals:
+            first_round = timeline.get_latest_round(event["time"])
+            known_ids = [(item.values, item.proposal_id) for items in requests.values() for item in items]
+            for values in proposed_values:
+                proposal_id = next((value for table, value in reversed(known_ids) if table == values and value), None)
+                for site in event["sites"]:
+                    requests[site].append(SettingsRequest(values, False, first_round, proposal_id=proposal_id))
+    return requests
 
 
 def check_requests(timeline: Timeline, report: Report) -> None:
-    requests = defaultdict(list)
-    for event in timeline.get_events("request"):
-        requests[event["site"]].append(SettingsRequest(**event["request"]))
+    """A change needs a majority's standing approvals, of which at least one is a site's own request."""
+    own_requests = collect_requests(timeline, has_implicit_approvals=False)
+    all_requests = collect_requests(timeline, has_implicit_approvals=True)
     changes = [
         (round_number, change["settings"])
         for round_number, entry in timeline.entries.items()
@@ -20,12 +38,9 @@ def check_requests(timeline: Timeline, report: Report) -> None:
         if CHOICE_KEY in change.get("settings", {})
     ]
     report.coverage["requested changes"] = len(changes)
-    for round_number, values in changes:
-        commit_time = timeline.commit_times[round_number]
-        times = (event["time"] for event in timeline.get_events("propose") if event.get("settings") == values)
-        first_time = min(times, default=commit_time)
-        # `cluster approve --all` adds the other sites' approvals to any one request that still stands.
-        has_approved_all = any(first_time <= event["time"] <= commit_time for event in timeline.get_events("approve"))
-        required_count = 1 if has_approved_all else compute_majority(len(timeline.members[round_number]))
-        for message in find_unrequested_changes(round_number, requests, changes, required_count):
-            report.add_violation("request", commit_time, message)
+    for round_number in sorted(dict(changes)):
+        members = timeline.get_member_sites(round_number)
+        member_requests = {site: items for site, items in all_requests.items() if site in members}
+        for requests, required_count in ((own_requests, 1), (member_requests, compute_majority(len(members)))):
+            for message in find_unrequested_changes(round_number, requests, changes, required_count):
+                report.add_violation("request", timeline.commit_times[round_number], message)

@@ -1,69 +1,117 @@
-"""An acknowledged metric is never lost, and `keep_best` keeps the best models."""
+"""An acknowledged score is never lost, no other one is served, and `log --best` follows docs/configuration.md."""
 
+import math
 from collections import defaultdict
+from collections.abc import Iterator
+from fractions import Fraction
+from typing import Any
 
 from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.history import Event
-from checker.workload import RANKED_METRIC, compute_model_score
 
 EVALUATION_ROUND_LIMIT = 10
-# As in docs/configuration.md. A round is at most one merge.
-SCORE_TIMEOUT_MERGES = 20
+# The sample count and the value of each member name.
+Values = dict[str, tuple[int, Fraction]]
+
+
+def find_due_round(timeline: Timeline, evaluation: Event) -> int:
+    """Return the round by which the ledger has the acknowledged evaluation, even if its key has left."""
+    return timeline.get_latest_round(evaluation["time"]) + EVALUATION_ROUND_LIMIT
+
+
+def index_by_model(timeline: Timeline, event_type: str) -> dict[int, list[Event]]:
+    events = defaultdict(list)
+    for event in timeline.get_events(event_type):
+        events[timeline.get_origin_round(event["round"])].append(event)
+    return events
+
+
+def is_overridden(timeline: Timeline, request: Event, later: Event) -> bool:
+    """Return whether the acknowledged evaluation `later` certainly follows `request`, and replaces its metric."""
+    if request["score"][:2] != later["score"][:2] or request["score"] == later["score"]:
+        return False
+    if request["site"] != later["site"]:
+        return bool(timeline.sites[request["site"]]["index"] < timeline.sites[later["site"]]["index"])
+    times = request["time"], later["sent_time"]
+    acknowledgments = timeline.get_events_between("evaluation", request["site"], *times)
+    is_acknowledged = any(event["sent_time"] == request["time"] for event in acknowledgments)
+    return is_acknowledged or bool(timeline.get_events_between("start", request["site"], *times))
+
+
+def iterate_answers(timeline: Timeline) -> Iterator[Event]:
+    """The final scores are read after the evaluations have ended, so every acknowledged one is due."""
+    yield from timeline.get_events("evaluations")
+    for event in timeline.get_events("final_scores"):
+        for round_number, scores in enumerate(event["scores"]):
+            fields = {"round": round_number, "known_round": math.inf, "scores": scores}
+            yield {"site": event["site"], "time": event["time"], **fields}
 
 
 def check_evaluations(timeline: Timeline, report: Report) -> None:
     """Every peer that is `EVALUATION_ROUND_LIMIT` rounds further serves the metric, with its own sample count."""
-    evaluations_by_round = defaultdict(list)
-    for evaluation in timeline.get_events("evaluation"):
-        evaluations_by_round[evaluation["round"]].append(evaluation)
-    for answer in timeline.get_events("evaluations"):
-        for evaluation in evaluations_by_round[answer["round"]]:
-            due_round = find_due_round(timeline, evaluation)
-            if due_round is not None and answer["known_round"] >= due_round:
+    requests, evaluations = index_by_model(timeline, "evaluation_request"), index_by_model(timeline, "evaluation")
+    for answer in iterate_answers(timeline):
+        origin_round = timeline.get_origin_round(answer["round"])
+        served_requests = [request for request in requests[origin_round] if request["score"] in answer["scores"]]
+        sent_scores = [request["score"] for request in served_requests]
+        if any(score not in sent_scores for score in answer["scores"]):
+            report.add_violation("unsent_evaluation", answer["time"], f"{answer} has other scores than {sent_scores}")
+        elif len({(name, metric) for name, metric, *_ in answer["scores"]}) < len(answer["scores"]):
+            report.add_violation("unsent_evaluation", answer["time"], f"{answer} counts a site twice")
+        for evaluation in evaluations[origin_round]:
+            if answer["known_round"] >= find_due_round(timeline, evaluation):
                 report.coverage["acknowledged evaluations read back"] += 1
-                if evaluation["score"] not in answer["scores"]:
+                candidates = [request for request in served_requests if request["score"][:2] == evaluation["score"][:2]]
+                if all(is_overridden(timeline, request, evaluation) for request in candidates):
                     report.add_violation("lost_evaluation", answer["time"], f"{answer} lacks {evaluation}")
-    best_hashes = compute_best_hashes(timeline, len(timeline.commit_times))
-    report.coverage["models that keep_best had to keep"] = len(set().union(*best_hashes))
+                elif evaluation["score"] not in answer["scores"]:
+                    is_same_key = candidates[-1]["site"] == evaluation["site"]
+                    report.coverage[f"evaluations replaced by {'their' if is_same_key else 'a new'} key"] += 1
 
 
-def find_due_round(timeline: Timeline, evaluation: Event) -> int | None:
-    """Return the round by which the ledger has the evaluation, unless its site has left by then."""
-    due_round = timeline.get_latest_round(evaluation["time"]) + EVALUATION_ROUND_LIMIT
-    return due_round if evaluation["site"] in timeline.get_member_sites(due_round) else None
+def compute_mean(values: Values) -> Fraction:
+    total = sum((count * value for count, value in values.values()), Fraction())
+    return total / sum(count for count, _ in values.values())
 
 
-def compute_best_hashes(timeline: Timeline, last_round: int) -> list[set[str]]:
-    """Return the models that `keep_best` must keep after each round, if it is set for the whole run.
+def is_winner(models: dict[int, Values], first: int, second: int) -> bool:
+    """Compare over the sites that scored both models, each with one weight. The earlier model wins a tie."""
+    pairs = [(models[first][name], models[second][name]) for name in models[first].keys() & models[second].keys()]
+    lead = sum((left[0] + right[0]) * (left[1] - right[1]) for left, right in pairs)
+    return bool(pairs) and (lead, second) > (0, first)
 
-    Those were scored in time and never reverted, and fewer than `count` models of any kind are better. The result ends
-    with the first round that nobody reported, whose model may be better.
-    """
-    best_hashes: list[set[str]] = [set() for _ in range(last_round + 1)]
-    policy = timeline.studies[0].get("retention.keep_best", {})
-    is_constant = all(study.get("retention.keep_best") == policy for study in timeline.studies.values())
-    if policy.get("metric") != RANKED_METRIC or not is_constant:
-        return best_hashes
-    hashes = {number: first["model_hash"] for number, first in timeline.first_reports.items()}
-    required_hashes = {
-        hashes[event["round"]]
-        for event in timeline.get_events("evaluation")
-        if event["score"][1] == RANKED_METRIC and (due_round := find_due_round(timeline, event)) is not None
-        if due_round
-        <= min(number for number in hashes if hashes[number] == hashes[event["round"]]) + SCORE_TIMEOUT_MERGES
+
+def list_best_rounds(models: dict[int, Values]) -> list[int]:
+    """Return the winners among the models that none outranks. There are several only without common sites."""
+    ranks = {number: (len(values), compute_mean(values), -number) for number, values in models.items()}
+    finalists = [
+        number
+        for number in models
+        if not any(ranks[rival] > ranks[number] and is_winner(models, rival, number) for rival in models)
+    ]
+    return [number for number in finalists if not any(is_winner(models, rival, number) for rival in finalists)]
+
+
+def collect_values(timeline: Timeline, scores: list[list[Any]], metric: str, mode: str) -> dict[int, Values]:
+    """Return the scored models that the last one descends from. A larger value is better in either `mode`."""
+    sign = 1 if mode == "max" else -1
+    models = {
+        number: {name: (count, sign * Fraction(value)) for name, key, value, count in scores[number] if key == metric}
+        for number in timeline.list_ancestor_rounds(len(scores) - 1)
     }
-    for round_number, entry in timeline.entries.items():
-        for target_round in (change["round"] for change in entry["changes"] if change["type"] == "revert"):
-            undone_hashes = {hashes.get(number) for number in range(target_round + 1, round_number)}
-            required_hashes -= undone_hashes - {hashes.get(target_round)}
-    top_hashes: list[str] = []
-    for round_number in range(last_round + 1):
-        if round_number not in hashes:
-            break
-        candidates = {*top_hashes, hashes[round_number]}
-        top_hashes = sorted(candidates, key=compute_model_score, reverse=policy["mode"] == "max")[
-            : policy.get("count", 1)
-        ]
-        best_hashes[round_number] = required_hashes.intersection(top_hashes)
-    return best_hashes
+    return {number: values for number, values in models.items() if values}
+
+
+def check_best_models(timeline: Timeline, report: Report) -> None:
+    """`check_evaluations` has compared the same scores with the clients' requests."""
+    for event in timeline.get_events("final_scores"):
+        for answer in event["best"]:
+            report.coverage["best models compared"] += 1
+            expected = list_best_rounds(collect_values(timeline, event["scores"], answer["metric"], answer["mode"]))
+            if (
+                answer["round"] not in expected
+                or answer["model_hash"] != timeline.entries[answer["round"]]["model_hash"]
+            ):
+                message = f"{event['site']} names {answer}; expected one of the rounds {expected}"
+                report.add_violation("best_model", event["time"], message)

@@ -33,6 +33,8 @@ def apply_study_changes(study: dict[str, Any], changes: list[dict[str, Any]]) ->
             study = {key: value for key, value in (study | change["settings"]).items() if value is not None}
         elif change["type"] in ("pause", "resume"):
             study = study | {"is_paused": change["type"] == "pause"}
+        elif change["type"] == "finish":
+            study = study | {"is_finished": True}
     return study
 
 
@@ -79,7 +81,7 @@ class Timeline:
         # members[r] maps the names of round r's members to site IDs, as the recorded changes imply.
         founders = {site: site for site in map(format_site_name, range(self.settings.peer_count))}
         self.members = {0: founders}
-        # studies[r] holds the settings of round r with dotted keys, and "is_paused".
+        # studies[r] holds the settings of round r with dotted keys, "is_paused" and "is_finished".
         self.studies = {0: self.settings.parse_study()}
         while (round_number := len(self.members) - 1) in self.entries:
             changes = self.entries[round_number]["changes"]
@@ -111,6 +113,28 @@ class Timeline:
     def get_member_sites(self, round_number: int) -> set[str]:
         """Rounds after the last recorded entry get the last known members."""
         return set(self.members[min(round_number, len(self.members) - 1)].values())
+
+    def get_parent_round(self, round_number: int) -> int:
+        """Return the round whose model this one's follows from: the target of a revert, or else the previous round."""
+        changes = self.entries.get(round_number, {}).get("changes", ())
+        return next((change["round"] for change in changes if change["type"] == "revert"), round_number - 1)
+
+    def get_origin_round(self, round_number: int) -> int:
+        """Return the round that produced the model. A round without a recorded entry counts as a merge."""
+        while round_number > 0 and round_number in self.entries and not self.entries[round_number]["updates"]:
+            round_number = self.get_parent_round(round_number)
+        return round_number
+
+    def list_ancestor_rounds(self, round_number: int) -> list[int]:
+        """Return the origin rounds of the round's model and of all that it descends from."""
+        rounds = [self.get_origin_round(round_number)]
+        while rounds[-1] > 0:
+            rounds.append(self.get_origin_round(rounds[-1] - 1))
+        return rounds
+
+    @property
+    def is_finished(self) -> bool:
+        return any(study.get("is_finished") for study in self.studies.values())
 
     def get_latest_round(self, time: float) -> int:
         return bisect.bisect_right(self.commit_times, time) - 1
