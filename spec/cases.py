@@ -31,6 +31,7 @@ class Configuration:
     rollbacks: bool = False
     decisions: bool = False
     unmasking: bool = False
+    retention: bool = False
 
 
 @dataclass(frozen=True)
@@ -72,10 +73,16 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration] = {
     "grown_3": Configuration(5, 3, 2, next_members=5, wipes=True, backups=True, outdated=True),
     "moved": Configuration(3, 1, 2, next_members=3, copies=True, clones=True, outdated=True),
     "moved_2": Configuration(4, 2, 2, next_members=3, backups=True, clones=True, outdated=True),
+    "retention": Configuration(3, 3, 1, round2_ballots=1, copies=True, restores=True, retention=True),
+    "retention_replace": Configuration(5, 3, 1, round2_ballots=2, next_members=3, retention=True),
+    "clones_unsplit_2": Configuration(2, 2, 3, copies=True, restores=True, clones=True, skips=True),
     "files": StorageConfiguration(4),
     "corrupt_files": StorageConfiguration(3, corruption=True),
     "exports": StorageConfiguration(3, exports=True),
 }
+
+# Configuration that is searched only if it is named -> its memory limit in megabytes.
+LARGE_CONFIGURATIONS = {"clones_unsplit_2": 12_288}
 
 # Rule in a model -> (configuration, property that must be violated without the rule).
 RULES = {
@@ -119,6 +126,8 @@ RULES = {
     "MEMBERS_APPLY_NEXT_ROUND": ("replace_two", "agreement"),
     "INCARNATION_APPLIES_NEXT_ROUND": ("recovery_2_1", "agreement"),
     "NEXT_MEMBERS_STORE_MODEL": ("replace_two", "durability"),
+    "FIRST_VOTE_NEEDS_MODEL": ("retention", "durability"),
+    "NEW_MODEL_NEEDS_STORAGE": ("retention", "durability"),
     "PHASE1_PER_DECISION": ("decisions", "agreement"),
     "AHEAD_MARKER_DISTRUSTS": ("rollbacks", "agreement"),
     "MISSING_MARKER_DISTRUSTS": ("rollbacks", "agreement"),
@@ -156,6 +165,7 @@ WITNESSES = {
     "COMMIT_AFTER_HALF_VOTED": "copies_4",
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
+    "COMMIT_BY_MEMBER_WITHOUT_MODEL": "retention",
     "VOTE_BEFORE_FULL_FILE": "files",
     "REBUILD_AFTER_POWER_LOSS": "files",
     "BASE_PRUNED_AFTER_DIFFERENCE": "files",

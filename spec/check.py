@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from cases import CONFIGURATIONS, FURTHER_COUNTEREXAMPLES, RULES, WITNESSES
+from cases import CONFIGURATIONS, FURTHER_COUNTEREXAMPLES, LARGE_CONFIGURATIONS, RULES, WITNESSES
 
 SPEC_DIRECTORY = Path(__file__).resolve().parent
 MEMORY_LIMIT_MEGABYTES = 4096
@@ -71,7 +71,8 @@ def build_verifier(case: Case, build_directory: str, with_trace: bool) -> None:
     run_command(["spin", *definitions, "-a", configuration.source], build_directory)
     # Breadth-first search gives a shortest trace. Depth-first search is faster.
     search_options = ["-O2", "-DBFS"] if with_trace else ["-O2"]
-    common_options = ["-w", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={MEMORY_LIMIT_MEGABYTES}"]
+    memory_megabytes = LARGE_CONFIGURATIONS.get(case.configuration_name, MEMORY_LIMIT_MEGABYTES)
+    common_options = ["-w", "-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={memory_megabytes}"]
     run_command(["gcc", *search_options, *common_options, "-o", "pan", "pan.c"], build_directory)
 
 
@@ -124,7 +125,7 @@ def print_result(case: Case, result: Result) -> None:
 
 def parse_arguments(case_names: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="configurations, rules or witnesses to check (default: all)")
+    parser.add_argument("names", nargs="*", help="configurations, rules or witnesses to check (default: all that fit in 4 GB)")
     parser.add_argument("--trace", action="store_true", help="print the steps of each counterexample")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1), help="number of parallel searches")
     arguments = parser.parse_args()
@@ -143,7 +144,8 @@ def main() -> int:
     model_text = "".join(source.read_text() for source in SPEC_DIRECTORY.glob("*.pml"))
     if unchecked_rules := set(re.findall(r"RULE\(([A-Z0-9_]+)\)", model_text)) - set(RULES):
         sys.exit(f"rules of the model that are missing from cases.RULES: {sorted(unchecked_rules)}")
-    cases = [case for case in all_cases if not arguments.names or case.name in arguments.names]
+    names = arguments.names or {case.name for case in all_cases} - LARGE_CONFIGURATIONS.keys()
+    cases = [case for case in all_cases if case.name in names]
     passed_count = 0
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = executor.map(lambda case: run_case(case, arguments.trace and case.expected_outcome != "safe"), cases)

@@ -180,6 +180,15 @@ inline propose_entry(changes_members) {
     end_phase1(b)
 }
 
+#if RETENTION
+inline propose_retention(has_parent_model) {
+    printf("step: entry %d changes the retention policy (keeps the model %d)\n", b, has_parent_model);
+    this.changes_retention = true;
+    this.keeps_model = has_parent_model;
+    propose_entry(false)
+}
+#endif
+
 /* Values for WITNESS: commits that must be reachable. Peer p casts the vote that completes the certificate. */
 
 #define IS_TRUSTED_MEMBER(q) (IS_MEMBER(q) && HAS(peer[q].disk.recording_entries, this.parent))
@@ -189,6 +198,7 @@ inline propose_entry(changes_members) {
 #define COMMIT_BY_ALL_MEMBER_BALLOT (this.is_all_member && COUNT(IS_TRUSTED_MEMBER) == 0)
 #define COMMIT_BY_MEMBER_THAT_LOST_STATE (this.is_all_member && HAS(self.lost_rounds, r))
 #define COMMIT_BY_SUCCESSOR (this.entry != b)
+#define COMMIT_BY_MEMBER_WITHOUT_MODEL (!MEMBER_STORED(p))
 #define HAS_FIRST_VOTE(q) HAS(peer[q].vote_ballots, 1)
 #define REPLACES_FIRST_ENTRY (b == 2 && this.entry == b && COUNT(HAS_FIRST_VOTE) > 0)
 #define COMMIT_AFTER_LOST_MODEL (this.is_all_member && REPLACES_FIRST_ENTRY)
@@ -228,7 +238,7 @@ inline check_commit() {
 
 inline accept_entry() {
     printf("step: peer %d accepts entry %d in ballot %d\n", p, this.entry, b);
-    self.stored_entries = self.stored_entries | ((RULE(MODEL_BEFORE_VOTE) && HAS_MODEL) << this.entry);
+    self.stored_entries = self.stored_entries | ((RULE(MODEL_BEFORE_VOTE) && HAS_MODEL && NEEDS_STORED_MODEL) << MODEL);
     self.disk.accepted[r] = b;
     WRITE_MARKER(RULE(MARKER_COVERS_VOTE));
     self.disk.promised[r] = (RULE(ACCEPT_RAISES_PROMISE) -> b : self.disk.promised[r]);

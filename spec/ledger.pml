@@ -22,7 +22,7 @@ mtype = {
     COPY_KEEPS_WIPED_FLAG, NAMED_MEMBER_NEEDS_CONFIRMATION, CONFIRMED_DISK_HAS_NO_CLONE,
     SKIP_LEAVES_HALF, SKIP_NEEDS_MAJORITY, LOST_MODEL_IS_LOST_STATE,
     COMMIT_BEFORE_NEXT_ROUND, MEMBERS_FROM_PARENT, MEMBERS_APPLY_NEXT_ROUND, INCARNATION_APPLIES_NEXT_ROUND,
-    NEXT_MEMBERS_STORE_MODEL, PHASE1_PER_DECISION,
+    NEXT_MEMBERS_STORE_MODEL, PHASE1_PER_DECISION, FIRST_VOTE_NEEDS_MODEL, NEW_MODEL_NEEDS_STORAGE,
     AHEAD_MARKER_DISTRUSTS, MISSING_MARKER_DISTRUSTS, MARKER_COVERS_PROMISE, MARKER_COVERS_VOTE, CONFIRM_ONLY_CURRENT_DISK,
     MARKER_SPANS_INCARNATIONS, MARKER_NEVER_DECREASES,
     RELEASE_AFTER_COMMIT, ONE_LIST_PER_ROUND, SEEDS_PER_ROUND
@@ -89,6 +89,10 @@ typedef Ballot {
     byte in_phase1;
     byte is_incomplete;        /* an all-member ballot that accepts replaced disks and skipped votes */
     byte reported_ballots;     /* all-member ballots in the counted promises; only with CLONES */
+#if RETENTION
+    byte changes_retention;    /* of the entry that this ballot created */
+    byte keeps_model;          /* that entry has neither updates nor a revert */
+#endif
     byte highest;              /* highest accepted ballot in the counted promises */
     byte entry                 /* 0 until the accept request is sent */
 }
@@ -137,8 +141,19 @@ byte i, j, swapped;            /* scratch variables, 0 between steps */
 #define IS_INTACT(q) (IS_COUNTED(q) && !IS_DISCOUNTED(q))
 #define HAS_VOTED(q) (IS_PHASE2_VOTER(q) && (HAS(peer[q].vote_ballots, b) || \
     !RULE(CERTIFICATE_ONE_BALLOT) && HAS(peer[q].stored_entries, this.entry)))
-#define MEMBER_STORED(q) (IS_MEMBER(q) && HAS(peer[q].stored_entries, this.entry))
-#define NEXT_MEMBER_STORED(q) (IS_NEXT_MEMBER(q) && HAS(peer[q].stored_entries, this.entry))
+
+/* A model is identified by the entry that produced it. A full disk votes for a change of `retention` without it. */
+#if RETENTION
+#define PARENT_MODEL (ballot[this.parent].keeps_model -> 0 : this.parent)
+#define MODEL (ballot[this.entry].keeps_model -> PARENT_MODEL : this.entry)
+#define NEEDS_STORED_MODEL (!ballot[this.entry].changes_retention || r == 0 && RULE(FIRST_VOTE_NEEDS_MODEL) || \
+    !ballot[this.entry].keeps_model && RULE(NEW_MODEL_NEEDS_STORAGE))
+#else
+#define MODEL this.entry
+#define NEEDS_STORED_MODEL true
+#endif
+#define MEMBER_STORED(q) (IS_MEMBER(q) && HAS(peer[q].stored_entries, MODEL))
+#define NEXT_MEMBER_STORED(q) (IS_NEXT_MEMBER(q) && HAS(peer[q].stored_entries, MODEL))
 #define IS_CANDIDATE(q) peer[q].is_next_member
 #define CANDIDATE_STORED(q) (IS_CANDIDATE(q) && HAS(peer[q].stored_entries, b))
 
@@ -187,6 +202,10 @@ end:
 #if NEXT_MEMBERS
     :: STEP(CAN_STORE_NEXT_MODEL, store_next_model())
     :: STEP(CAN_PROPOSE_CHANGE, propose_entry(true))
+#endif
+#if RETENTION
+    :: STEP(CAN_PROPOSE && this.highest == 0, propose_retention(true))
+    :: STEP(CAN_PROPOSE && this.highest == 0, propose_retention(false))
 #endif
 #if UNMASKING
     :: STEP(CAN_RELEASE, release_seeds())
@@ -237,6 +256,8 @@ init {
 #endif
             peer[i].is_next_member = (i >= PEERS - NEXT_MEMBERS)
         }
+        /* The initial model may be at one founder only. */
+        peer[0].stored_entries = RETENTION;
         i = 0;
         initialized = true
     }
