@@ -83,12 +83,13 @@ class Lifecycle:
         """The site's oldest backup precedes its first start."""
         site = await add_spare(self.machine, name, self.start_client, is_started=False)
         await self.create_backups([site])
-        self.machine.start_peer(site)
         return site
 
     async def admit_sites(self, pairs: list[tuple[Site | None, Site]]) -> None:
         """Each pair has the member to replace, or None, and the new site."""
         machine = self.machine
+        for _, new in pairs:
+            machine.start_peer(new)
 
         def list_pending_pairs() -> list[tuple[Site | None, Site]]:
             members = machine.get_members()
@@ -106,14 +107,13 @@ class Lifecycle:
     async def replace_keys(self, sites: list[Site], *, are_lost: bool) -> None:
         """The new keys take the old names. If `are_lost`, the old sites and their disks are destroyed first."""
         lost_sites = sites if are_lost else []
-        pairs: list[tuple[Site | None, Site]] = [(site, await self.create_joiner(site.name)) for site in sites]
         for site in lost_sites:
             site.fault_kind, site.has_lost_disk = "retired", True
             await site.kill_process()
             self.machine.record("disk_loss", site=site.site_id, kind="lost_key")
             await asyncio.to_thread(shutil.rmtree, site.data_path)
         async with self.actions.record_fault("lost_key", lost_sites, []):
-            await self.admit_sites(pairs)
+            await self.admit_sites([(site, await self.create_joiner(site.name)) for site in sites])
         await asyncio.gather(*(retire_site(self.machine, site) for site in sites if site.is_started))
         await self.wait_for_voters()
 

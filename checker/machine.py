@@ -142,7 +142,8 @@ class Machine:
 
     def list_seed_addresses(self) -> list[str]:
         settings = self.settings
-        indices = [site.index for site in self.get_members() if not settings.is_outbound_only(site.index)]
+        members = [site for site in self.get_members() if site.fault_kind != "retired"]
+        indices = [site.index for site in members if not settings.is_outbound_only(site.index)]
         return [f"{settings.get_host(index)}:{settings.get_advertised_port(index)}" for index in indices[:8]]
 
     def update_seeds(self, site: Site) -> None:

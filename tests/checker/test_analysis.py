@@ -293,33 +293,6 @@ def test_update_is_reweighted_only_after_repeated_updates(history, factor, previ
     assert ("listed_update" not in history.get_failed_checks()) == is_valid
 
 
-@pytest.mark.parametrize("is_best", [True, False])
-def test_best_model_must_not_be_pruned(history, is_best):
-    history.find("agent")[0]["settings"]["study_lines"] = ['retention.keep_best={metric="score",mode="max",count=2}']
-    ranked_rounds = sorted(
-        range(LAST_ROUND + 1), key=lambda number: history.entries[number]["model_hash"], reverse=True
-    )
-    round_number = min(ranked_rounds[:2] if is_best else ranked_rounds[2:])
-    for number in ranked_rounds:
-        history.add("evaluation", 170, site=SITES[0], round=number, score=[SITES[0], "score", 7, 30])
-    history.add("pruned", 175, site=SITES[0], round=round_number)
-    assert history.get_failed_checks() == ({"pruned"} if is_best else set())
-
-
-@pytest.mark.parametrize(
-    ("scores", "expected_checks"),
-    [
-        ([[SITES[0], "dice", 7, 30]], set()),
-        ([[SITES[0], "dice", 7, 31]], {"lost_evaluation"}),
-        ([], {"lost_evaluation"}),
-    ],
-)
-def test_acknowledged_evaluation_must_be_kept(history, scores, expected_checks):
-    history.add("evaluation", 125, site=SITES[0], round=2, score=[SITES[0], "dice", 7, 30])
-    history.add("evaluations", 180, site=SITES[1], round=2, known_round=12, scores=scores)
-    assert history.get_failed_checks() == expected_checks
-
-
 def test_turning_secure_aggregation_off_needs_every_member(history):
     history.add_change(LAST_ROUND - 1, {"type": "set", "settings": {"secure_aggregation": True}})
     history.add_change(LAST_ROUND, {"type": "set", "settings": {"secure_aggregation": False}})

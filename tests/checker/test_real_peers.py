@@ -102,6 +102,20 @@ def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
 
 
 @pytest.mark.slow
+def test_study_from_one_founder_replaces_every_disk_and_key(tmp_path):
+    options = ["--lifecycle", "--scores", "--peers", 5, "--parameters", 5000, "--study", "max_group_size=3"]
+    assert run_checker("run", "--directory", tmp_path, *options) == 0
+
+
+@pytest.mark.slow
+def test_planted_copy_bug_forks_a_grown_study(tmp_path, capfd):
+    command = f"{sys.executable} -m simulator.planted_bugs copy_counted_as_reboot --"
+    options = ["--lifecycle", "--peers", 3, "--interval", 0.5, "--peer-command", command]
+    assert run_checker("run", "--directory", tmp_path, *options) == 1
+    assert "VIOLATION fork " in capfd.readouterr().out
+
+
+@pytest.mark.slow
 def test_planted_contribution_bug_fails(tmp_path, capfd):
     command = f"{sys.executable} -m simulator.planted_bugs statistics_counted --"
     options = ["--seconds", 30, "--interval", 0.5, "--faults", "", "--peer-command", command]
