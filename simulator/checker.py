@@ -28,7 +28,7 @@ from swarmledger.consensus.acceptor import VoterState
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Ballot, CommittedEntry, Decision, Entry, ExclusionReason, Position, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, Revert
+from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, Revert, SetSettings
 from swarmledger.ledger.history import History
 from swarmledger.ledger.state import StudyState
 from swarmledger.peer.peer import Peer
@@ -114,9 +114,13 @@ class Checker:
             if voter.state is not seen_vote:
                 previous_vote, seen_vote = seen_vote, voter.state
                 # A stored approval or score raises only the sequence.
-                raised_vote = msgspec.structs.replace(previous_vote, sequence=seen_vote.sequence)
-                is_increment = raised_vote == seen_vote and seen_vote.sequence > previous_vote.sequence
-                if seen_vote.sequence != previous_vote.sequence and not is_increment:
+                is_new_vote = seen_vote.promised is not None and _get_vote(seen_vote) != _get_vote(previous_vote)
+                if seen_vote.sequence < previous_vote.sequence + is_new_vote:
+                    raise Violation("lost_vote", f"the sequence of {site.name} does not cover its last vote")
+                if seen_vote.position == previous_vote.position and previous_vote.promised is not None:
+                    if seen_vote.promised is None or seen_vote.promised < previous_vote.promised:
+                        raise Violation("lost_vote", f"{site.name} lowers its promise in round {seen_vote.round}")
+                if is_new_vote:
                     self._check_vote(site, seen_vote)
                 elif seen_vote.incarnation != previous_vote.incarnation:
                     self.counters["rollbacks detected while running"] += 1
@@ -307,7 +311,10 @@ class Checker:
             )
 
         # After a change of the retention policy alone, different majorities may hold the entry and the kept model.
-        is_split = not entry.needs_stored_model and next_keys == self.member_keys[-1]
+        changes = [proposal.change for proposal in entry.proposals]
+        names = {name.split(".")[0] for change in changes if isinstance(change, SetSettings) for name in change.values}
+        keeps_model = entry.round > 1 and not entry.updates and entry.model_hash == self.state.model_hash
+        is_split = "retention" in names and keeps_model and next_keys == self.member_keys[-1]
         checks = (self.member_keys[-1], True, not is_split, "members"), (next_keys, False, True, "next members")
         for keys, needs_entry, needs_model, subject in checks:
             if 2 * (count := count_holders(keys, needs_entry, needs_model)) <= len(keys):
@@ -357,6 +364,10 @@ class Checker:
         """A value that a majority accepted is decided, even if no peer has collected the votes yet."""
         if self._chosen_hashes.setdefault(position, value_hash) != value_hash:
             raise Violation("agreement", f"two values were chosen at position {position}")
+
+
+def _get_vote(voter: VoterState) -> tuple[object, ...]:
+    return voter.position, voter.promised, voter.accepted_ballot, voter.accepted_value
 
 
 def read_stored_voter(disk: SimulatedDisk) -> VoterState | None:

@@ -149,8 +149,8 @@ class SimulatedDisk:
         self.database = self.synced_database = b""
         self.marker = b""
         """In the machine's memory, so a power loss erases it."""
-        self.identity = next(_IDENTITIES).to_bytes(16)
-        """A snapshot preserves it, and a file-level copy does not."""
+        self.identities = [next(_IDENTITIES).to_bytes(16) for _ in range(2)]
+        """A snapshot and a restore of only the database preserve them, and a file-level copy does not."""
         self.is_database_file_synced = True
         """False for an unsynced copy. A commit syncs only the log, which SQLite deletes beside an empty file."""
         self.capacity_bytes = math.inf
@@ -198,10 +198,11 @@ class SimulatedDisk:
         self.synced_database, self.is_database_file_synced = self.database, True
 
     def read_identities(self) -> list[bytes]:
-        return [self.identity + bytes([index]) for index in range(2)]
+        return list(self.identities)
 
     def renew_identity(self, index: int) -> None:
-        """No simulated restore keeps some of the files, so the identities need not change."""
+        self.identities[index] = next(_IDENTITIES).to_bytes(16)
+        self.on_operation()
 
     def read_displaced_markers(self) -> list[bytes]:
         return []
@@ -261,7 +262,7 @@ class SimulatedDisk:
         snapshot.synced_files = {name: inodes[inode] for name, inode in self.synced_files.items()}
         snapshot.database, snapshot.synced_database = self.database, self.synced_database
         snapshot.capacity_bytes, snapshot.marker = self.capacity_bytes, self.marker
-        snapshot.identity, snapshot.is_database_file_synced = self.identity, self.is_database_file_synced
+        snapshot.identities, snapshot.is_database_file_synced = list(self.identities), self.is_database_file_synced
         return snapshot
 
     def copy_files(self, *, is_synced: bool = True) -> "SimulatedDisk":

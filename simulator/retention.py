@@ -30,8 +30,6 @@ def check_retention(checker: Checker, timeout_merges: tuple[int, int]) -> None:
             if not _is_wait_over(checker, timeout_merges, last_round, entry.round, values):
                 raise Violation("retention", f"{subject} while a score of it is awaited")
             hashes = history.model_hashes
-            if hashes[origin_round] in history.retained:
-                continue
             winners = {number for number in scores if _is_winner(scores[number], values, policy)}
             winners = {number for number in winners if hashes[number] != hashes[origin_round]}
             if values and origin_round in lineages[-1]:

@@ -46,7 +46,9 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     gc.disable()
     loop = VirtualLoop()
     _configure_logging(loop, should_log)
-    keep_best.SCORE_TIMEOUT_MERGES, keep_best.MAX_SCORE_TIMEOUT_MERGES = schedule.score_timeout_merges
+    # With the documented timeouts, the product's own constants are checked.
+    if schedule.score_timeout_merges != Schedule.score_timeout_merges:
+        keep_best.SCORE_TIMEOUT_MERGES, keep_best.MAX_SCORE_TIMEOUT_MERGES = schedule.score_timeout_merges
     if schedule.scratch_memory_bytes is not None:
         tuning.SCRATCH_MEMORY_BYTES = schedule.scratch_memory_bytes
     if schedule.has_small_input_backups:

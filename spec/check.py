@@ -125,7 +125,9 @@ def print_result(case: Case, result: Result) -> None:
 
 def parse_arguments(case_names: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="configurations, rules or witnesses to check (default: all that fit in 4 GB)")
+    parser.add_argument(
+        "names", nargs="*", help="configurations, rules or witnesses to check (default: all that fit in 4 GB)"
+    )
     parser.add_argument("--trace", action="store_true", help="print the steps of each counterexample")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1), help="number of parallel searches")
     arguments = parser.parse_args()

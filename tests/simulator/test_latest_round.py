@@ -84,12 +84,13 @@ def test_peers_without_a_direct_quorum_share_the_polls_of_the_leader(monkeypatch
             study.start_site(site)
         await wait_for_more_rounds(study, 2)
         assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
+        restart_request_count = request_counts[RoundReportRequest]
         request_counts.clear()
         assert (
             min(await asyncio.gather(*(request_latest_round(study, site) for site in restarted_sites))) >= start_round
         )
         assert request_counts[LatestRoundRequest] >= len(restarted_sites)
-        assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count
+        assert member_count / 2 <= request_counts[RoundReportRequest] <= 4 * member_count - restart_request_count
 
     monkeypatch.setattr(Rpc, "call", count_call)
     assert_scenario_passes(run_scenario, member_count, max_group_size=8)

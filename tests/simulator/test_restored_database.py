@@ -1,0 +1,27 @@
+"""A restore of only the database keeps the directory's other files, so only their renewal can reveal it."""
+
+import pytest
+
+from simulator.disk import SimulatedDisk
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+from tests.simulator.test_outdated_ledgers import SETTINGS, admit_joiners, assert_stall_and_recovery
+
+
+async def restore_database_of_founder(study):
+    (founder,) = study.active_sites
+    await wait_for_more_rounds(study, 1)
+    database = founder.disk.synced_database
+    await admit_joiners(study)
+    founder.stop_process(loses_power=True)
+    founder.disk.database = founder.disk.synced_database = database
+    await assert_stall_and_recovery(study, [founder], [founder.disk])
+
+
+def test_database_from_before_a_change_of_the_members_stalls():
+    assert_scenario_passes(restore_database_of_founder, 1, 2, **SETTINGS)
+
+
+def test_the_same_database_forks_without_the_renewal(monkeypatch):
+    monkeypatch.setattr(SimulatedDisk, "renew_identity", lambda disk, index: None)
+    with pytest.raises(AssertionError, match=r"^agreement: "):
+        assert_scenario_passes(restore_database_of_founder, 1, 2, **SETTINGS)
