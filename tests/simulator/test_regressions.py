@@ -141,6 +141,15 @@ def test_round_commits_when_an_original_directory_returns_after_an_all_member_pr
 
 @pytest.mark.parametrize(("member_count", "copy_count"), [(2, 0), (4, 0), (3, 1)])
 def test_round_is_merged_again_after_the_only_accepted_model_is_destroyed(member_count, copy_count):
+    assert_merge_after_destroyed_model(member_count, copy_count, confirms_copies=True)
+
+
+@pytest.mark.xfail(strict=True, reason="the copy may be a backup from before its vote for the destroyed model")
+def test_round_with_a_destroyed_model_and_a_copied_disk_needs_no_confirmation():
+    assert_merge_after_destroyed_model(3, 1, confirms_copies=False)
+
+
+def assert_merge_after_destroyed_model(member_count, copy_count, *, confirms_copies):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)
         leader = await wait_for_phase(study, "proposed")
@@ -164,7 +173,7 @@ def test_round_is_merged_again_after_the_only_accepted_model_is_destroyed(member
         study.fabric.unblock_paths(paths)
         for site in running_sites:
             study.start_site(site)
-        for site in others[:copy_count]:
+        for site in others[:copy_count] if confirms_copies else ():
             await asyncio.sleep(30)
             assert study.checker.state.round == acceptance_round - 1
             await study.loop.start_task(site.process, confirm_disk(site.peer))
