@@ -80,6 +80,16 @@ def test_commands_report_a_fork_and_audit_certifies_no_branch(cli):
     check_bundle_is_incomplete(cli, 3)
 
 
+def test_truncated_database_keeps_the_notice_of_a_fork(cli):
+    with open_database() as database:
+        database.write({FORK_NAME: Fork((3, 0), (bytes(32), b"1" * 32), Segment(()))})
+        database.write({"padding": bytes(20_000)})
+    path = Path("site/data/ledger.sqlite3")
+    path.write_bytes(path.read_bytes()[:-4096])
+    exit_code, _, stderr = cli.invoke("export", "site", "--round", 3, "--output", "model")
+    assert exit_code == 0 and "round 3 has two certificates" in stderr
+
+
 def test_empty_study_id_matches_no_bundle(cli):
     cli.get_output("export", "site", "--output", "model")
     cli.get_output(*AUDIT)

@@ -153,6 +153,14 @@ def test_backup_without_a_ledger_fails_verification(cli, entries, is_deleted):
     assert "has no ledger" in cli.get_error("verify", "site")
 
 
+def test_site_without_a_ledger_does_not_pass_for_a_study_at_round_0(cli, entries):
+    for path in Path("site/data").glob("ledger.sqlite3*"):
+        path.unlink()
+    for arguments in (("log", "site"), ("study", "show", "site"), ("export", "site", "--output", "model")):
+        exit_code, _, stderr = cli.invoke(*arguments)
+        assert exit_code == 1 and "has no ledger" in stderr
+
+
 @pytest.mark.parametrize("output_path", ["site/local-tensors-0-0.safetensors", "link"])
 def test_export_keeps_local_tensors(cli, entries, output_path):
     (path := Path("site/local-tensors-0-0.safetensors")).write_bytes(b"trained")
@@ -199,7 +207,7 @@ def test_deleted_data_directory_is_reported_and_not_created(cli, entries):
     result = cli.get_json("inspect", "site")
     assert (result["committed_round"], result["model_hashes"], result["data_directory"]) == (0, [], "empty")
     assert "holds no model" in cli.get_error("verify", "site")
-    assert "it has no model" in cli.get_error("export", "site", "--output", "model")
+    assert "it has no model" in cli.get_error("export", "site", "--round", 0, "--output", "model")
     assert not Path("site/data").exists()
 
 

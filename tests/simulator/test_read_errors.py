@@ -82,6 +82,34 @@ def test_unreadable_base_model_does_not_block_the_catch_up(monkeypatch):
     assert_scenario_passes(run_scenario, 3)
 
 
+def test_scrub_of_a_peer_that_restarts_often_reaches_every_model(monkeypatch):
+    scrubbed_hashes = set()
+    scrub_model = DiskMaintenance._scrub_model
+
+    async def record_first_scrub(maintenance):
+        queue_size, held = len(maintenance._scrub_queue), set(maintenance._store.held)
+        await scrub_model(maintenance)
+        if not queue_size:
+            scrubbed_hashes.update(held - set(maintenance._scrub_queue))
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        site = study.sites[0]
+        site.trainer_task.cancel()
+        isolate_site(study, site)
+        await asyncio.sleep(10)
+        for other in study.sites[1:]:
+            other.stop_process(loses_power=False)
+        monkeypatch.setattr(DiskMaintenance, "_scrub_model", record_first_scrub)
+        for _ in range(60):
+            site.stop_process(loses_power=False)
+            study.start_site(site)
+            await asyncio.sleep(8)
+        assert len(scrubbed_hashes) > 2 and scrubbed_hashes == set(site.peer.store.held)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 async def read_first_entries(peer):
     peer.tasks.start_task(peer.driver.read_entries(1, 2))
 

@@ -2,15 +2,12 @@
 
 import asyncio
 
-import pytest
-
 from swarmledger.protocol.messages import ModelChunkRequest
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_proposal_requests import start_joiner
 
 
-@pytest.mark.xfail(strict=True, reason="the catch-up repeats a refused request at its normal retry delay")
 def test_unapproved_joiner_backs_off():
     async def run_scenario(study):
         joiner = study.sites[-1]

@@ -97,6 +97,17 @@ def test_database_from_before_a_vote_that_changes_the_members_is_a_copy(study, t
     assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.COPIED
 
 
+def test_stamps_that_are_deleted_under_a_running_peer_do_not_stop_its_votes(study, tmp_path):
+    disk = LocalDisk(tmp_path / "data")
+    stored = open_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+    for name in STAMP_NAMES:
+        (tmp_path / "data" / name).unlink()
+    with contextlib.closing(stored.database):
+        write_voter(disk, stored.database, stored.voter, is_start=True)
+    remove_markers(tmp_path)
+    assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.UNCONFIRMED
+
+
 @pytest.mark.parametrize("completed_count", [1, 2])
 def test_power_loss_while_the_identity_is_renewed_is_no_copy(study, tmp_path, monkeypatch, completed_count):
     renew_identity, indices = LocalDisk.renew_identity, []

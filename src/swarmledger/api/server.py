@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hmac
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -65,6 +66,7 @@ async def serve_api(peer: Peer, site: Site) -> AsyncIterator[None]:
     await runner.setup()
     create_handler = runner.server
     assert create_handler is not None
+    create_handler.request_handler = functools.partial(_check_expect_header, create_handler.request_handler)
     try:
         with contextlib.ExitStack() as servers:
             for listener in bind_setting("api_listen", site.config.api_listen):
@@ -116,6 +118,15 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
     application.cleanup_ctx.append(monitoring.run_warning_log)
     application.add_routes([*public_routes, *read_routes, *full_routes])
     return application
+
+
+async def _check_expect_header(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """aiohttp's own refusal precedes the middlewares, is not JSON, and fails to quote a value that is not UTF-8."""
+    if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
+        return create_json_response({"error": "bad_request", "message": "the header Expect must be 100-continue"}, 417)
+    return await handler(request)
 
 
 def _redact_request_text(record: logging.LogRecord) -> bool:

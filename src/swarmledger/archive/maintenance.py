@@ -109,7 +109,10 @@ class DiskMaintenance:
 
     async def _scrub_model(self) -> None:
         held = self._store.held
-        self._scrub_queue = [value for value in self._scrub_queue if value in held] or list(held)
+        self._scrub_queue = [value for value in self._scrub_queue if value in held]
+        if not self._scrub_queue:
+            # In a fixed order, a peer that restarts often would never reach the last models.
+            self._scrub_queue = self._context.runtime.random.sample(list(held), len(held))
         if self._scrub_queue:
             await asyncio.shield(self._store.verify_model(self._scrub_queue.pop()))
 

@@ -120,10 +120,10 @@ def inspect_command(site_directory: Path, as_json: bool) -> None:
         "entry_hash": hash_value(entry).hex(),
         "model_hash": entry.model_hash.hex(),
     }
-    if reader.database_error is not None:
-        condition = "corrupt"
-    elif reader.voter is None:
+    if reader.is_empty:
         condition = "empty"
+    elif reader.database_error is not None:
+        condition = "corrupt"
     else:
         condition = "original" if reader.is_current else "copy"
     fields = {

@@ -81,8 +81,6 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
     with SiteReader(site, is_thorough=True) as reader:
         check_study_id(reader.genesis, study_id, site.genesis_path)
         problems = [reader.database_error] if reader.database_error else []
-        if reader.voter is None and not problems:
-            problems.append(f"{site.data_path} has no ledger: its database is missing or empty")
         if reader.fork is not None:
             problems.append(f"the ledger has forked: {reader.fork.describe()}")
         try:

@@ -114,12 +114,18 @@ class DataPath:
         """Start the transfers that the leader's `directive` and the other peers' statuses call for."""
         self.client.leader = directive.prepare.ballot.proposer if directive else None
         self._avoid_busy_relays(directive)
-        self.catch_up.update_download(is_far_behind)
+        self.catch_up.update_download(is_far_behind or self._is_awaiting_approval())
         is_catching_up = is_far_behind or self.catch_up.is_progressing
         self._services.scheduler.is_backfill_suspended = is_catching_up or self.catch_up.is_rejoining
         self.session.advance_round(directive, self._list_announcements(), is_catching_up)
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()
+
+    def _is_awaiting_approval(self) -> bool:
+        """Members send a joiner heartbeats once its admission is approved, and refuse its requests until then."""
+        key, history = self._links.key, self._history
+        is_known = key in history.state.members or key in history.departures
+        return not is_known and all(other == key for other in self._detector.observations)
 
     def handle_commit(self, entry: Entry) -> None:
         """Call after the history and the model store have taken `entry`."""

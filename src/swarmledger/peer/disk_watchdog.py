@@ -1,17 +1,20 @@
-"""Detects a disk that has stopped completing writes, as a frozen or detached volume does.
+"""Detects a disk that has stopped completing writes, as a frozen, detached or read-only volume does.
 
 The process of such a peer keeps sending heartbeats, so the others would wait for it as a leader, an owner or a holder
 of masked sums. Its status reports the stall instead, and their failure detectors treat it as offline.
 
 A long job alone is no evidence, because it may hash a model. It starts a probe, a small write with an fsync. A pending
 probe is no evidence either, because it may queue behind other processes' writes. The disk is stalled once neither the
-probe nor any other write to its device has completed for a timeout.
+probe nor any other write to its device has completed for a timeout. A disk error starts a probe too, which stays pending
+for as long as the disk refuses it.
 
 Some file systems have no counter of their device's writes. So each peer also reports how long its probes wait, and
 probes when another's wait grows: a delay that most members share makes nobody offline. See journal/hung-disks.md.
 """
 
+import asyncio
 import collections
+import errno
 import logging
 import math
 
@@ -24,6 +27,7 @@ from swarmledger.storage.disk import Disk
 logger = logging.getLogger(__name__)
 
 _PROBE_NAME = "scratch/probe"
+_DISK_FAILURE_CODES = errno.EIO, errno.EROFS
 
 
 class DiskWatchdog:
@@ -34,6 +38,8 @@ class DiskWatchdog:
         self._context = context
         self._probe_job = Job(context.tasks)
         self._probe_started_at: float | None = None
+        self._has_error = False
+        self._is_probe_failing = False
         self._device_write_count = 0
         self._last_write_at = -math.inf
         self._probe_durations: collections.deque[float] = collections.deque(maxlen=tuning.DISK_DELAY_PROBE_COUNT)
@@ -43,9 +49,13 @@ class DiskWatchdog:
         """The longest wait for one of the last probes, the pending one included. Less than a tick counts as 0."""
         return max(self._probe_durations, default=0.0)
 
+    def record_error(self) -> None:
+        """Probe the disk at the next tick, because an operation on it may have failed."""
+        self._has_error = True
+
     def get_deadline(self) -> float:
         """A job that starts later needs no deadline, because the next heartbeat's tick precedes its probe."""
-        if self._probe_started_at is not None or self._is_other_disk_slow:
+        if self._probe_started_at is not None or self._has_error or self._is_other_disk_slow:
             return -math.inf
         started_at = min(self._context.runtime.blocking_jobs.start_times, default=math.inf)
         return started_at + self._probe_interval_seconds
@@ -57,7 +67,8 @@ class DiskWatchdog:
             self._start_probe(now)
             return
         self._probe_durations[-1] = now - self._probe_started_at
-        if (write_count := self._disk.get_device_write_count()) != self._device_write_count:
+        write_count = self._disk.get_device_write_count()
+        if write_count != self._device_write_count and not self._is_probe_failing:
             self._device_write_count = write_count
             self._last_write_at = now
         queue_seconds = queued_bytes / tuning.MIN_DISK_BYTES_PER_SECOND
@@ -75,10 +86,10 @@ class DiskWatchdog:
         return self._context.get_time() - self._detector.slow_disk_reported_at < self._probe_interval_seconds
 
     def _start_probe(self, now: float) -> None:
-        """Start a probe if a job of this peer, or the probe of another peer, takes long."""
+        """Start a probe if a job of this peer, or the probe of another peer, takes long, or after an error."""
         interval_seconds = self._probe_interval_seconds
         job_seconds = now - min(self._context.runtime.blocking_jobs.start_times, default=now)
-        if self._probe_job.is_idle and (job_seconds > interval_seconds or self._is_other_disk_slow):
+        if self._probe_job.is_idle and (job_seconds > interval_seconds or self._has_error or self._is_other_disk_slow):
             self._probe_started_at = now
             self._probe_durations.append(0.0)
             self._last_write_at = now
@@ -86,18 +97,24 @@ class DiskWatchdog:
             self._probe_job.start(self._probe_disk(interval_seconds))
 
     async def _probe_disk(self, interval_seconds: float) -> None:
-        """A write that fails has completed too, and the peer handles such errors where they occur."""
         try:
-            await self._context.runtime.run_blocking(self._write_probe)
+            while not await self._context.runtime.run_blocking(self._write_probe):
+                self._is_probe_failing = True
+                await asyncio.sleep(interval_seconds)
         finally:
             if self.is_stalled:
                 logger.info("the data directory responds again")
-            self.is_stalled = False
+            self.is_stalled = self._is_probe_failing = self._has_error = False
             self._probe_started_at = None
             self._probe_job.delay(interval_seconds)
 
-    def _write_probe(self) -> None:
-        file = self._disk.open_file(_PROBE_NAME, create=True)
-        self._disk.remove_file(_PROBE_NAME)
-        file.write(0, b"\0")
-        file.sync()
+    def _write_probe(self) -> bool:
+        """Return False if the disk has failed. The peer handles other errors, such as a full disk, where they occur."""
+        try:
+            file = self._disk.open_file(_PROBE_NAME, create=True)
+            self._disk.remove_file(_PROBE_NAME)
+            file.write(0, b"\0")
+            file.sync()
+        except OSError as error:
+            return error.errno not in _DISK_FAILURE_CODES
+        return True

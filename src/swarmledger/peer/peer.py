@@ -279,6 +279,10 @@ class Peer:
             choose_random_key=self.runtime.random.choice,
         )
 
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._disk_watchdog.is_stalled
+
     def _may_claim_incarnation(self, incarnation: bytes) -> bool:
         has_records = self.gossip.has_records or self.key not in self.history.state.members
         return self.model_handover.may_claim_incarnation(incarnation) and has_records
@@ -427,7 +431,7 @@ class Peer:
             trainer_state=self.get_trainer_state(),
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
-            is_disk_stalled=self._disk_watchdog.is_stalled,
+            is_disk_stalled=self.is_disk_stalled,
             awaits_model_copies=self.model_handover.is_awaiting_copies(
                 replica.quorum.gained_at if replica.quorum.is_recovered else None
             ),
@@ -501,6 +505,8 @@ class Peer:
         if is_disk_full(error):
             self.maintenance.record_full_disk()
         is_disk_error = isinstance(error, OSError | sqlite3.Error) and not is_disk_full(error)
+        if is_disk_error:
+            self._disk_watchdog.record_error()
         logger.log(
             logging.WARNING if is_disk_error else logging.DEBUG, "an operation failed and will be retried: %s", error
         )

@@ -129,7 +129,7 @@ def create_view(peer: Peer) -> PeerView:
         observations=replica.detector.observations,
         timeout_seconds=replica.detector.timeout_seconds,
         is_starting=_is_starting(peer),
-        is_voting=replica.voter.is_trusted and quorum.is_recovered and fork is None,
+        is_voting=replica.voter.is_trusted and quorum.is_recovered and fork is None and not peer.is_disk_stalled,
         has_quorum=quorum.has_quorum,
         quorum_margin=quorum.margin,
         has_lost_majority=quorum.has_lost_majority,

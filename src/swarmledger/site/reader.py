@@ -24,6 +24,8 @@ from swarmledger.storage.history import create_history, load_history, replay_ent
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
 from swarmledger.storage.votes import is_directory_current, read_voter
 
+_NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or empty"
+
 
 class SiteReader:
     """Opening it reads a snapshot and the entries after it. `is_thorough` also checks the whole database."""
@@ -49,8 +51,8 @@ class SiteReader:
         try:
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
-            self._database.check_index_size()
             self.fork = self._database.read_value(FORK_NAME, Fork)
+            self._database.check_index_size()
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
             self.is_current = is_directory_current(self.disk, self._database)
             self.voter = read_voter(self._database)
@@ -61,11 +63,14 @@ class SiteReader:
             self.lost_hashes = self._database.read_value(LOST_MODELS_NAME, list[bytes]) or []
             if is_thorough:
                 self._database.check_integrity()
+            if self.voter is None:
+                self.database_error = _NO_LEDGER_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)
             if self._database is None:
                 with contextlib.suppress(CorruptDatabaseError):
                     self._database = Database(self.disk, read_only=True, may_be_truncated=True)
+                    self.fork = self._database.read_value(FORK_NAME, Fork)
             self._load_intact_prefix()
         except sqlite3.Error as error:
             raise SwarmLedgerError(f"cannot read the database in {site.data_path}: {error}") from error
@@ -80,6 +85,10 @@ class SiteReader:
     @property
     def committed_round(self) -> int:
         return self.history.state.round
+
+    @property
+    def is_empty(self) -> bool:
+        return self.database_error == _NO_LEDGER_ERROR
 
     def check_database(self) -> None:
         if self.database_error is not None:

@@ -176,13 +176,16 @@ class LocalDisk:
             root.mkdir(mode=0o700, exist_ok=True)
             for directory in _DIRECTORIES:
                 (root / directory).mkdir(exist_ok=True)
-            # `touch` would set the change time of an existing file.
-            for name in STAMP_NAMES:
-                with contextlib.suppress(FileExistsError):
-                    (root / name).touch(SECRET_MODE, exist_ok=False)
+            self._create_stamps()
             self.sync_directory(".")
             self.sync_directory("..")
             self._device_number = root.stat().st_dev
+
+    def _create_stamps(self) -> None:
+        """`touch` would set the change time of an existing file."""
+        for name in STAMP_NAMES:
+            with contextlib.suppress(FileExistsError):
+                (self._root / name).touch(SECRET_MODE, exist_ok=False)
 
     def read_inodes(self) -> list[int]:
         """Return the inode numbers of the database and the subdirectories, or [] if one of them is missing."""
@@ -218,6 +221,8 @@ class LocalDisk:
             sync_files([*directory.iterdir(), directory])
 
     def read_identities(self) -> list[bytes]:
+        if not self._read_only:
+            self._create_stamps()
         return [compute_identity(self._root / DATABASE_NAME, name) for name in STAMP_NAMES]
 
     def renew_identity(self, index: int) -> None:

@@ -1,0 +1,35 @@
+"""A member whose writes all fail, as on a file system that became read-only, is reported and delays few rounds."""
+
+import pytest
+
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_phase,
+    wait_until,
+)
+
+INTERVAL_SECONDS = 4
+TIMEOUT_SECONDS = 5
+
+
+@pytest.mark.parametrize("phase", ["committed", "promised", "sealed"])
+@pytest.mark.parametrize("role", ["leader", "member"])
+@pytest.mark.parametrize("is_secure", [False, True], ids=["plain", "secure"])
+def test_member_whose_writes_fail_counts_as_offline_until_one_succeeds(is_secure, role, phase):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await wait_for_phase(study, phase)
+        leader_index = [site.key for site in study.sites].index(study.checker.state.next_leader)
+        site = study.sites[leader_index if role == "leader" else leader_index - 1]
+        other = study.sites[leader_index - 2]
+        site.disk.write_error_probability = 1.0
+        await wait_for_more_rounds(study, 2, timeout_seconds=2 * INTERVAL_SECONDS + 3 * TIMEOUT_SECONDS)
+        await wait_until(study, lambda: site.peer.create_status().is_disk_stalled, "the report of the failing disk")
+        await wait_for_more_rounds(study, 3, timeout_seconds=3 * (INTERVAL_SECONDS + 1) + TIMEOUT_SECONDS)
+        assert site.key not in other.peer.replica.detector.online
+        site.disk.write_error_probability = 0.0
+        await wait_for_full_round(study)
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=4000, secure_aggregation=is_secure)
