@@ -213,6 +213,7 @@ def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
     entry = cluster[0].get_entry(3)
     assert entry["ring_scale"]["withheld_tensors"] == {"head": "repeated_update"}
     assert np.array_equal(load_model(cluster[0], 3)["head"], base["head"])
+    assert "withheld tensors: head" in run_command("log", cluster[0].path).stdout
     wait_for_warning(cluster[0], "withheld_tensors", "the tensors head")
 
 

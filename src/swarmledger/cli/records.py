@@ -212,6 +212,10 @@ def _format_entry_row(entry: dict[str, Any]) -> list[object]:
         notes.append(f"new data directory: {format_list(entry['new_incarnations'])}")
     if "deadline_extended_for" in entry:
         notes.append(f"deadline extended for: {format_list(entry['deadline_extended_for'])}")
+    if entry["updates"] and (withheld_tensors := entry.get("ring_scale", {}).get("withheld_tensors")):
+        notes.append(f"withheld tensors: {format_list(list(withheld_tensors))}")
+    if len({update["index_digest"] for update in entry["updates"] if "index_digest" in update}) > 1:
+        notes.append("withheld tensors: the indices, which the sites changed differently")
     notes += [f"{reason}: {format_list(names)}" for reason, names in names_by_reason.items()]
     counts = len(entry["members"]), len(entry["updates"])
     return [entry["round"], entry["proposed_at"][:19], entry["leader"], *counts, entry["model_hash"], "; ".join(notes)]

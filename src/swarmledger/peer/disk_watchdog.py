@@ -5,8 +5,8 @@ of masked sums. Its status reports the stall instead, and their failure detector
 
 A long job alone is no evidence, because it may hash a model. It starts a probe, a small write with an fsync. A pending
 probe is no evidence either, because it may queue behind other processes' writes. The disk is stalled once neither the
-probe nor any other write to its device has completed for a timeout. A disk error starts a probe too, which stays pending
-for as long as the disk refuses it.
+probe nor any other write to its device has completed for a timeout. A disk error starts a probe too, which stays
+pending for as long as the disk refuses it.
 
 Some file systems have no counter of their device's writes. So each peer also reports how long its probes wait, and
 probes when another's wait grows: a delay that most members share makes nobody offline. See journal/hung-disks.md.
