@@ -1,6 +1,7 @@
 """Background work on the data directory: free space, snapshots, and completing, pruning and scrubbing models."""
 
 import asyncio
+import random
 from collections.abc import Callable
 
 from swarmledger.archive.model_store import ModelStore
@@ -112,7 +113,7 @@ class DiskMaintenance:
         self._scrub_queue = [value for value in self._scrub_queue if value in held]
         if not self._scrub_queue:
             # In a fixed order, a peer that restarts often would never reach the last models.
-            self._scrub_queue = self._context.runtime.random.sample(list(held), len(held))
+            self._scrub_queue = random.Random(self._context.runtime.get_wall_time()).sample(list(held), len(held))
         if self._scrub_queue:
             await asyncio.shield(self._store.verify_model(self._scrub_queue.pop()))
 
