@@ -204,8 +204,11 @@ class SimulatedDisk:
         self.identities[index] = next(_IDENTITIES).to_bytes(16)
         self.on_operation()
 
-    def read_displaced_markers(self) -> list[bytes]:
-        return []
+    def open_marker(self, key: bytes) -> None:
+        """A simulated disk has one marker."""
+
+    def is_marker_displaced(self) -> bool:
+        return False
 
     def read_marker(self) -> bytes:
         return self.marker

@@ -49,7 +49,7 @@ class Site:
         self._fabric = fabric
         if address is not None:
             fabric.hosts[address] = self.host
-        initialize_data_directory(self.disk, self.member.incarnation)
+        initialize_data_directory(self.disk, self.member.key, self.member.incarnation)
 
     def start_process(self, genesis: Genesis, on_start: Callable[["Site", Peer], None]) -> None:
         if self.process is None and not self.is_retired:

@@ -172,6 +172,14 @@ def test_copied_cluster_trains_and_its_trainers_end_with_the_launcher(create_clu
     wait_until(lambda: not any(map(is_running, descendants)), "the exit of all peers and trainers")
 
 
+def test_site_whose_disk_cannot_be_confirmed_still_starts(create_cluster):
+    cluster = create_cluster(3, start=False)
+    shutil.rmtree(cluster[2].data_path)
+    with launch_cluster(cluster, "--confirm-disks"):
+        cluster[2].wait_for_state("ready")
+    assert "the disk was not confirmed" in (cluster[2].path / "peer.log").read_text()
+
+
 @pytest.mark.parametrize(("peer_count", "expected_seconds"), [(40, 0.0), (256, 0.05), (1000, 0.032), (1280, 0.025)])
 def test_only_crowded_peers_get_long_time_slices(monkeypatch, peer_count, expected_seconds):
     monkeypatch.setattr("swarmledger.cluster.launcher.get_core_count", lambda: 32)

@@ -15,8 +15,8 @@ from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.governance import Proposal, RemoveMember
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory, open_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
-from swarmledger.storage.identity import STAMP_NAMES, read_birth_time
-from swarmledger.storage.marker import get_marker_path, remove_markers
+from swarmledger.storage.identity import STAMP_NAMES
+from swarmledger.storage.marker import VolatileMarker, remove_markers
 from swarmledger.storage.votes import write_voter
 from tests.ledger.builders import Study
 
@@ -24,7 +24,7 @@ from tests.ledger.builders import Study
 @pytest.fixture
 def study(tmp_path):
     study = Study()
-    initialize_data_directory(LocalDisk(tmp_path / "data"), study.records[0].incarnation)
+    initialize_data_directory(LocalDisk(tmp_path / "data"), study.keys[0], study.records[0].incarnation)
     shutil.copytree(tmp_path / "data", tmp_path / "backup")
     wait_for_next_file_time(tmp_path)
     return study
@@ -125,25 +125,40 @@ def test_power_loss_while_the_identity_is_renewed_is_no_copy(study, tmp_path, mo
     assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.UNCONFIRMED
 
 
+def write_marker(data_path, study, sequence, *, is_displaced=False):
+    marker = VolatileMarker(data_path, study.keys[0], read_only=False)
+    if is_displaced:
+        marker._device = b"another!"
+    marker.write_content(encode_value(VoteWitness(study.records[0].incarnation, sequence)))
+
+
 @pytest.mark.parametrize(("sequence", "expected"), [(0, DistrustCause.UNCONFIRMED), (1, DistrustCause.ROLLED_BACK)])
 def test_marker_from_another_device_shows_a_rollback(study, tmp_path, sequence, expected):
-    data_path = tmp_path / "data"
-    if not read_birth_time(data_path):
-        pytest.skip("the file system has no birth times")
-    LocalDisk(data_path).write_marker(encode_value(VoteWitness(study.records[0].incarnation, sequence)))
-    get_marker_path(data_path).rename(f"{get_marker_path(data_path)}-other-device")
-    assert load_state(data_path, study).distrust_cause is expected
+    write_marker(tmp_path / "data", study, sequence, is_displaced=True)
+    assert load_state(tmp_path / "data", study).distrust_cause is expected
 
 
-def test_newer_marker_from_another_device_overrides_a_matching_one(study, tmp_path):
-    data_path = tmp_path / "data"
-    if not read_birth_time(data_path):
-        pytest.skip("the file system has no birth times")
-    incarnation = study.records[0].incarnation
-    LocalDisk(data_path).write_marker(encode_value(VoteWitness(incarnation, 1)))
-    get_marker_path(data_path).rename(f"{get_marker_path(data_path)}-other-device")
-    LocalDisk(data_path).write_marker(encode_value(VoteWitness(incarnation, 0)))
-    assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
+def test_return_to_a_device_does_not_hide_the_votes_on_another_one(study, tmp_path):
+    assert load_state(tmp_path / "data", study).distrust_cause is None
+    write_marker(tmp_path / "data", study, 1, is_displaced=True)
+    assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.ROLLED_BACK
+
+
+def test_marker_of_another_key_with_the_same_path_and_birth_time_is_ignored(study, tmp_path):
+    witness = VoteWitness(study.records[1].incarnation, 5)
+    VolatileMarker(tmp_path / "data", study.keys[1], read_only=False).write_content(encode_value(witness))
+    assert load_state(tmp_path / "data", study).distrust_cause is None
+
+
+@pytest.mark.parametrize(("has_initial_key", "index"), [(True, 1), (True, 9), (False, 1)])
+def test_key_that_is_restored_into_a_new_site_has_lost_state(study, tmp_path, has_initial_key, index):
+    disk = LocalDisk(tmp_path / "data")
+    if not has_initial_key:
+        with contextlib.closing(disk.connect_database()) as connection:
+            assert connection.execute("DELETE FROM named_values WHERE name = 'initial_key'").rowcount == 1
+    stored = open_data_directory(disk, study.genesis, study.keys[index], secrets.token_bytes)
+    stored.database.close()
+    assert (stored.distrust_cause, stored.voter.has_lost_state) == (DistrustCause.EMPTY, True)
 
 
 def test_model_file_that_cannot_be_opened_does_not_prevent_the_start(study, tmp_path):
@@ -157,13 +172,15 @@ def test_reboot_and_rename_are_no_copy(study, tmp_path):
     assert (stored.distrust_cause, stored.voter.is_copy) == (DistrustCause.UNCONFIRMED, False)
 
 
-def test_marker_of_a_deleted_directory_with_the_same_inode_is_ignored(study, tmp_path):
-    new_path = tmp_path / "new"
-    new_path.mkdir()
-    if not read_birth_time(new_path):
-        pytest.skip("the file system has no birth times")
-    get_marker_path(tmp_path / "data").rename(get_marker_path(new_path))
-    assert [LocalDisk(new_path, read_only=read_only).read_marker() for read_only in (True, False, True)] == [b""] * 3
+def test_directory_that_reuses_an_inode_neither_reads_nor_erases_the_marker(study, tmp_path, monkeypatch):
+    data_path = tmp_path / "data"
+    write_marker(data_path, study, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr("swarmledger.storage.marker.read_birth_time", lambda _: 2**62)
+        for read_only in (True, False, True):
+            assert VolatileMarker(data_path, study.keys[0], read_only=read_only).read_content() == b""
+        write_marker(data_path, study, 0)
+    assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
 
 
 def test_start_syncs_the_files_that_it_did_not_write(study, tmp_path, monkeypatch):
@@ -174,8 +191,9 @@ def test_start_syncs_the_files_that_it_did_not_write(study, tmp_path, monkeypatc
     assert {data_path / name for name in (DATABASE_NAME, "models", "models/copied.safetensors")} <= synced_paths
 
 
-@pytest.mark.parametrize(("name", "expected_code"), [("empty", "lost_state"), ("data", "not_member")])
+@pytest.mark.parametrize(("name", "expected_code"), [("empty", "lost_state"), ("joiner", "not_member")])
 def test_disk_of_a_site_that_its_ledger_does_not_list_cannot_be_confirmed(study, tmp_path, name, expected_code):
+    initialize_data_directory(LocalDisk(tmp_path / "joiner"), study.keys[9], secrets.token_bytes(16))
     with pytest.raises(RequestError) as raised:
         confirm_data_directory(LocalDisk(tmp_path / name), study.genesis, study.keys[9], secrets.token_bytes)
     assert raised.value.code == expected_code

@@ -27,7 +27,7 @@ def study(data_path):
     """A study whose entries are stored in `data_path`, which existed before, as a mount point does."""
     study = Study()
     data_path.mkdir(0o755)
-    initialize_data_directory(LocalDisk(data_path), study.records[0].incarnation)
+    initialize_data_directory(LocalDisk(data_path), study.keys[0], study.records[0].incarnation)
     with contextlib.closing(Database(LocalDisk(data_path))) as database:
         for _ in range(ROUND_COUNT):
             entry = study.create_entry([study.create_update(1)])

@@ -1,11 +1,16 @@
 """A running peer leaves enough of its reserve for the next start."""
 
 import contextlib
+import itertools
+import secrets
 import subprocess
 import sys
 
+from swarmledger.storage.data_directory import open_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
+from swarmledger.storage.identity import STAMP_NAMES
+from tests.ledger.builders import Study
 from tests.support.mounts import mount_privately
 
 WRITER = """
@@ -31,3 +36,16 @@ def test_database_that_has_filled_the_disk_opens_after_a_kill(tmp_path):
         with contextlib.closing(Database(LocalDisk(tmp_path / "data"))) as database:
             database.write({"opened": bytes(18_000)})
             assert len(database.read_values("value/", bytes)) > 100
+
+
+def test_directory_without_stamps_opens_without_a_free_inode(tmp_path):
+    study, data_path = Study(), tmp_path / "data"
+    with mount_privately(tmp_path, "-t", "tmpfs", "-o", "size=64m,nr_inodes=40", "tmpfs"):
+        open_data_directory(LocalDisk(data_path), study.genesis, study.keys[0], secrets.token_bytes).database.close()
+        for name in STAMP_NAMES:
+            (data_path / name).unlink()
+        with contextlib.suppress(OSError):
+            for number in itertools.count():
+                (tmp_path / str(number)).touch()
+        open_data_directory(LocalDisk(data_path), study.genesis, study.keys[0], secrets.token_bytes).database.close()
+        assert all((data_path / name).exists() for name in STAMP_NAMES)

@@ -19,7 +19,7 @@ from types import FrameType
 
 from swarmledger.api.daemon import run_peer
 from swarmledger.client.http import ApiConnection
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.processes import get_core_count, set_batch_scheduling, set_parent_death_signal
 from swarmledger.site.confirmation import confirm_stopped_site
 from swarmledger.site.directory import Site
@@ -201,5 +201,9 @@ def _run_logged_peer(site: Site, peer_count: int, should_confirm_disk: bool) -> 
     # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
     set_batch_scheduling(_choose_slice_seconds(peer_count))
     if should_confirm_disk:
-        confirm_stopped_site(site)
+        try:
+            confirm_stopped_site(site)
+        except RequestError as error:
+            # A removed site and a replaced disk have nothing to confirm, and their peers are still needed.
+            print(f"the disk was not confirmed: {error}", file=sys.stderr, flush=True)
     run_peer(site, is_restored=False, local_peer_count=peer_count)

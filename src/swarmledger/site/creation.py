@@ -72,7 +72,7 @@ def write_site(path: Path, new_site: NewSite) -> None:
             write_file(path / name, content, mode)
             rollback.callback((path / name).unlink)
         rollback.callback(shutil.rmtree, data_path, ignore_errors=True)
-        initialize_data_directory(LocalDisk(data_path), new_site.member.incarnation)
+        initialize_data_directory(LocalDisk(data_path), new_site.member.key, new_site.member.incarnation)
         sync_directory(path.absolute().parent)
         rollback.pop_all()
 

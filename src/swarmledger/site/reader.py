@@ -17,12 +17,18 @@ from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.site.directory import Site
-from swarmledger.storage.data_directory import APPROVALS_PREFIX, EVALUATION_PREFIX, FORK_NAME, check_study
+from swarmledger.storage.data_directory import (
+    APPROVALS_PREFIX,
+    EVALUATION_PREFIX,
+    FORK_NAME,
+    check_study,
+    is_directory_current,
+)
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
-from swarmledger.storage.votes import is_directory_current, read_voter
+from swarmledger.storage.votes import read_voter
 
 _NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or empty"
 

@@ -40,6 +40,8 @@ APPROVALS_PREFIX = "declaration/"
 EVALUATION_PREFIX = "evaluation/"
 PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
+_INITIAL_KEY_NAME = "initial_key"
+"""The key for which the directory was created. Its first start, which knows the study, stores the owner."""
 
 
 @dataclasses.dataclass
@@ -56,10 +58,18 @@ class StoredState:
     distrust_cause: DistrustCause | None
 
 
-def initialize_data_directory(disk: Disk, incarnation: bytes) -> None:
+def initialize_data_directory(disk: Disk, key: Key, incarnation: bytes) -> None:
     """Create the data directory that a new member record names."""
+    disk.open_marker(key)
     with contextlib.closing(Database(disk)) as database:
-        write_voter(disk, database, VoterState(incarnation), is_start=True)
+        write_voter(disk, database, VoterState(incarnation), {_INITIAL_KEY_NAME: key}, is_start=True)
+
+
+def is_directory_current(disk: Disk, database: Database) -> bool:
+    """The marker is read before the voter, so that a vote of a running peer does not look like a rollback."""
+    disk.open_marker(_read_stored_key(database) or b"")
+    marker, voter = read_marker(disk), read_voter(database)
+    return voter is not None and check_marker(voter, marker) is None
 
 
 def check_study(database: Database, genesis: Genesis) -> None:
@@ -74,6 +84,7 @@ def open_data_directory(
     disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes], *, is_restored: bool = False
 ) -> StoredState:
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
+    disk.open_marker(key)
     clear_scratch(disk)
     disk.sync_stored_files()
     try:
@@ -118,6 +129,18 @@ def _has_confirmable_records(stored: StoredState) -> bool:
     return any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
 
 
+def _read_stored_key(database: Database) -> Key | None:
+    owner = database.read_value(_OWNER_NAME, tuple[bytes, Key])
+    return owner[1] if owner else database.read_value(_INITIAL_KEY_NAME, Key)
+
+
+def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter: VoterState) -> bool:
+    """`init` of an earlier release stored no key. Before its first start, a founder has the genesis's incarnation."""
+    if (stored_key := _read_stored_key(database)) is not None:
+        return stored_key != key
+    return any(member.key == key and member.incarnation != voter.incarnation for member in genesis.founders)
+
+
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
     with contextlib.ExitStack() as stack:
         database = stack.enter_context(contextlib.closing(Database(disk)))
@@ -131,9 +154,8 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
         except LedgerError as error:
             raise CorruptDatabaseError(error) from error
         voter = read_voter(database)
-        owner = database.read_value(_OWNER_NAME, tuple[bytes, Key])
         cause: DistrustCause | None
-        if voter is None or (owner is not None and owner[1] != key):
+        if voter is None or _belongs_to_other_key(database, genesis, key, voter):
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))

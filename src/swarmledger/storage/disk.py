@@ -21,7 +21,7 @@ from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
-from swarmledger.storage.marker import VolatileMarker, read_displaced_markers
+from swarmledger.storage.marker import VolatileMarker
 
 DATABASE_NAME = "ledger.sqlite3"
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -82,11 +82,14 @@ class Disk(Protocol):
     def renew_identity(self, index: int) -> None:
         """Durably change one of the two values."""
 
+    def open_marker(self, key: bytes) -> None:
+        """Select the marker of the site with `key`. This precedes every other use of the marker."""
+
     def read_marker(self) -> bytes:
         """Return the directory's volatile marker, which no copy, snapshot or reboot preserves, or b""."""
 
-    def read_displaced_markers(self) -> list[bytes]:
-        """Return the markers that this directory left in this boot while it was mounted from another device."""
+    def is_marker_displaced(self) -> bool:
+        """Return whether the marker was written while the directory was mounted from another device."""
 
     def write_marker(self, content: bytes) -> None: ...
     def get_free_bytes(self) -> int:
@@ -176,7 +179,6 @@ class LocalDisk:
             root.mkdir(mode=0o700, exist_ok=True)
             for directory in _DIRECTORIES:
                 (root / directory).mkdir(exist_ok=True)
-            self._create_stamps()
             self.sync_directory(".")
             self.sync_directory("..")
             self._device_number = root.stat().st_dev
@@ -186,6 +188,7 @@ class LocalDisk:
         for name in STAMP_NAMES:
             with contextlib.suppress(FileExistsError):
                 (self._root / name).touch(SECRET_MODE, exist_ok=False)
+                self.sync_directory(".")
 
     def read_inodes(self) -> list[int]:
         """Return the inode numbers of the database and the subdirectories, or [] if one of them is missing."""
@@ -229,18 +232,17 @@ class LocalDisk:
         (self._root / STAMP_NAMES[index]).touch(SECRET_MODE)
         self.open_file(STAMP_NAMES[index]).sync()
 
-    def read_displaced_markers(self) -> list[bytes]:
-        return read_displaced_markers(self._root)
+    def open_marker(self, key: bytes) -> None:
+        self._marker = VolatileMarker(self._root, key, read_only=self._read_only)
+
+    def is_marker_displaced(self) -> bool:
+        return self._marker.is_displaced()
 
     def read_marker(self) -> bytes:
         return self._marker.read_content()
 
     def write_marker(self, content: bytes) -> None:
         self._marker.write_content(content)
-
-    @functools.cached_property
-    def _marker(self) -> VolatileMarker:
-        return VolatileMarker(self._root, read_only=self._read_only)
 
     def get_free_bytes(self) -> int:
         status = os.statvfs(self._root)

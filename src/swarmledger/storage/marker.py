@@ -1,7 +1,8 @@
 """The volatile marker: a few bytes in shared memory, which outlive a process but not a boot.
 
 A disk cannot show that it was rolled back, because a snapshot restores every byte and inode. No disk snapshot includes
-the marker. Its name identifies the boot and the data directory's device and inode, so a copy has no marker either.
+the marker. Its name identifies the boot, the site's key, and the data directory's inode and birth time. So a directory
+shares its marker only with its block-level copies, on whichever device and path, and no other directory overwrites it.
 
 A missing marker never makes a directory trusted, so anybody may delete one at any time.
 """
@@ -21,95 +22,108 @@ MARKER_DIRECTORY = Path("/dev/shm")
 _NAME_PREFIX = "swarmledger-marker-"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _CONTENT_BYTES = 56
-_BIRTH_TIME_BYTES = 8
-_PATH_OFFSET = _CONTENT_BYTES + _BIRTH_TIME_BYTES
+_DEVICE_BYTES = 8
+_PATH_OFFSET = _CONTENT_BYTES + _DEVICE_BYTES
 
 
-def get_marker_path(data_path: Path) -> Path:
+def get_marker_path(data_path: Path, key: bytes) -> Path:
+    """On a file system without birth times, the device takes their place."""
     status = data_path.stat()
-    identity = f"{_BOOT_ID_PATH.read_text()} {status.st_dev} {status.st_ino}"
-    return MARKER_DIRECTORY / f"{_NAME_PREFIX}{hashlib.sha256(identity.encode()).hexdigest()[:32]}"
+    return _build_marker_path(f"{key.hex()} {read_birth_time(data_path) or status.st_dev} {status.st_ino}")
 
 
 class VolatileMarker:
-    """The file holds the content's length, the padded content, and the directory's birth time and path.
-
-    A new directory can get the inode of a deleted one, whose marker has another birth time. The path serves
-    `remove_markers`.
+    """The file holds the content's length, the padded content, its device, and the path for `remove_markers`.
 
     A writer reads only a marker that it can also update, and keeps it open. So no outdated marker is left behind by a
     process that it made trusted.
     """
 
-    def __init__(self, data_path: Path, *, read_only: bool) -> None:
+    def __init__(self, data_path: Path, key: bytes, *, read_only: bool) -> None:
         self._descriptor: int | None = None
+        self._device = self._legacy_content = b""
         try:
+            self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
+            path, legacy_path = get_marker_path(data_path, key), _find_legacy_marker(data_path)
+            legacy_content = _decode_content(legacy_path.read_bytes()) if legacy_path else b""
+            if read_only:
+                self._legacy_content = legacy_content
             flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
-            descriptor = os.open(path := get_marker_path(data_path), flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+            descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
             weakref.finalize(self, os.close, descriptor)
-            birth_time = _encode_birth_time(data_path)
-            stored_birth_time = os.pread(descriptor, _BIRTH_TIME_BYTES, _CONTENT_BYTES)
-            is_foreign = any(birth_time) and any(stored_birth_time) and stored_birth_time != birth_time
             if not read_only:
                 if os.fstat(descriptor).st_uid != os.geteuid():
                     raise PermissionError(f"{path} belongs to another user")
-                if is_foreign:
-                    os.ftruncate(descriptor, 0)
-                os.pwrite(descriptor, birth_time + os.fsencode(data_path) + b"\0", _CONTENT_BYTES)
-            self._descriptor = None if is_foreign and read_only else descriptor
+                os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _PATH_OFFSET)
+            self._descriptor = descriptor
+            if legacy_path and not read_only:
+                if not self.read_content():
+                    self.write_content(legacy_content)
+                legacy_path.unlink(missing_ok=True)
         except OSError as error:
+            self._descriptor = None
             if not read_only:
                 logger.warning("cannot keep a marker in shared memory, so each restart counts as a reboot: %s", error)
 
     def read_content(self) -> bytes:
         """Return the last content written since the boot, or b""."""
-        return b"" if self._descriptor is None else _decode_content(os.pread(self._descriptor, _CONTENT_BYTES, 0))
+        return _decode_content(self._read_header()) or self._legacy_content
+
+    def is_displaced(self) -> bool:
+        """Return whether the content was written while the directory was on another device."""
+        header = self._read_header()
+        return bool(_decode_content(header)) and header[_CONTENT_BYTES:] != self._device
 
     def write_content(self, content: bytes) -> None:
         if len(content) >= _CONTENT_BYTES:
             raise ValueError(f"a marker holds {_CONTENT_BYTES - 1} bytes, got {len(content)}")
         if self._descriptor is not None:
-            os.pwrite(self._descriptor, bytes([len(content)]) + content, 0)
+            padded_content = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0")
+            os.pwrite(self._descriptor, padded_content + self._device, 0)
 
-
-def read_displaced_markers(data_path: Path) -> list[bytes]:
-    """Return the contents of the markers with this directory's path and birth time, which a block-level copy keeps."""
-    birth_time = _encode_birth_time(data_path)
-    return [
-        _decode_content(data)
-        for _, other_path, data in _list_markers()
-        if other_path == data_path and any(birth_time) and data[_CONTENT_BYTES:_PATH_OFFSET] == birth_time
-    ]
+    def _read_header(self) -> bytes:
+        return b"" if self._descriptor is None else os.pread(self._descriptor, _PATH_OFFSET, 0)
 
 
 def remove_markers(root: Path) -> None:
     """Remove the markers of the data directories under `root`, whose next start then counts as a reboot."""
-    for path, data_path, _ in _list_markers():
+    for path, data_path in _list_markers():
         if data_path.is_relative_to(root.absolute()):
             path.unlink(missing_ok=True)
 
 
 def remove_orphaned_markers() -> None:
     """Remove the markers whose data directory no longer exists."""
-    for path, data_path, _ in _list_markers():
+    for path, data_path in _list_markers():
         if not os.path.lexists(data_path):
             path.unlink(missing_ok=True)
 
 
-def _encode_birth_time(data_path: Path) -> bytes:
-    return read_birth_time(data_path).to_bytes(_BIRTH_TIME_BYTES, signed=True)
+def _build_marker_path(identity: str) -> Path:
+    digest = hashlib.sha256(f"{_BOOT_ID_PATH.read_text()} {identity}".encode()).hexdigest()
+    return MARKER_DIRECTORY / f"{_NAME_PREFIX}{digest[:32]}"
+
+
+def _find_legacy_marker(data_path: Path) -> Path | None:
+    """Return the marker that 0.3.0 named after the device and inode, unless it is older than the directory."""
+    data_status = data_path.stat()
+    path = _build_marker_path(f"{data_status.st_dev} {data_status.st_ino}")
+    with contextlib.suppress(FileNotFoundError):
+        status = path.lstat()
+        if status.st_uid == os.geteuid() and status.st_mtime_ns >= read_birth_time(data_path):
+            return path
+    return None
 
 
 def _decode_content(data: bytes) -> bytes:
     return data[1 : 1 + data[0]] if data else b""
 
 
-def _list_markers() -> list[tuple[Path, Path, bytes]]:
-    """Return the path of each marker of this user, that of its data directory, and its bytes."""
+def _list_markers() -> list[tuple[Path, Path]]:
+    """Return the path of each marker of this user, and that of its data directory."""
     markers = []
     for path in MARKER_DIRECTORY.glob(f"{_NAME_PREFIX}*"):
         with contextlib.suppress(OSError):
             if path.lstat().st_uid == os.geteuid():
-                data = path.read_bytes()
-                markers.append((path, Path(os.fsdecode(data[_PATH_OFFSET:].partition(b"\0")[0])), data))
+                markers.append((path, Path(os.fsdecode(path.read_bytes()[_PATH_OFFSET:].partition(b"\0")[0]))))
     return markers

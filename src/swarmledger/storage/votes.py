@@ -9,11 +9,12 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from swarmledger.consensus.acceptor import VoterState
-from swarmledger.consensus.recovery import VoteWitness, check_marker
+from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.ledger.encoding import Record, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
+from swarmledger.storage.reserve import retry_with_reserve
 
 _VALUE_NAME = "voter"
 _IDENTITY_NAME = "identity"
@@ -32,23 +33,18 @@ def read_voter(database: Database) -> VoterState | None:
 
 def read_marker(disk: Disk) -> VoteWitness | None:
     """A marker from another device can show a rollback, but names no incarnation, so it makes no disk trusted."""
-    witnesses = [msgspec.msgpack.decode(item, type=VoteWitness) for item in disk.read_displaced_markers() if item]
-    displaced = [VoteWitness(b"", witness.sequence) for witness in witnesses]
-    # Those include this device's marker. It is read last, because a running peer may advance it, and wins a tie.
-    own = [msgspec.msgpack.decode(content, type=VoteWitness)] if (content := disk.read_marker()) else []
-    return max([*own, *displaced], key=lambda witness: witness.sequence, default=None)
+    if not (content := disk.read_marker()):
+        return None
+    witness = msgspec.msgpack.decode(content, type=VoteWitness)
+    return VoteWitness(b"", witness.sequence) if disk.is_marker_displaced() else witness
 
 
 def find_identity_index(disk: Disk, database: Database) -> int | None:
     """Return which of the directory's identities the database names, or None if the files are a copy."""
-    identity, identities = database.read_value(_IDENTITY_NAME, bytes), disk.read_identities()
+    # This creates the stamps that a directory of an earlier release lacks.
+    identities = retry_with_reserve(disk, disk.read_identities)
+    identity = database.read_value(_IDENTITY_NAME, bytes)
     return identities.index(identity) if identity in identities else None
-
-
-def is_directory_current(disk: Disk, database: Database) -> bool:
-    """The marker is read first, so that a vote of a running peer does not look like a rollback."""
-    marker, voter = read_marker(disk), read_voter(database)
-    return voter is not None and check_marker(voter, marker) is None
 
 
 def write_voter(
