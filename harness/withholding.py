@@ -55,15 +55,15 @@ def list_withholding_errors(
     for name in sorted(base_model.keys() | withheld.keys()):
         allowed: set[str] = set()
         required: set[str] = set()
-        if name in changes:
-            allowed, required = (
-                _find_exposures(changes[name], limits, is_matrix=name in matrix_names, is_certain=is_certain)
-                for is_certain in (False, True)
-            )
         if name in matrix_names:
+            allowed, required = (
+                _find_exposures(changes[name], limits, is_certain=is_certain) for is_certain in (False, True)
+            )
             allowed |= {"repeated_update"} if limits.is_base_repeated else set()
             allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()
         elif name in changes:
+            if _is_vector_exposed(base_model[name], [update[name] for update in updates], changes[name], limits):
+                allowed, required = {"too_few_sites"}, {"too_few_sites"}
             leaders = matrix_names & withheld.keys()
             if merged_names & matrix_names:
                 leaders = {item for item in leaders if _get_layer_name(item) == _get_layer_name(name) != ""}
@@ -95,20 +95,29 @@ def _measure_changes(
     return _Changes(*map(np.array, (lower, upper, weights, [fields["group"] for fields in entry["updates"]])))
 
 
-def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_matrix: bool, is_certain: bool) -> set[str]:
+def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:
     """Return the reasons that hold for all norms within the bounds, or unless `is_certain`, for some of them."""
     reasons = set()
     for group in set(changes.groups):
         lower, upper, weights = (values[changes.groups == group] for values in changes[:3])
-        if not (lower if is_certain and is_matrix else upper).any():
+        if not (lower if is_certain else upper).any():
             continue
         largest, others = (lower, upper) if is_certain else (upper, lower)
-        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf) if is_matrix else upper > 0
+        is_counted = others > largest.max() / (limits.max_distance_ratio or np.inf)
         if np.count_nonzero(is_counted) < limits.min_count:
             reasons.add("too_few_sites")
-        if is_matrix and np.any(weights * largest > MAX_DOMINANCE_RATIO * (weights @ others - weights * others)):
+        if np.any(weights * largest > MAX_DOMINANCE_RATIO * (weights @ others - weights * others)):
             reasons.add("dominant_site")
     return reasons
+
+
+def _is_vector_exposed(base: Array, values: Sequence[Array], changes: _Changes, limits: WithholdingLimits) -> bool:
+    """Return whether too few sites of some group change the vector, and one of them by more than rounding noise."""
+    epsilon, exact_base = float(ml_dtypes.finfo(base.dtype).eps), base.astype(np.float64)
+    noise = np.maximum(epsilon * abs(exact_base), min(epsilon, 2.0**-23) * abs(exact_base).max())
+    is_trained = [np.any(abs(item.astype(np.float64) - exact_base) > noise) for item in values]
+    counts = (np.count_nonzero(changes.upper[changes.groups == group]) for group in changes.groups[is_trained])
+    return any(count < limits.min_count for count in counts)
 
 
 def _may_be_inaccurate(scale: Mapping[str, Any], runs: Sequence[Run], changes: _Changes) -> bool:

@@ -12,7 +12,7 @@
 
 **Costs.** A layer that fewer than *k* sites of any one group train is no longer merged, nor is anything while one site dominates every matrix. A change of the withheld set costs a second upload.
 
-**Vectors.** Their figure included the dither, so it did not show who had changed them, and a bias that one site trained was merged. An unchanged vector now has the figure 0, and one that fewer than *k* sites of a group change is withheld. A 16-bit vector whose steps round away at all but one or two sites is withheld too.
+**Vectors.** Their figure included the dither, so it did not show who had changed them, and a bias that one site trained was merged. An unchanged vector now has the figure 0, and one that fewer than *k* sites of a group change is withheld. Rounding noise is excepted (bug-rounding-noise-withholds-vectors.md).
 
 **Visibility.** `log` showed a round that withheld everything as a merge. It now notes the tensors. Such a round counts toward `max_rounds`, like every round that merges nothing.
 

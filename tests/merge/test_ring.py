@@ -264,7 +264,8 @@ def test_the_summary_of_1000_tensors_has_less_than_a_byte_for_each():
     run_amplitudes = amplitudes[layout.segment_matrices[layout.run_segments]]
     run_sizes = [run.code_range.stop - run.code_range.start for runs in layout.matrix_runs for run in runs]
     peaks = run_amplitudes * generator.uniform(4.2, 4.9, len(run_sizes))
-    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, amplitudes[layout.run_vectors])
+    vector_peaks = amplitudes[layout.run_vectors]
+    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, [(peak, 0) for peak in vector_peaks])
     assert len(encode_summary(layout, [measurement])) < 900
 
 

@@ -3,6 +3,7 @@
 import dataclasses
 from unittest import mock
 
+import ml_dtypes
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList
 from swarmledger.masking.ring import RoundRing, check_decided_scale
 from swarmledger.merge.ring.scale import decode_scale, encode_scale
+from swarmledger.merge.ring.vectors import measure_rounding
 from tests.ledger import builders
 from tests.merge.ring_rounds import RingRound
 from tests.merge.test_codecs import get_bytes
@@ -215,6 +217,35 @@ def test_vector_that_one_site_changes_is_hidden():
     assert secure_round.list_unchanged_tensors() == ["head.bias"]
     with pytest.raises(LedgerError, match=r"'head\.bias' would expose a site"):
         secure_round.check_scale(replace(secure_round.scale, withheld_tensors={}))
+
+
+def test_vector_with_rounding_noise_at_one_site_is_merged_at_the_predicted_scale():
+    """A bias in front of BatchNorm has no gradient, and its smallest elements move by several last bits."""
+    study, state = create_study(3), None
+    for noisy_index in (None, 0, None, 1):
+        updates = [create_update(seed) | {"head.bias": BASE["head.bias"]} for seed in range(3)]
+        if noisy_index is not None:
+            updates[noisy_index]["head.bias"] = BASE["head.bias"] + np.spacing(abs(BASE["head.bias"]).max()) / 2
+        secure_round = SecureRound(study, updates, [100] * 3, state)
+        assert secure_round.scale.withheld_tensors == {}
+        assert state is None or secure_round.masked_list.scale == secure_round.predicted_scale
+        assert secure_round.list_errors(replace(secure_round.scale, withheld_tensors={"head.bias": "too_few_sites"}))
+        state = secure_round.next_state
+
+
+@pytest.mark.parametrize(
+    ("dtype", "step", "is_noise"),
+    [
+        ("f4", [0, 2**-24], True),
+        ("f4", [0, 2**-21], False),
+        (ml_dtypes.bfloat16, [2**-7, 2**-17], True),
+        (ml_dtypes.bfloat16, [0, 2**-12], False),
+    ],
+)
+def test_rounding_noise_is_a_last_bit_of_each_element_or_of_the_largest_float32(dtype, step, is_noise):
+    base = np.array([1, 2**-10], dtype)
+    change, precision = measure_rounding(base + np.array(step, dtype), base)
+    assert (change <= precision) == is_noise
 
 
 @pytest.mark.xfail(strict=True, reason="a lower limit would refuse consortia of very unequal sites")

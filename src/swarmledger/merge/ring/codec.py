@@ -135,7 +135,12 @@ class RingCodec:
             pair = chunks[index], base_chunks[index]
             differences = self._subtract_vectors(index, *pair)
             vector_peaks = self._measure_vector_peaks(index, *pair, differences)
-            measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks)
+            roundings = [
+                vectors.measure_rounding(*(_view_vector(run, data) for data in pair))
+                for run in self._ring_layout.vector_runs[index]
+                if run.vector is not None
+            ]
+            measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks, roundings)
             if scale:
                 wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
                 wide_codes[self._list_index_lanes(index)] += index_code

@@ -11,6 +11,7 @@ codes cancel if all have the same values in all runs. Otherwise the lane is rand
 import hashlib
 from typing import Any
 
+import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,6 +26,7 @@ _SHRINK_FACTOR = 1 - 2.0**-48
 _MAX_SHRINK_ERROR = 2.0**-47
 # The dither spans just under one spacing, so that a value which no site changed keeps its bits.
 _DITHER_WIDTH = 1 - 2.0**-16
+_FLOAT32_EPSILON = 2.0**-23
 # A float takes two lanes, because the variances in one tensor can differ by a factor of 10^10.
 _HIGH_LANE_UNIT = float(MAX_WIDE_CODE + 1)
 MAX_FLOAT_CODE = MAX_WIDE_CODE * _HIGH_LANE_UNIT
@@ -49,6 +51,18 @@ def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise_bits: i
     dither = integers * (_DITHER_WIDTH / 2**noise_bits) * spacings
     differences = np.subtract(values, base, dtype=np.float64) + dither
     return np.asarray(differences.clip(-MAX_DIFFERENCE, MAX_DIFFERENCE))
+
+
+def measure_rounding(values: NDArray[Any], base: NDArray[Any]) -> tuple[float, float]:
+    """Return the largest change of an element beyond its own precision, and the precision of the largest element.
+
+    A vector's change is rounding noise unless the first exceeds the second, each as the maximum over its runs. The
+    second has at least float32's precision, because a 16-bit vector's real steps can be below its largest spacing.
+    """
+    epsilon, magnitudes = float(ml_dtypes.finfo(base.dtype).eps), np.abs(base.astype(np.float64))
+    changes = np.abs(np.subtract(values, base, dtype=np.float64))
+    largest_change = changes.max(where=changes > epsilon * magnitudes, initial=0)
+    return float(largest_change), min(epsilon, _FLOAT32_EPSILON) * float(magnitudes.max())
 
 
 def encode_floats(differences: NDArray[np.float64], factor: float) -> NDArray[np.int64]:

@@ -48,11 +48,15 @@ class ExposureRule(NamedTuple):
         return {updates.layout.matrix_names[index]: reason for index, reason in sorted(reasons.items())}
 
     def find_exposed_vectors(self, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
-        """A vector's summary is too coarse to compare the changes, so any change counts."""
+        """A vector's summary is too coarse to compare the changes, so any change counts.
+
+        Rounding noise alone exposes nothing. A bias in front of BatchNorm has it at other sites in every round.
+        """
         is_exposed = np.zeros(updates.layout.vector_count, bool)
         for group_index in np.unique(updates.group_indices):
-            counts = np.count_nonzero(updates.vector_peaks[updates.group_indices == group_index], axis=0)
-            is_exposed |= (counts > 0) & (counts < self.min_contributor_count)
+            is_in_group = updates.group_indices == group_index
+            counts = np.count_nonzero(updates.vector_peaks[is_in_group], axis=0)
+            is_exposed |= updates.trained_vector_peaks[is_in_group].any(axis=0) & (counts < self.min_contributor_count)
         return {updates.layout.vector_names[index]: "too_few_sites" for index in np.flatnonzero(is_exposed)}
 
     def find_withheld_tensors(
