@@ -10,6 +10,8 @@ A model acting as tester of the core saw the first symptom under partial partiti
 
 **Limit.** In a ring no member reaches all others, and every leader would resign. So only a round's first three ballots do, and later ones only if the round cannot merge. A member that the fourth leader cannot reach, or that a leader lost less than a timeout before the seal, is still `offline`, which the manual defines as the leader's view.
 
+**A gap in the first fix.** A model acting as tester of the fix stalled a study of two hubs, each with two sites that only it can reach: only half of a leader's members heard the other side. A stalled leader now resigns if any online member hears the missing one.
+
 **Cost.** One byte per member in a heartbeat's report. In a partial partition, each resignation takes one failure timeout.
 
 **Tests.** `tests/simulator/test_partial_partitions.py`, `tests/transport/test_dialer.py`

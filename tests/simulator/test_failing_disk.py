@@ -1,5 +1,8 @@
 """A member whose writes all fail, as on a file system that became read-only, is reported and delays few rounds."""
 
+import errno
+import os
+
 import pytest
 
 from tests.simulator.scenarios import (
@@ -33,3 +36,22 @@ def test_member_whose_writes_fail_counts_as_offline_until_one_succeeds(is_secure
         await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, 5, parameter_count=4000, secure_aggregation=is_secure)
+
+
+@pytest.mark.parametrize("error_code", [errno.EIO, errno.EROFS, errno.EPERM])
+def test_quorum_that_needs_a_failing_disk_is_lost(error_code):
+    def fail_write():
+        raise OSError(error_code, os.strerror(error_code))
+
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        healthy, failing, stopped = study.sites
+        stopped.stop_process(loses_power=False)
+        failing.disk.write_error_probability, failing.disk.draw_write_error = 1.0, fail_write
+        await wait_until(study, lambda: healthy.peer.replica.quorum.margin == -1, "the loss of the quorum")
+        assert not healthy.peer.replica.quorum.has_quorum
+        failing.disk.write_error_probability = 0.0
+        del failing.disk.draw_write_error
+        await wait_for_more_rounds(study, 2)
+
+    assert_scenario_passes(run_scenario, 3, min_updates=1)

@@ -54,6 +54,17 @@ def test_round_that_needs_every_update_gets_a_leader_that_reaches_every_member()
     assert_scenario_passes(run_scenario, 6, min_updates=6)
 
 
+def test_stalled_leader_resigns_for_members_that_only_two_hubs_hear():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        for hub, *sites in (study.sites[:3], study.sites[3:]):
+            for site in sites:
+                keep_links(study, site, [hub])
+        await wait_for_more_rounds(study, 7, timeout_seconds=600)
+
+    assert_scenario_passes(run_scenario, 6, min_updates=5)
+
+
 def test_rounds_continue_in_a_ring_where_no_leader_reaches_every_member():
     async def run_scenario(study):
         await wait_for_full_round(study)

@@ -39,7 +39,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "min_updates": state.min_updates,
         "training": state.settings.training,
         "last_merged_round": view.history.last_merged_rounds.get(view.key),
-        "quorum_margin": view.quorum_margin,
+        "quorum_margin": None if view.state.is_finished and view.state.members.group_count > 1 else view.quorum_margin,
         "catch_up": view.catch_up and view.catch_up._asdict(),
         "warnings": [alert.message for alert in find_warnings(view)],
         "bytes_sent": view.bytes_sent,

@@ -27,7 +27,7 @@ from swarmledger.storage.disk import Disk
 logger = logging.getLogger(__name__)
 
 _PROBE_NAME = "scratch/probe"
-_DISK_FAILURE_CODES = errno.EIO, errno.EROFS
+_DISK_FAILURE_CODES = errno.EIO, errno.EROFS, errno.EPERM, errno.EACCES, errno.ESTALE
 
 
 class DiskWatchdog:
@@ -48,6 +48,10 @@ class DiskWatchdog:
     def delay_seconds(self) -> float:
         """The longest wait for one of the last probes, the pending one included. Less than a tick counts as 0."""
         return max(self._probe_durations, default=0.0)
+
+    @property
+    def has_failed(self) -> bool:
+        return self.is_stalled and self._is_probe_failing
 
     def record_error(self) -> None:
         """Probe the disk at the next tick, because an operation on it may have failed."""

@@ -432,6 +432,7 @@ class Peer:
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             is_disk_stalled=self.is_disk_stalled,
+            has_disk_failed=self._disk_watchdog.has_failed,
             awaits_model_copies=self.model_handover.is_awaiting_copies(
                 replica.quorum.gained_at if replica.quorum.is_recovered else None
             ),

@@ -133,12 +133,12 @@ class FailureDetector:
         failed_indices = {*self.silent_members, *self.disconnected_members}
         return bytes([key in self.online and members.indices[key] not in failed_indices for key in keys])
 
-    def is_heard_by_group(self, members: MemberSet, key: Key) -> bool:
-        """Return whether most online members of the group of `key` hear it, which needs no route from here."""
+    def is_heard_by_group(self, members: MemberSet, key: Key, min_fraction: float = 0.5) -> bool:
+        """Return whether over `min_fraction` of the online members of its group hear `key`, with or without a route."""
         column, group_index = divmod(members.indices[key], members.group_count)
         reports = filter(None, map(self.online.get, members.get_group(group_index)))
         flags = [any(seen.progress.heard_columns[column : column + 1]) for seen in reports]
-        return 2 * sum(flags) > len(flags)
+        return sum(flags) > min_fraction * len(flags)
 
     def find_report(self, key: Key, heartbeat: Heartbeat) -> tuple[Status, Progress] | None:
         """Return the report of `heartbeat`, or None if it omits one that this peer lacks."""

@@ -89,6 +89,8 @@ class DataStatus(Record, frozen=True):
     trainer_state: TrainerState = TrainerState.TRAINING
     awaits_model_copies: bool = False
     """Whether the peer lacks an older model that too few members hold. See `archive/model_handover.py`."""
+    has_disk_failed: bool = False
+    """Whether the stalled disk refuses its writes. Unlike a slow one, it cannot store a vote that the quorum needs."""
 
 
 class LeaderFailure(Record, frozen=True):

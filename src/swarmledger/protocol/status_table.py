@@ -37,7 +37,8 @@ class StatusTable:
             for index in (self.ahead, self.coordinators, self.reporters, self.claimants, self.current, self.submitters):
                 index.pop(key, None)
             observation = detector.online.get(key)
-            self.counter.set_report(key, observation.status.voter if observation else None)
+            can_vote = observation is not None and not observation.status.has_disk_failed
+            self.counter.set_report(key, observation.status.voter if observation and can_vote else None)
             if observation is not None:
                 self._index_status(key, observation.status)
         self._version = detector.version

@@ -36,6 +36,6 @@ class ReachabilityMonitor:
                 for key in (members.keys if may_resign else ())
                 if key not in detector.observations
                 and not self._has_route(key)
-                and detector.is_heard_by_group(members, key)
+                and detector.is_heard_by_group(members, key, min_fraction=0 if is_stalled else 0.5)
             }
         return now - min(self.unreachable_since.values(), default=now) > detector.timeout_seconds
