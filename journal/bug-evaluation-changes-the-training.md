@@ -12,7 +12,7 @@
 | Early stopping ignored a second evaluation set | The first set spent the model's one call | Only a call with the metric counts |
 | A Lightning hook after the callback's was missing from the update | Order of the hooks | They run before a submission |
 
-**Hugging Face.** Its steps now end after all `on_step_end` hooks. A first attempt was removed, because a callback that swaps in an average for an evaluation had its average submitted, as one before this callback always did. If most sampled weights change in those hooks and an evaluation is due, the step now ends after it, when `on_evaluate` has swapped back. That evaluation scores the previous model, and a study that ends there costs one discarded step. For the same swap, `on_evaluate` runs after the committed model has left the module.
+**Hugging Face.** Its steps now end after all `on_step_end` hooks. A first attempt was removed, because a callback that swaps in an average for an evaluation had its average submitted, as one before this callback always did. If most sampled weights change in those hooks, the step now ends after the evaluation (`bug-swapped-average-is-submitted.md`). That evaluation scores the previous model, and a study that ends there costs one discarded step. For the same swap, `on_evaluate` runs after the committed model has left the module.
 
 **`max_norm`.** A forward pass scales rows of such an embedding in place. After `evaluate_model`, `on_merged_model` therefore saved other bytes than the ledger's, and a module with no other shared parameter seemed to hold another model. Evaluations and hooks now restore the rows that were only scaled.
 

@@ -20,14 +20,13 @@ except ModuleNotFoundError as error:
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
-from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
-from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
+from swarmledger.torch.weight_swaps import SwapTracker
 
 __all__ = ["SwarmCallback"]
 
@@ -113,6 +112,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             self._attach_scheduler(_unwrap_scheduler(context["lr_scheduler"]), _get_metric_name(args))
             self._connect_trainer(trainer)
             self.swarm.on_train_begin()
+            self._swaps.record_training_weights()
             self._record_round(state)
         except BaseException:
             adapter.overrides.close()
@@ -134,8 +134,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"][str(state.global_step)] = self.swarm.model_round
 
     def on_train_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
-        self.swarm.on_train_end()
-        self._adapter.overrides.close()
+        self._end_training()
 
     def _connect_trainer(self, trainer: Any) -> None:
         adapter, swarm = self._adapter, self.swarm
@@ -146,7 +145,6 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
         adapter.add_override(wrap_method(trainer, "evaluate", lambda: _evaluate_committed_model(trainer, swarm)))
-        adapter.add_override(wrap_method(trainer.callback_handler, "on_save", swarm.use_committed_model))
         adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
         for name in ("evaluate", "predict", "save_model"):
             adapter.share_method(swarm, trainer, name)
@@ -164,34 +162,28 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
     def _override_step_end(self, trainer: Any) -> None:
         """End a step after the `on_step_end` of all callbacks, so that the update has what they change.
 
-        A callback may instead swap in other weights for the evaluation that follows, and swap back in `on_evaluate`.
-        If most weights change before an evaluation, the step therefore ends after it.
+        A callback may instead swap in other weights, and swap back in a later hook. If the study ends in such a
+        postponed step, the next step stops the Trainer, so that the last checkpoint has a new name.
         """
-        run_hooks, run_actions = type(trainer.callback_handler).on_step_end, type(trainer)._maybe_log_save_evaluate
-        ranks, is_postponed = RankGroup(), False
+        handler, add_override = trainer.callback_handler, self._adapter.add_override
+        swaps = SwapTracker(trainer.model, self.swarm, lambda: self._end_step(trainer.state, trainer.control))
+        self._swaps, run_hooks = swaps, type(handler).on_step_end
 
         def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
-            nonlocal is_postponed
-            parameters = select_sampled_parameters(trainer.model)
-            sample = sample_parameters(parameters)
-            control = run_hooks(handler, args, state, control, *arguments, **options)
-            if control.should_evaluate and not self.swarm.should_stop:
-                is_postponed = ranks.run_on_rank_zero(lambda: have_most_values_changed(parameters, sample))
-            if not is_postponed:
-                self._end_step(state, control)
-                self._stop_if_finished(args, state, control)
+            with swaps.watch_step_end():
+                control = trainer.control = run_hooks(handler, args, state, control, *arguments, **options)
+            self._stop_if_finished(args, state, control)
             return control
 
-        def end_postponed_step(trainer: Any, *arguments: Any, **options: Any) -> None:
-            """If this ends the study, the next step stops the Trainer, so that the last checkpoint has a new name."""
-            nonlocal is_postponed
-            run_actions(trainer, *arguments, **options)
-            if is_postponed:
-                is_postponed = False
-                self._end_step(trainer.state, trainer.control)
+        add_override(override_members(handler, on_step_end=end_step))
+        add_override(wrap_method(handler, "on_save", swaps.watch_save))
+        add_override(wrap_method(trainer, "_maybe_log_save_evaluate", swaps.watch_actions))
+        add_override(wrap_method(handler, "on_step_begin", swaps.watch_step_begin))
 
-        self._adapter.add_override(override_members(trainer.callback_handler, on_step_end=end_step))
-        self._adapter.add_override(override_members(trainer, _maybe_log_save_evaluate=end_postponed_step))
+    def _end_training(self) -> None:
+        self._swaps.finish_training()
+        self.swarm.on_train_end()
+        self._adapter.overrides.close()
 
     def _end_step(self, state: Any, control: Any) -> None:
         pending_actions = [name for name in _PENDING_ACTIONS if getattr(control, name)]
@@ -218,8 +210,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
     @contextmanager
     def _end_training_first(self) -> Iterator[None]:
         """With `load_best_model_at_end`, the last update is the local training, and the module keeps the best model."""
-        self.swarm.on_train_end()
-        self._adapter.overrides.close()
+        self._end_training()
         yield
 
     def _select_step_count(self, trainer: Any, script_step_count: int) -> int:

@@ -299,3 +299,48 @@ def test_added_group_of_an_earlier_release_does_not_decay_twice():
     optimizer.load_state_dict(checkpoint)
     schedule.advance(8 / 20)
     assert optimizer.param_groups[1]["lr"] == 0.01 * 0.5**3
+
+
+@pytest.mark.parametrize("has_warm_up", [False, True])
+def test_new_score_keeps_a_rate_that_the_script_has_set(peer, has_warm_up):
+    callback, optimizer, scheduler = start_plateau_trainer(peer, has_warm_up=has_warm_up)
+    collect_rates(callback, optimizer, scheduler, 4)
+    optimizer.param_groups[0]["lr"] = 64.0
+    assert collect_rates(callback, optimizer, scheduler, 3) == [64, 32, 16]
+
+
+def test_replay_of_a_plateau_scheduler_keeps_a_rate_that_the_script_has_set(peer):
+    callback, optimizer, scheduler = start_plateau_trainer(peer)
+    collect_rates(callback, optimizer, scheduler, 2)
+    optimizer.param_groups[0]["lr"] = 64.0
+    checkpoint = copy.deepcopy([optimizer.state_dict(), scheduler.state_dict()])
+    peer.max_rounds = 10
+    assert collect_rates(callback, optimizer, scheduler, 3) == [64, 32, 16]
+    assert collect_rates(*start_plateau_trainer(peer, checkpoint), 2) == [8, 4]
+
+
+class WrappingScheduler(lr_scheduler.LRScheduler):
+    """Keeps the rate for two steps, and then passes each step to `inner`."""
+
+    def __init__(self, inner):
+        self.inner = inner
+        super().__init__(inner.optimizer)
+
+    def step(self):
+        if self.last_epoch < 2:
+            self.last_epoch += 1
+        else:
+            self.inner.step()
+
+
+@pytest.mark.parametrize("earlier_step_count", [0, 7])
+def test_wrapped_scheduler_is_replayed_from_its_start(earlier_step_count):
+    optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1.0)
+    scheduler = WrappingScheduler(lr_scheduler.LambdaLR(optimizer, lambda step: 0.5**step))
+    optimizer.step()
+    for _ in range(earlier_step_count):
+        scheduler.step()
+    schedule = StudySchedule(scheduler, 20)
+    for step in (9, 4, 6):
+        schedule.advance(step / 20)
+        assert optimizer.param_groups[0]["lr"] == 0.5 ** (step - 2)

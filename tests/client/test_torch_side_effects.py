@@ -446,3 +446,14 @@ def test_close_in_the_first_round_ends_the_lease(found_study, tmp_path):
     callback.on_train_begin()
     callback.close()
     wait_until(lambda: peer.get_status()["trainer"] == "lost", "the loss of the trainer")
+
+
+def test_new_optimizer_with_initial_state_does_not_repeat_a_handled_revert(start_study):
+    model, reverts = nn.Linear(1, 1), []
+    peer = start_study(model)
+    peer.changes = {2: [{"type": "revert", "round": 0}]}
+    train_model(model, peer.site_directory, lambda module: module.bias.sum())
+    peer.state, optimizer = "ready", torch.optim.Adagrad(model.parameters())
+    options = {"optimizer": optimizer, "on_revert": lambda module, round_number: reverts.append(round_number)}
+    SwarmCallback(model, peer.site_directory, sample_count=1, **options).on_train_begin()
+    assert reverts == []

@@ -276,3 +276,80 @@ def test_resumed_plateau_scheduler_follows_the_ledger(peer, run_trainer, name):
     peer.state, peer.max_rounds = "ready", 6
     run_trainer(options, resume=True, **settings)
     assert list_committed_weights(peer) == [0, 4, 8, 10, 11, 11.5, 11.75]
+
+
+def create_swap_callback(swap_hook, restore_hook, swaps_always=False):
+    def swap_weights(self, args, state, control, model, **context):
+        if swaps_always or control.should_evaluate or control.should_save:
+            self.backups.append(model.weight.item())
+            model.weight.data.fill_(-100)
+
+    def restore_weights(self, args, state, control, model, **context):
+        if self.backups:
+            model.weight.data.fill_(self.backups.pop())
+
+    members = {swap_hook: swap_weights, restore_hook: restore_weights, "backups": []}
+    return type("SwapCallback", (TrainerCallback,), members)()
+
+
+@pytest.mark.parametrize(
+    ("hooks", "settings"),
+    [
+        (("on_step_end", "on_save"), {"eval_strategy": "steps", "eval_steps": 4, "save_strategy": "steps"}),
+        (("on_step_end", "on_save"), {"save_strategy": "steps"}),
+        (("on_step_end", "on_step_begin"), {"eval_strategy": "steps", "eval_steps": 4}),
+        (("on_step_end", "on_step_begin"), {"save_strategy": "steps"}),
+        (("on_step_end", "on_step_begin", True), {}),
+        (("on_epoch_end", "on_save"), {"save_strategy": "epoch"}),
+    ],
+)
+def test_weights_that_a_later_hook_restores_are_not_submitted(peer, run_trainer, hooks, settings):
+    trainer = run_trainer(callbacks=[create_swap_callback(*hooks)], save_steps=4, **settings)
+    assert (list_committed_weights(peer), trainer.model.weight.item()) == ([0, 4, 8, 12, 16], 16)
+
+
+def test_swap_after_the_last_step_of_the_script_is_not_submitted(peer, run_trainer):
+    callback = create_swap_callback("on_step_end", "on_step_begin", True)
+    run_trainer({"train_until_finished": False}, [callback], max_steps=6)
+    assert list_committed_weights(peer) == [0, 4, 6]
+
+
+def test_noise_that_the_end_of_a_step_removes_is_not_submitted(peer, run_trainer):
+    class NoiseCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            model.weight.data += 100
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data -= 100
+
+    run_trainer(callbacks=[NoiseCallback()])
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_on_save_sees_the_committed_model_after_permanent_changes(peer, run_trainer):
+    saved_weights = []
+
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10
+
+        def on_save(self, args, state, control, model, **context):
+            saved_weights.append(model.weight.item())
+
+    run_trainer(callbacks=[ShiftCallback()], save_strategy="steps", save_steps=6)
+    assert saved_weights == [44, 88, 176]
+
+
+def test_swap_in_on_save_is_refused(run_trainer):
+    with pytest.raises(SwarmLedgerError, match="on_save runs on the committed model"):
+        run_trainer(callbacks=[create_swap_callback("on_save", "on_step_begin", True)], save_strategy="epoch")
+
+
+def test_non_finite_weights_are_not_taken_for_a_swap(peer, run_trainer):
+    class FaultCallback(TrainerCallback):
+        def on_optimizer_step(self, args, state, control, model, **context):
+            if state.global_step == 1:
+                model.weight.data.fill_(torch.nan)
+
+    run_trainer(callbacks=[FaultCallback()])
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]

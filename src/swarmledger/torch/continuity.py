@@ -41,7 +41,8 @@ def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
 
 def have_most_values_changed(parameters: Sequence[torch.Tensor], previous_sample: torch.Tensor) -> bool:
     """Return whether the module holds other weights. A clipping or a forward pass changes only some values."""
-    return bool((sample_parameters(parameters) != previous_sample).float().mean() > 0.5)
+    is_equal = torch.isclose(sample_parameters(parameters), previous_sample, rtol=0, atol=0, equal_nan=True)
+    return bool(is_equal.float().mean() < 0.5)
 
 
 class ContinuityCheck:

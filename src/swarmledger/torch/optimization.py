@@ -90,10 +90,15 @@ def record_revert(optimizers: Iterable[Optimizer], revert_round: int) -> None:
 def has_state_before_revert(optimizers: Iterable[Optimizer], revert_round: int) -> bool:
     """Return whether an optimizer has state that is not known to follow the revert of `revert_round`."""
     return revert_round > 0 and any(
-        any(len(value) > 0 for value in optimizer.state.values() if isinstance(value, dict))
+        any(map(_is_trained_state, optimizer.state.values()))
         and all(group.get(_REVERT_KEY, 0) < revert_round for group in optimizer.param_groups)
         for optimizer in unwrap_optimizers(optimizers)
     )
+
+
+def _is_trained_state(state: object) -> bool:
+    """Some constructors, such as Adagrad's, create each parameter's state with a `step` of 0."""
+    return isinstance(state, dict) and len(state) > 0 and bool(torch.as_tensor(state.get("step", 1)).any())
 
 
 @contextmanager

@@ -72,20 +72,23 @@ class StudySchedule:
     """Spreads the schedulers of one optimizer over the study. Until `release`, the script's `step()` does nothing.
 
     The rates depend only on the last `advance` and `set_scores`, and not on earlier calls or on loaded checkpoints.
-    A parameter group that is added later keeps its first rate up to the position at which it was added.
+    A parameter group that is added later keeps its first rate up to the position at which it was added. If all
+    schedulers follow a metric, so does a rate that the script sets.
     """
 
     def __init__(self, scheduler: LRScheduler, total_steps: float | None, metric_names: Sequence[str] = ()) -> None:
         self.optimizer: Any = getattr(scheduler, "optimizer", None)
         self.metric_tracks: list[MetricTrack] = []
         self._tracks: list[_Track] = []
-        self._scores: Sequence[tuple[float, Mapping[str, float]]] = ()
+        self._scores: Sequence[tuple[float, Mapping[str, float]]] = []
+        self._counted_score_count = 0
+        self._last_rates: list[float] = []
         self._needs_replay = False
         self._last_arguments: tuple[float | None, float] | None = None
         self._replaced_groups: list[dict[str, Any]] = []
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
-        self._is_holding = self._has_warned = False
+        self._is_holding = False
         self._group_count = 0
         self._overrides = ExitStack()
         self.add_scheduler(scheduler, total_steps, metric_names)
@@ -124,8 +127,9 @@ class StudySchedule:
 
     def set_scores(self, scores: Sequence[tuple[float, Mapping[str, float]]]) -> None:
         """Give the metric schedulers all scores so far, each with the `progress` or `step_count` of its commit."""
-        if self.metric_tracks and scores != self._scores:
-            self._needs_replay, self._scores = True, scores
+        if self.metric_tracks:
+            self._needs_replay |= scores[: len(self._scores)] != self._scores
+            self._scores = scores
 
     def advance(self, progress: float | None, step_count: float = 0) -> None:
         """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
@@ -135,25 +139,32 @@ class StudySchedule:
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
-            is_ahead = any(target < track.position for track, target in zip(self._tracks, targets, strict=True))
+            new_times = [study_time for study_time, _ in self._scores[self._counted_score_count :]]
+            next_targets = self._compute_positions(new_times[0], has_end) if new_times else targets
+            is_ahead = any(
+                min(positions) < track.position
+                for track, *positions in zip(self._tracks, targets, next_targets, strict=True)
+            )
             if is_ahead or has_end != self._has_end or self._needs_replay:
                 self._restart_schedulers()
-                self._replay_scores(has_end)
                 self._has_end, self._needs_replay = has_end, False
+            self._count_new_scores(has_end)
             self._step_schedulers(targets, has_end)
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
+        self._last_rates = [] if self._tracks else self._get_rates()
 
     def _compute_positions(self, study_time: float, has_end: bool) -> list[int]:
         return [track.compute_position(study_time, has_end) for track in self._tracks]
 
-    def _replay_scores(self, has_end: bool) -> None:
-        for study_time, metrics in self._scores:
+    def _count_new_scores(self, has_end: bool) -> None:
+        for study_time, metrics in self._scores[self._counted_score_count :]:
             self._step_schedulers(self._compute_positions(study_time, has_end), has_end)
             for track in self.metric_tracks:
                 track.step_scheduler(metrics)
             self._restore_added_rates()
-        self._publish_rates()
+            self._publish_rates()
+        self._counted_score_count = len(self._scores)
 
     def _step_schedulers(self, targets: list[int], has_end: bool) -> None:
         # The order matters if one scheduler sets the rate and another multiplies it.
@@ -192,7 +203,8 @@ class StudySchedule:
             for track in self._tracks:
                 track.restart_scheduler()
         self._restore_added_rates()
-        self._is_holding = False
+        self._publish_rates()
+        self._is_holding, self._counted_score_count = False, 0
 
     def _get_total_position(self) -> int:
         return sum(track.position for track in self._list_all_tracks())
@@ -214,6 +226,7 @@ class StudySchedule:
         for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
             for key in replaced_group.keys() & {"initial_lr", _ORIGIN_KEY}:
                 group.setdefault(key, replaced_group[key])
+        self._last_rates = []
         self._replay_after_load()
 
     def _replay_after_load(self) -> None:
@@ -233,6 +246,9 @@ class StudySchedule:
                 del group[_ORIGIN_KEY]
             if "initial_lr" not in group or (has_started and index >= self._group_count):
                 group.setdefault(_ORIGIN_KEY, (position, float(group["lr"]), index))
+            if has_started and index < len(self._last_rates) and float(group["lr"]) != self._last_rates[index]:
+                self._last_rates[index] = float(group["lr"])
+                group[_ORIGIN_KEY] = (position, self._last_rates[index], index)
         self._group_count = len(groups)
 
     @contextmanager
@@ -271,10 +287,7 @@ class StudySchedule:
         for group, rate in zip(self._get_groups(), rates, strict=True):
             _set_rate(group, rate)
         self._publish_rates()
-        if not self._has_warned:
-            logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
-        # Each new score causes a replay.
-        self._has_warned = bool(self.metric_tracks)
+        logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
 
 
 class _Track:
@@ -329,6 +342,9 @@ def _reset_position(scheduler: Any, sets_rate: bool) -> None:
     if is_sequential:
         scheduler.last_epoch = 0 if sets_rate else -1
     elif not children:
+        # The constructor of a wrapped scheduler has made its first step.
+        for part in list_scheduler_parts(scheduler)[1:]:
+            part.last_epoch = min(getattr(part, "last_epoch", 0), 0)
         scheduler.last_epoch = -1
         if hasattr(scheduler, "T_0"):
             scheduler.T_i, scheduler.T_cur = scheduler.T_0, 0

@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from torch.optim.lr_scheduler import LRScheduler
+
 from swarmledger.errors import SwarmLedgerError
 
 # The initial values of the numbers that steps have changed. As an attribute, it is in the scheduler's `state_dict`.
@@ -13,7 +15,7 @@ _BUILTIN_COUNTERS = {"last_epoch", "_step_count", "T_cur", "T_i"}
 
 
 class SchedulerCounters:
-    """Covers `scheduler` and those that it chains. It may have loaded a checkpoint."""
+    """Covers `scheduler` and those that it chains or wraps. It may have loaded a checkpoint."""
 
     def __init__(self, scheduler: Any) -> None:
         self._initial_numbers: list[tuple[Any, dict[str, float]]] = []
@@ -52,8 +54,14 @@ class SchedulerCounters:
 
 
 def list_scheduler_parts(scheduler: Any) -> list[Any]:
-    children = getattr(scheduler, "_schedulers", [])
-    return [scheduler, *(part for child in children for part in list_scheduler_parts(child))]
+    """Return `scheduler`, and then each scheduler that an attribute of a part holds, also in a list."""
+    parts = [scheduler]
+    for part in parts:
+        for value in vars(part).values():
+            for item in value if isinstance(value, list | tuple) else [value]:
+                if isinstance(item, LRScheduler) and item not in parts:
+                    parts.append(item)
+    return parts
 
 
 def _get_numbers(scheduler: Any) -> dict[str, float]:

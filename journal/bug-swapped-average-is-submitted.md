@@ -1,0 +1,11 @@
+# Hugging Face: an average that a callback swapped in was merged, and replaced the training
+
+**Found by** a model acting as tester of the callbacks: weights of 0.9, 1.8 and 2.7 were committed instead of 4, 8 and 12. 0.3.0 was not affected.
+
+**Cause.** A step ends after all `on_step_end` hooks. After a swap it waited only for an evaluation, and a callback may swap back in `on_save` or `on_step_begin`. `on_save` also ran on the committed model, whose removal undid the swap back.
+
+**Fix.** `SwapTracker` postpones the end of any step whose hooks change most sampled weights. The step ends once they are back, or else after the next `on_step_begin`. If that hook had added noise, the change was its removal, and the step ends before the next one. `on_save` runs on the module as it is while it may hold a swap. After the script's last step, a copy restores the weights if the callback is known to swap back in `on_step_begin`. Two sequences that leave the training's weights unknown raise.
+
+**Cost.** Two comparisons of samples per step, each with a broadcast under DDP, and a copy of the trainable parameters per step for a callback that swaps back in `on_step_begin`. Not measured. A callback that changes most weights permanently costs one discarded step at the study's end, and `on_save` sees local weights unless the previous step had such a change too.
+
+**Tests.** Those of swaps, noise and `on_save` in `tests/client/test_transformers.py`.
