@@ -127,6 +127,11 @@ def test_site_that_did_not_approve_sends_no_unmasked_update_until_it_agrees(crea
     refusal = run_command(*arguments, absent.path / "member.json", check=False)
     assert f"unmasked updates of {absent.name}, who did not approve" in refusal.stderr
     run_command(*arguments)
+    study_path.write_text('name = "successor"\nround_interval_seconds = 600\nmin_updates = 1\n')
+    for options in ([], ["--allow-setting-changes"]):
+        study_path.with_suffix(".json").unlink(missing_ok=True)
+        result = run_command(*arguments, absent.path / "member.json", *options, check=False)
+        assert f"unmasked updates of {absent.name}, who did not" in (result.stdout if options else result.stderr)
 
     absent.stop()
     with (absent.path / "peer.toml").open("a") as file:

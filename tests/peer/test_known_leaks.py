@@ -73,6 +73,21 @@ def test_similar_updates_without_one_site_are_refused(create_cluster):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a sketch compares steps at their own length")
+def test_halved_steps_without_one_site_are_refused(create_cluster):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[3].kill()
+    round_number = cluster.get_committed_round(cluster[:3]) + 1
+    for peer in cluster[:3]:
+        update = updates[peer.name]
+        submit_weights(peer, round_number, update | {"weight": (update["weight"] + WEIGHTS["weight"]) / 2})
+    cluster.wait_for_round(round_number, cluster[:3])
+    assert not cluster[0].get_entry(round_number)["updates"]
+
+
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, reason="earlier sums are looked up in the study's own ledger")
 def test_second_study_from_the_same_model_refuses_repeated_updates_without_one_site(create_cluster):
     """A successor of round 0 is such a study."""

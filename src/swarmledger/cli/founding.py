@@ -35,7 +35,7 @@ from swarmledger.site.founding import check_study_id, create_genesis, encode_gen
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
 from swarmledger.site.study_file import read_study_settings
-from swarmledger.site.successor import check_successor_consent, check_successor_settings, list_setting_changes
+from swarmledger.site.successor import check_successor_settings, describe_missing_consent, list_setting_changes
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
 from swarmledger.text import format_bytes
 
@@ -219,13 +219,19 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
                 f"{reader.site.data_path}: {reader.database_error}, so the settings after round {latest.round} are "
                 "unknown. Continue from another site, or check study.toml and pass --allow-setting-changes"
             )
+    successor = create_initial_state(genesis)
+    missing_consent = describe_missing_consent(reader.history, successor)
     if not allow_setting_changes:
         reader.check_history(0)
+        # This refusal comes first, because the others also advise the flag that overrides it.
+        if missing_consent:
+            raise SwarmLedgerError(
+                f"the successor would take {missing_consent}. Set it to true in study.toml, or ask them and pass "
+                "--allow-setting-changes"
+            )
         earlier = map(reader.history.get_settings, reader.history.settings_rounds)
-        successor = create_initial_state(genesis)
         check_successor_settings(earlier, latest, successor)
-        check_successor_consent(reader.history, successor)
-    return changes
+    return [*changes, missing_consent] if missing_consent else changes
 
 
 def _read_predecessor(

@@ -17,6 +17,8 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, EarlierSum
@@ -116,14 +118,7 @@ class ContributionRule:
         # A sum of only unchanged updates reveals nothing. It records the scores of a round that only evaluates.
         if (count := len(contributors or keys)) < required_count:
             return Shortfall(ExclusionReason.TOO_FEW_UPDATES, group_index, keys, count, required_count)
-        earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
-        unmasked_keys = set()
-        for update in updates:
-            for earlier in update.earlier_sums:
-                if earlier.was_unmasked:
-                    unmasked_keys.add(update.signer)
-                else:
-                    earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
+        unmasked_keys = {update.signer for update in updates if any(item.was_unmasked for item in update.earlier_sums)}
         contributors -= unmasked_keys
         # A merge of only such repeats would nearly recreate the plain round's model, under a hash that hides that.
         if unmasked_keys and len(contributors) < self.min_group_updates:
@@ -131,7 +126,7 @@ class ContributionRule:
                 ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
             )
         changed_count = sum(update.distance > 0 for update in updates)
-        for records in earlier_sums.values():
+        for records in _collect_masked_records(updates).values():
             if _is_same_sum(records, changed_count) and _hides_deviations(records.values(), self.min_group_updates):
                 continue
             if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
@@ -172,6 +167,13 @@ def describe_earlier_sums(
     return records
 
 
+def list_repeated_rounds(updates: Sequence[UpdateHeader]) -> list[int]:
+    """Return the earlier rounds with a masked sum of which the sum of `updates` is nearly a multiple."""
+    changed_count = sum(update.distance > 0 for update in updates)
+    earlier_sums = _collect_masked_records(updates)
+    return sorted(number for (number, _), records in earlier_sums.items() if _is_same_sum(records, changed_count))
+
+
 def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], required_count: int) -> bool:
     """Return whether a new sum minus a multiple of the earlier one has too few contributors, and does not vanish."""
     count = _count_difference_contributors(records, contributors)
@@ -179,7 +181,21 @@ def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], r
     is_multiple = len({record.weight_ratio for record in cancelled}) == 1 and all(
         item.is_verified for item in cancelled
     )
-    return count < required_count and not (count == 0 and is_multiple and _hides_deviations(cancelled, required_count))
+    repeats = {
+        key: replace(record, is_repeated=True) if record.is_similar else record for key, record in records.items()
+    }
+    is_multiple &= _count_difference_contributors(repeats, contributors) == 0
+    return count < required_count and not (is_multiple and _hides_deviations(cancelled, required_count))
+
+
+def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, int], dict[Key, EarlierSum]]:
+    """Return the sites' records of each earlier masked sum, by its round and group."""
+    earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
+    for update in updates:
+        for earlier in update.earlier_sums:
+            if not earlier.was_unmasked:
+                earlier_sums[earlier.round, earlier.group_index][update.signer] = earlier
+    return earlier_sums
 
 
 def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> bool:
@@ -189,9 +205,12 @@ def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> boo
 
 
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
-    """Return whether a sum of `changed_count` changed updates is a multiple of the earlier sum of `records`."""
+    """Return whether a sum of `changed_count` changed updates is a multiple of the earlier sum of `records`.
+
+    Similar updates count, because the sites of a repeated sum would else be split by the limit for a near repeat.
+    """
     has_same_sites = all(record.changed_count == changed_count == len(records) for record in records.values())
-    has_same_values = all(record.is_repeated and record.is_verified for record in records.values())
+    has_same_values = all((item.is_repeated or item.is_similar) and item.is_verified for item in records.values())
     return has_same_sites and has_same_values and len({record.weight_ratio for record in records.values()}) == 1
 
 

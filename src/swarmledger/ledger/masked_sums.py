@@ -24,6 +24,7 @@ class EarlierSum(Record, frozen=True):
     `was_unmasked` says that the earlier round was not secure, so its members may know the repeated update.
     `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
+    `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.
     """
 
     round: int
@@ -37,6 +38,7 @@ class EarlierSum(Record, frozen=True):
     was_unmasked: bool = False
     matrix_counts: tuple[int, ...] = ()
     is_exact: bool = True
+    is_similar: bool = False
 
 
 def check_masking_members(members: MemberSet) -> None:

@@ -7,10 +7,11 @@ then cancels more than a fifth of the repeated updates, or a twelfth in a second
 
 import itertools
 import math
+from collections.abc import Awaitable, Callable, Container
 
 from msgspec.structs import replace
 
-from swarmledger.ledger.contributions import describe_earlier_sums
+from swarmledger.ledger.contributions import describe_earlier_sums, list_repeated_rounds
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader, find_masked_list
 from swarmledger.ledger.governance import find_revert
@@ -22,7 +23,12 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.masking.matrix_differences import add_matrix_counts
 from swarmledger.masking.ring import has_format_2_scale
 from swarmledger.masking.seeds import round_up_distance
-from swarmledger.masking.sketches import apply_sketch_pad, is_near_repeat
+from swarmledger.masking.sketches import (
+    MAX_REPEAT_DISTANCE,
+    MAX_SIMILAR_DISTANCE,
+    apply_sketch_pad,
+    estimate_relative_distance,
+)
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.segments import get_ring_layout
 
@@ -64,13 +70,34 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
-def list_rounds_with_base(history: History, base_model_hash: bytes) -> list[int]:
-    """Return the committed rounds that started from `base_model_hash`. One of two rounds must be secure."""
+async def find_equivalent_models(
+    history: History, model_hash: bytes, read_entry: Callable[[int], Awaitable[Entry]]
+) -> set[bytes]:
+    """Return the hashes of the models that equal `model_hash` up to the rounding of a secure merge.
+
+    A repeated sum recreates an earlier model under another hash. Only a round whose base was merged before is read.
+    """
+    hashes = history.model_hashes[: history.state.round + 1]
+    originals, merged_bases = {hashes[0]: hashes[0]}, set()
+    for round_number, (base_hash, merged_hash) in enumerate(itertools.pairwise(hashes), 1):
+        if merged_hash in originals:
+            continue
+        numbers = []
+        if originals[base_hash] in merged_bases:
+            numbers = list_repeated_rounds((await read_entry(round_number)).updates)
+        earlier_models = (originals[hashes[number]] for number in numbers if hashes[number] != hashes[number - 1])
+        originals[merged_hash] = next(earlier_models, merged_hash)
+        merged_bases.add(originals[base_hash])
+    return {item for item, original in originals.items() if original == originals.get(model_hash)}
+
+
+def list_rounds_with_base(history: History, base_model_hashes: Container[bytes]) -> list[int]:
+    """Return the committed rounds that started from one of `base_model_hashes`. One of two rounds must be secure."""
     is_secure = history.state.settings.secure_aggregation
     return [
         round_number
         for round_number, model_hash in enumerate(history.model_hashes[: history.state.round], 1)
-        if model_hash == base_model_hash and (is_secure or history.get_settings(round_number).secure_aggregation)
+        if model_hash in base_model_hashes and (is_secure or history.get_settings(round_number).secure_aggregation)
     ]
 
 
@@ -101,7 +128,7 @@ def list_earlier_sums(
         )
         return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
     masked_list = find_masked_list(entry.decisions)
-    if masked_list and entry.updates and entry.model_hash == header.base_model_hash:
+    if masked_list and entry.updates and entry.model_hash == history.model_hashes[entry.round - 1]:
         # The round has withheld every tensor that the sites changed, so its sum was zero.
         return []
     updates = masked_list.updates if masked_list else ()
@@ -121,12 +148,17 @@ def list_earlier_sums(
     is_repeated = listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
     # Only its signer can check a blinded hash.
     is_assumed = listed.signer != signer.key and listed in similar
-    is_near = listed.signer == signer.key and is_near_repeat(header.sketch, apply_sketch_pad(signer, listed))
+    distance = math.inf
+    if listed.signer == signer.key:
+        distance = estimate_relative_distance(header.sketch, apply_sketch_pad(signer, listed))
+    is_near = not is_repeated and distance < MAX_SIMILAR_DISTANCE
     weight_ratio = None
     if (is_repeated or is_assumed or is_near) and (listed_weight := _compute_weight(listed, settings)):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
-    records = [replace(record, is_exact=is_repeated or not is_near) for record in records]
+    if is_near and weight_ratio is not None:
+        is_similar = distance >= MAX_REPEAT_DISTANCE
+        records = [replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar) for item in records]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio

@@ -65,8 +65,9 @@ def _find_exposed_indices(updates: Sequence[UpdateHeader], layout: RingLayout, r
         counts = tuple(record.matrix_counts[index] for records in earlier_sums.values() for record in records.values())
         if (combination := (column.tobytes(), counts)) not in results:
             results[combination] = len(contributors) < required_count or any(
-                exposes_difference(_select_matrix(records, index), contributors, required_count)
+                exposes_difference(selected, contributors, required_count)
                 for records in earlier_sums.values()
+                if (selected := _select_matrix(records, index))
             )
         if results[combination]:
             indices.add(index)
@@ -74,10 +75,12 @@ def _find_exposed_indices(updates: Sequence[UpdateHeader], layout: RingLayout, r
 
 
 def _select_matrix(records: dict[Key, EarlierSum], index: int) -> dict[Key, EarlierSum]:
+    """The result is empty if the earlier sum of that matrix was 0, as for a withheld one."""
     pairs = {key: divmod(record.matrix_counts[index], 2) for key, record in records.items()}
     return {
         key: replace(records[key], contributor_count=count, was_contributor=bool(own_count))
         for key, (count, own_count) in pairs.items()
+        if count
     }
 
 

@@ -1,10 +1,14 @@
 """Recognizes an update that repeats an earlier one up to rounding, as a GPU with a fixed seed does.
 
-A *sketch* is a few signed sums over a sample of the matrices' differences, so the relative distance of two sketches
-estimates that of their updates. The header keeps it encrypted under the site's own key, so it survives a lost disk.
+A *sketch* is a few signed sums over a sample of the matrices' differences, or of the vectors' if those are 0. So the
+relative distance of two sketches estimates that of their updates. The header keeps it encrypted under the site's own
+key, so it survives a lost disk.
 """
 
+import hashlib
+import math
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 
@@ -16,40 +20,56 @@ from swarmledger.merge.ring.rotation import create_signs
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
-# Another order of the same batches can move a step by as little as 0.2% (journal/bug-nearly-repeated-updates.md).
-MAX_REPEAT_DISTANCE = 1e-3
-_SUM_COUNT = 8
+# Twice the documented 0.1%, because the estimate is only within about 18% (journal/bug-nearly-repeated-updates.md).
+MAX_REPEAT_DISTANCE = 2e-3
+# The error bound of a secure merge.
+MAX_SIMILAR_DISTANCE = 0.05
+_SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
 _SIGNS = np.frombuffer(create_signs(b"sketch", MAX_CHUNK_COUNT + _MAX_RUN_SAMPLE_COUNT), np.int8)
-_SUM_INDICES = np.arange(_MAX_RUN_SAMPLE_COUNT) % _SUM_COUNT
+_SUM_INDICES = np.arange(len(_SIGNS)) % _SUM_COUNT
 
 
 def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> FloatArray:
-    sums = np.zeros(_SUM_COUNT)
-    for run in layout.matrix_runs[index]:
-        dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-        count = min(_MAX_RUN_SAMPLE_COUNT, run.code_range.stop - run.code_range.start)
-        values, base_values = (np.frombuffer(data, dtype, count, run.byte_range.start) for data in (chunk, base))
-        terms = np.subtract(values, base_values, dtype=np.float64) * _SIGNS[index : index + count]
-        sums += np.bincount(_SUM_INDICES[:count], terms, _SUM_COUNT)
+    """Return the sums of the matrices, and in a second row those of the float vectors."""
+    sums = np.zeros((2, _SUM_COUNT))
+    with np.errstate(all="ignore"):
+        for run in layout.matrix_runs[index]:
+            dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
+            sums[0] += _compute_run_sums(index, run.byte_range, dtype, chunk, base)
+        for vector_run in layout.vector_runs[index]:
+            if vector_run.vector is not None:
+                sums[1] += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
     return sums
 
 
 def encode_sketch(chunk_sketches: Iterable[FloatArray]) -> bytes:
     with np.errstate(all="ignore"):
-        return sum(chunk_sketches, np.zeros(_SUM_COUNT)).astype("<f4").tobytes()
+        matrix_sums, vector_sums = sum(chunk_sketches, np.zeros((2, _SUM_COUNT)))
+        return np.asarray(matrix_sums if matrix_sums.any() else vector_sums, "<f4").tobytes()
 
 
 def apply_sketch_pad(signer: Signer, header: UpdateHeader) -> bytes:
     """Return the sketch of `header` encrypted if it was plain, or else decrypted. Each `update_id` has its own pad."""
-    pad = signer.blind_hash(header.round, b"sketch " + header.update_id)
-    return bytes(first ^ second for first, second in zip(header.sketch, pad, strict=False))
+    pad = hashlib.shake_256(signer.blind_hash(header.round, b"sketch " + header.update_id)).digest(len(header.sketch))
+    return bytes(first ^ second for first, second in zip(header.sketch, pad, strict=True))
 
 
-def is_near_repeat(sketch: bytes, earlier_sketch: bytes) -> bool:
-    """Both are plain. An absent, zero or infinite sketch repeats nothing."""
+def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
+    """Both are plain. An absent, zero or infinite sketch is infinitely far from any other."""
     if not sketch or len(sketch) != len(earlier_sketch):
-        return False
+        return math.inf
     with np.errstate(all="ignore"):
         sums, earlier_sums = (np.frombuffer(data, "<f4").astype(np.float64) for data in (sketch, earlier_sketch))
-        return bool(np.linalg.norm(sums - earlier_sums) < MAX_REPEAT_DISTANCE * np.linalg.norm(earlier_sums))
+        distance = float(np.linalg.norm(sums - earlier_sums) / np.linalg.norm(earlier_sums))
+    return math.inf if math.isnan(distance) else distance
+
+
+def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:
+    values, base_values = (np.frombuffer(memoryview(data)[byte_range], dtype) for data in (chunk, base))
+    # An odd stride reaches every column of a matrix whose rows are a power of two long.
+    stride = -(-len(values) // _MAX_RUN_SAMPLE_COUNT) | 1
+    differences = np.subtract(values[::stride], base_values[::stride], dtype=np.float64)
+    start = (index + byte_range.start // dtype.itemsize) % MAX_CHUNK_COUNT
+    window = slice(start, start + len(differences))
+    return np.asarray(math.sqrt(stride) * np.bincount(_SUM_INDICES[window], differences * _SIGNS[window], _SUM_COUNT))

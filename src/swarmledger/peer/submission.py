@@ -13,6 +13,7 @@ from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
     choose_weight_factor,
+    find_equivalent_models,
     list_earlier_sums,
     list_rounds_with_base,
     may_have_earlier_sums,
@@ -168,9 +169,14 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     await require_history(peer, 0)
     if submission.value_digests is not None:
         header = msgspec.structs.replace(header, manifest_hash=hash_digests(submission.value_digests))
+
+    async def load_entry(round_number: int) -> Entry:
+        return (await read_entry(peer, round_number)).entry
+
     earlier_sums = []
-    for round_number in list_rounds_with_base(history, header.base_model_hash):
-        entry = (await read_entry(peer, round_number)).entry
+    base_model_hashes = await find_equivalent_models(history, header.base_model_hash, load_entry)
+    for round_number in list_rounds_with_base(history, base_model_hashes):
+        entry = await load_entry(round_number)
         records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
         if any(record.is_repeated for record in records):
             _check_consent_to_repeat(peer, entry)
@@ -183,7 +189,7 @@ def _may_stream(peer: Peer) -> bool:
     state = peer.history.state
     if state.settings.secure_aggregation or state.previous_masked_list is None:
         return True
-    return not list_rounds_with_base(peer.history, state.model_hash)
+    return not list_rounds_with_base(peer.history, {state.model_hash})
 
 
 def _check_consent_to_repeat(peer: Peer, entry: Entry) -> None:

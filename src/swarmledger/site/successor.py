@@ -35,18 +35,16 @@ def list_setting_changes(old: StudySettings, new: StudySettings) -> list[Setting
     return [change for change in changes if change.predecessor_value != change.value]
 
 
-def check_successor_consent(history: History, successor: StudyState) -> None:
-    """Refuse a plain successor with a founder that did not approve turning secure aggregation off in `history`.
+def describe_missing_consent(history: History, successor: StudyState) -> str | None:
+    """Name the founders of a plain successor that did not approve turning secure aggregation off in `history`.
 
     The founders have new keys, so they are matched by name. The empty key stands for one that is no member.
     """
     consent, keys = UnmaskingConsent(history), {member.name: member.key for member in history.state.members}
     names = [founder.name for founder in successor.members if consent.is_missing(keys.get(founder.name, b""))]
-    if names and not successor.settings.secure_aggregation:
-        raise SwarmLedgerError(
-            f"the successor would take unmasked updates of {format_list(names)}, who did not approve turning "
-            "secure_aggregation off. Set it to true in study.toml, or ask them and pass --allow-setting-changes"
-        )
+    if not names or successor.settings.secure_aggregation:
+        return None
+    return f"unmasked updates of {format_list(names)}, who did not approve turning secure_aggregation off"
 
 
 def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:

@@ -34,7 +34,7 @@ _REMEDY_BY_REASON = {
     ),
     ExclusionReason.REPEATED_UPDATE: (
         "the trainer repeats earlier weights, which the next round reweights; if that does not help, derive its random "
-        "seed from the round, or change the learning rate"
+        "seed from the round"
     ),
     ExclusionReason.SUM_UNRECOVERABLE: (
         "too many members failed before the masks were removed; keep the peers running, and the next round merges"

@@ -57,7 +57,7 @@ def _create_alert(view: PeerView, subject: str, report: NoMergeReport) -> Alert:
     if report.repeating_indices:
         remedy = (
             "each of these trainers repeats its weights of an earlier round, and the sites are too few for reweighting "
-            "to hide that; restart each with a random seed derived from the round, or with another learning rate"
+            "to hide that; restart each with a random seed derived from the round"
         )
         causes[ExclusionReason.REPEATED_UPDATE.name.lower()] = [*report.repeating_indices], remedy
     if report.unchanged_indices:

@@ -1,0 +1,84 @@
+"""Steps that repeat earlier ones only up to rounding do not cancel in a difference of two sums."""
+
+import numpy as np
+import pytest
+
+from swarmledger.masking.sketches import (
+    MAX_REPEAT_DISTANCE,
+    compute_chunk_sketch,
+    encode_sketch,
+    estimate_relative_distance,
+)
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.schema import TensorSpec
+from tests.peer.test_contributions import SETTINGS, list_reasons, load_model, revert_to_initial_model, submit_weights
+
+BASE = {name: np.random.default_rng(0).normal(0, 0.1, (64, 64)).astype("f4") for name in ("body", "head")}
+
+
+def create_sketch(step):
+    layout = ModelLayout([TensorSpec("weight", "F32", step.shape)])
+    ring_layout, data, size = RingLayout(layout), step.astype("f4").tobytes(), layout.chunk_size
+    chunks = (data[start : start + size] for start in range(0, len(data), size))
+    return encode_sketch(
+        compute_chunk_sketch(ring_layout, index, chunk, bytes(len(chunk))) for index, chunk in enumerate(chunks)
+    )
+
+
+@pytest.mark.parametrize("shape", [(32, 32), (1, 512), (512,)])
+def test_sketch_recognizes_steps_within_the_documented_distance_and_no_steps_at_five_times_that(shape):
+    for step, deviation in np.random.default_rng(0).normal(size=(200, 2, *shape)):
+        sketch, near, far = (create_sketch(step + distance * deviation) for distance in (0, 1e-3, 5e-3))
+        assert estimate_relative_distance(near, sketch) < MAX_REPEAT_DISTANCE < estimate_relative_distance(far, sketch)
+
+
+def test_sketch_covers_the_last_row_of_a_large_matrix():
+    step = np.zeros((2**14, 256))
+    step[-1] = np.random.default_rng(0).normal(size=256)
+    assert estimate_relative_distance(create_sketch(1.0001 * step), create_sketch(step)) < MAX_REPEAT_DISTANCE
+
+
+def submit_steps(cluster, peers, seed, deviations=(0, 0, 0, 0), head_factors=(1, 1, 1, 1)):
+    """A site's step depends on `seed` and on its relative deviation, not on the base. Return the round's entry."""
+    round_number = cluster.get_committed_round(peers) + 1
+    for index, peer in enumerate(peers):
+        base = load_model(peer, round_number - 1)
+        steps, noise = np.random.default_rng([seed, index]).normal(0, 0.01, (2, 2, 64, 64))
+        body, head = (steps + deviations[index] * noise).astype("f4")
+        weights = {"body": base["body"] + body, "head": base["head"] + head_factors[index] * head}
+        submit_weights(peer, round_number, weights)
+    cluster.wait_for_round(round_number, peers)
+    return peers[0].get_entry(round_number)
+
+
+def test_repeats_from_a_recreated_model_without_one_site_are_reweighted(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    entries = [submit_steps(cluster, cluster.peers, seed) for seed in range(3)]
+    revert_to_initial_model(cluster, cluster.peers)
+    for seed in range(2):
+        replayed = submit_steps(cluster, cluster.peers, seed)
+        assert len(replayed["updates"]) == 4 and replayed["model_hash"] != entries[seed]["model_hash"]
+    cluster[3].kill()
+    assert list_reasons(submit_steps(cluster, cluster[:3], 2)) == [*["repeated_update"] * 3, "offline"]
+    assert len(submit_steps(cluster, cluster[:3], 2)["updates"]) == 3
+
+
+@pytest.mark.parametrize(("deviation", "expected_count"), [(0.01, 3), (1, 0)])
+def test_three_sites_merge_while_their_steps_drift_past_the_limit_for_a_repeat(
+    create_cluster, deviation, expected_count
+):
+    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, cluster.peers, 0)
+    revert_to_initial_model(cluster, cluster.peers)
+    entry = submit_steps(cluster, cluster.peers, 0, deviations=(5e-4, 5e-4, deviation))
+    assert len(entry["updates"]) == expected_count
+    assert not entry.get("ring_scale", {}).get("withheld_tensors")
+
+
+def test_matrix_that_the_earlier_round_withheld_has_no_difference(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    assert submit_steps(cluster, cluster.peers, 0, head_factors=(1, 1, 0, 0))["ring_scale"]["withheld_tensors"]
+    revert_to_initial_model(cluster, cluster.peers)
+    entry = submit_steps(cluster, cluster.peers, 0, deviations=(0, 1, 1, 1), head_factors=(1, 1, 1, 0))
+    assert len(entry["updates"]) == 4 and "withheld_tensors" not in entry["ring_scale"]
