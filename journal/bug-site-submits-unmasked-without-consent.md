@@ -7,4 +7,4 @@
 - **Rejected:** requiring consent only of sites that were members of a secure round. A joiner may have been told that the study is secure, and the ledger cannot show what it relied on.
 - **Cost:** every later joiner and replaced key of such a study needs `require_secure_aggregation = false` once.
 - **Test:** `tests/peer/test_earlier_sums.py`
-- **Sibling:** a successor has new keys and no history, so such a site sent plain updates there. `genesis --continue-from` now names the founders without consent, and needs `--allow-setting-changes`. The same test shows it.
+- **Sibling:** a successor has new keys and no history, so such a site sent plain updates there. `genesis --continue-from` now names the founders without consent, and needs `--allow-setting-changes`. A tester of the encodings found that the refusal of another setting hid this one, and advised that flag. It now comes first, and with the flag the output names the founders. The same test shows both.
