@@ -12,6 +12,7 @@ from typing import Any, BinaryIO, TypeVar
 from swarmledger.documents import decode_json, decode_toml
 from swarmledger.errors import SwarmLedgerError
 
+TEMPORARY_NAME_PATTERN = ".swarmledger-*.tmp"
 SECRET_MODE = 0o600
 PUBLIC_MODE = 0o644
 MAX_DOCUMENT_BYTES = 512 * 1024
@@ -86,7 +87,7 @@ def open_atomically(path: Path, mode: int = PUBLIC_MODE, *, overwrite: bool = Fa
         raise SwarmLedgerError(f"cannot write {path}: it is not a regular file")
     # A rename onto a symbolic link would replace the link, and leave its target as it was.
     real_path = Path(os.path.realpath(path))
-    temporary_path = real_path.parent / f".swarmledger-{secrets.token_hex(8)}.tmp"
+    temporary_path = real_path.parent / TEMPORARY_NAME_PATTERN.replace("*", secrets.token_hex(8))
     try:
         with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             try:

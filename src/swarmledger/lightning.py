@@ -4,6 +4,7 @@ While it is active, the Trainer's validation and checkpoints use the last commit
 describes the weights that are saved with it. After `fit`, the Trainer has the script's settings again.
 """
 
+import copy
 import importlib
 import importlib.util
 import logging
@@ -11,22 +12,22 @@ import math
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
-from functools import partial
 from typing import Any, Unpack
 
 import torch
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.text import format_list
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
-from swarmledger.torch.evaluation import undo_renormalization
+from swarmledger.torch.evaluation import undo_renormalization, use_mode
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
-from swarmledger.torch.state import SHARDING_REMEDY, get_class_names
+from swarmledger.torch.state import SHARDING_REMEDY, get_class_names, map_parameters_to_state_names
 
 __all__ = ["SwarmCallback"]
 
@@ -87,6 +88,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         self._has_stepped_in_epoch = False
         self._resumed_round: int | None = None
         self._checkpoint_rounds: dict[str, int] = {}
+        self._undone_scores: dict[str, dict[str, torch.Tensor]] = {}
+        """For each checkpoint callback, the scores that a later revert may restore."""
         self._connected_objects: list[object] = []
         self._schedule_resets: list[Callable[[], None]] = []
 
@@ -98,10 +101,12 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         """A resumed Trainer must know which of its checkpoints a revert has undone."""
         if self.swarm is None:
             return {}
-        return {"round": self.swarm.model_round, "checkpoint_rounds": dict(self._checkpoint_rounds)}
+        state = {"round": self.swarm.model_round, "checkpoint_rounds": dict(self._checkpoint_rounds)}
+        return state | {"undone_scores": copy.deepcopy(self._undone_scores)}
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         self._resumed_round, self._checkpoint_rounds = state_dict["round"], dict(state_dict["checkpoint_rounds"])
+        self._undone_scores = state_dict.get("undone_scores", {})
 
     def setup(self, trainer: Any, pl_module: Any, stage: str) -> None:
         if stage != "fit":
@@ -156,8 +161,10 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         swarm.on_train_begin()
         # The scope encloses the validation hooks of all callbacks, in any order.
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
-        create_scope = partial(_validate_committed_model, swarm, pl_module, set())
-        adapter.add_override(wrap_method(validation_loop, "run", create_scope))
+        validation = _CommittedValidation(swarm, pl_module)
+        adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
+        adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
+        adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
 
@@ -239,6 +246,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
                     save_checkpoint(trainer, filepath, *arguments, **options)
                 return
             self._checkpoint_rounds[str(filepath)] = swarm.model_round
+            for scores in self._undone_scores.values():
+                scores.pop(str(filepath), None)
             with swarm.use_committed_model():
                 save_checkpoint(trainer, filepath, *arguments, **options)
 
@@ -270,13 +279,16 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         return [*callbacks, module]
 
     def _discard_best_scores(self, trainer: Any, reverted_ranges: list[range]) -> None:
-        """The files of undone rounds stay on the disk, but no longer count as the best."""
+        """The files of undone rounds stay on the disk, and count as the best only if a revert restores them."""
         for saver in [item for item in trainer.checkpoint_callbacks if getattr(item, "monitor", None)]:
-            scores = saver.best_k_models = {
-                path: score
-                for path, score in saver.best_k_models.items()
-                if not is_reverted(self._checkpoint_rounds.get(path), reverted_ranges)
-            }
+            undone_scores = self._undone_scores.get(saver.state_key, {})
+            all_scores = {path: score for path, score in undone_scores.items() if saver.file_exists(path, trainer)}
+            all_scores |= saver.best_k_models
+            paths = [path for path in all_scores if not is_reverted(self._checkpoint_rounds.get(path), reverted_ranges)]
+            paths.sort(key=lambda path: float(all_scores[path]), reverse=saver.mode == "max")
+            kept_paths = paths if saver.save_top_k == -1 else paths[: saver.save_top_k]
+            scores = saver.best_k_models = {path: all_scores.pop(path) for path in kept_paths}
+            self._undone_scores[saver.state_key] = all_scores
             saver.best_model_path = select_best_key(scores, saver.mode == "max") or ""
             saver.kth_best_model_path = select_best_key(scores, saver.mode != "max") or ""
             saver.best_model_score = scores.get(saver.best_model_path)
@@ -388,29 +400,60 @@ def _restore_stop_conditions(trainer: Any) -> Iterator[None]:
             setattr(owner, name, value)
 
 
-@contextmanager
-def _validate_committed_model(
-    swarm: torch_callback.SwarmCallback, module: Any, reported_names: set[str]
-) -> Iterator[None]:
-    """A hook that leaves other weights in the module would write the committed model over the local training later."""
-    parameters = select_sampled_parameters(module)
-    with swarm.use_committed_model():
-        committed_sample = sample_parameters(parameters)
-        with undo_renormalization(module):
-            yield
-        if have_most_values_changed(parameters, committed_sample) and not swarm.should_stop:
-            raise SwarmLedgerError(
-                "a validation hook has changed the model's parameters and has not restored them. Validation runs on "
-                "the committed model, so restore them in on_validation_end, or change them in a training hook"
-            )
-        # A forward pass may clamp or mask a parameter in place, which must not end the training.
-        if names := swarm.list_changed_shared_names() - reported_names:
-            reported_names |= names
-            logger.warning(
-                "a validation has changed the shared tensors %s of the committed model, and that change is discarded; "
-                "make it in a training hook, or list them in local_tensors",
-                ", ".join(sorted(names)[:10]),
-            )
+class _CommittedValidation:
+    """Runs validations on the committed model, and reports what they change in it.
+
+    A hook's change of a parameter raises, since it cannot reach the training. A forward pass may clamp or mask a
+    parameter in place, which the training's own passes repeat.
+    """
+
+    def __init__(self, swarm: torch_callback.SwarmCallback, module: torch.nn.Module) -> None:
+        self._swarm = swarm
+        self._module = module
+        self._reported_names: set[str] = set()
+        self._names_changed_at_start: set[str] = set()
+        self._names_changed_by_batches: set[str] = set()
+
+    @contextmanager
+    def use_committed_model(self) -> Iterator[None]:
+        parameters = select_sampled_parameters(self._module)
+        with self._swarm.use_committed_model():
+            committed_sample = sample_parameters(parameters)
+            with undo_renormalization(self._module):
+                yield
+            with use_mode(self._module, is_training=True):
+                names = self._swarm.list_changed_shared_names()
+            hook_names = (names & self._list_parameter_names()) - self._names_changed_by_batches
+            if (hook_names or have_most_values_changed(parameters, committed_sample)) and not self._swarm.should_stop:
+                raise SwarmLedgerError(
+                    f"a validation hook has changed the model's parameters {format_list(sorted(hook_names or names))} "
+                    "and has not restored them. Validation runs on the committed model, so restore them in "
+                    "on_validation_end, change them in a training hook, or list them in local_tensors"
+                )
+            if new_names := names - self._reported_names:
+                self._reported_names |= new_names
+                logger.warning(
+                    "a validation has changed the shared tensors %s of the committed model, and that change is "
+                    "discarded; make it in a training hook, or list them in local_tensors",
+                    format_list(sorted(new_names)),
+                )
+
+    @contextmanager
+    def watch_start_hooks(self) -> Iterator[None]:
+        yield
+        self._names_changed_at_start = self._swarm.list_changed_shared_names()
+
+    @contextmanager
+    def watch_end_hooks(self) -> Iterator[None]:
+        self._names_changed_by_batches = self._swarm.list_changed_shared_names() - self._names_changed_at_start
+        yield
+
+    def _list_parameter_names(self) -> set[str]:
+        """Omit frozen weights into which a layer's own `train` may fold an adapter, with a rounding error."""
+        layers = [layer for layer in self._module.modules() if type(layer).train is not torch.nn.Module.train]
+        foldable_parameters = {value for layer in layers for value in layer.parameters() if not value.requires_grad}
+        names = map_parameters_to_state_names(self._module)
+        return {name for parameter, name in names.items() if parameter not in foldable_parameters}
 
 
 def _list_optimization_objects(trainer: Any) -> list[object]:

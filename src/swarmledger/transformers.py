@@ -170,7 +170,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         self._swaps, run_hooks = swaps, type(handler).on_step_end
 
         def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
-            with swaps.watch_step_end():
+            with swaps.watch_step_end(lambda: trainer.control.should_evaluate or trainer.control.should_save):
                 control = trainer.control = run_hooks(handler, args, state, control, *arguments, **options)
             self._stop_if_finished(args, state, control)
             return control
@@ -270,13 +270,13 @@ def _hide_evaluation(trainer: Any) -> Iterator[None]:
 
 
 def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
-    """If the best model is undone, select the best of the other checkpoints that `save_total_limit` has left."""
+    """Select the best of the checkpoints that `save_total_limit` has left. A revert may also restore undone ones."""
     state, metric_name = trainer.state, _get_metric_name(trainer.args)
     for callback in trainer.callback_handler.callbacks:
         if isinstance(callback, EarlyStoppingCallback):
             callback.early_stopping_patience_counter = 0
     rounds = state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"]
-    if metric_name is None or not is_reverted(rounds.get(str(state.best_global_step)), reverted_ranges):
+    if metric_name is None:
         return
     prefix = os.path.join(trainer.args.output_dir, "checkpoint-")
     scores = {
@@ -286,6 +286,10 @@ def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
         and not is_reverted(rounds.get(step := str(record["step"])), reverted_ranges)
         and os.path.isdir(prefix + step)
     }
+    if not is_reverted(rounds.get(last_best_step := str(state.best_global_step)), reverted_ranges):
+        scores = {last_best_step: state.best_metric} | scores if state.best_metric is not None else scores
+        if select_best_key(scores, trainer.args.greater_is_better) == last_best_step:
+            return
     best_step = select_best_key(scores, trainer.args.greater_is_better)
     state.best_metric = state.best_global_step = state.best_model_checkpoint = None
     if best_step is not None:

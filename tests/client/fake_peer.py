@@ -11,6 +11,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
 
+from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.tensor_catalog import CATALOG_METADATA_KEY, decode_catalog
 
 TOKEN = "test-token"
@@ -129,12 +130,13 @@ class _Handler(BaseHTTPRequestHandler):
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
                 history |= {"predecessor": peer.predecessor, "former_keys": []}
-                history["reverted_ranges"] = [
-                    [change.get("round", 0) + 1, number]
-                    for number, changes in peer.changes.items()
+                reverts = {
+                    number: change.get("round", 0)
+                    for number, changes in sorted(peer.changes.items())
                     for change in changes
                     if change["type"] == "revert" and number < len(peer.models)
-                ]
+                }
+                history["reverted_ranges"] = [[rounds.start, rounds.stop] for rounds in list_reverted_ranges(reverts)]
                 self.send_json(identity | history | {"tensor_catalog": msgspec.to_builtins(peer.catalog)})
             case ["rounds", "latest"]:
                 self.send_json({"round": len(peer.models) - 1})

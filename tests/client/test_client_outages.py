@@ -134,6 +134,25 @@ def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
     wait_for_trainer_state(peer, "lost")
 
 
+def test_lease_of_the_client_receives_keepalive_bytes(peer, monkeypatch):
+    lines, discard_bytes = [], presence._discard_bytes
+
+    def record_lines(reader, has_response):
+        while reader.readline() not in (b"\r\n", b""):
+            pass
+        has_response.set()
+        # The body is chunked, so only a keepalive byte makes a line without a carriage return.
+        while lines.count(b"\n") < 2 and (line := reader.readline()):
+            lines.append(line)
+        discard_bytes(reader, has_response)
+
+    monkeypatch.setattr(presence, "_discard_bytes", record_lines)
+    (lease := TrainerLease(client_module.ApiConnection.from_site(peer.path))).renew()
+    wait_until(lambda: lines.count(b"\n") == 2, "two keepalive bytes")
+    assert lease._request.is_open
+    lease.close()
+
+
 def test_process_exits_with_an_open_first_task(peer):
     assert run_trainer(peer, "tasks = client.iter_tasks()\ntask = next(tasks)").returncode == 0
     wait_for_trainer_state(peer, "lost")

@@ -10,7 +10,7 @@ from torch.optim import lr_scheduler  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
-from swarmledger.torch.schedule import StudySchedule  # noqa: E402
+from swarmledger.torch.schedule import StudySchedule, save_configuration  # noqa: E402
 from tests.differential import workload  # noqa: E402
 
 SCHEDULER_NAMES = sorted(set(workload.SCHEDULER_NAMES) - {"ReduceLROnPlateau"})
@@ -344,3 +344,25 @@ def test_wrapped_scheduler_is_replayed_from_its_start(earlier_step_count):
     for step in (9, 4, 6):
         schedule.advance(step / 20)
         assert optimizer.param_groups[0]["lr"] == 0.5 ** (step - 2)
+
+
+@pytest.mark.parametrize("uses_trainer", [False, True])
+def test_checkpoint_keeps_reductions_that_the_ledger_lacks(uses_trainer, caplog):
+    """As after an upgrade from 0.3.0, whose scheduler followed the site's own validation."""
+    optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1.0)
+    checkpoint = copy.deepcopy(optimizer.state_dict())
+    checkpoint["param_groups"][0]["lr"] = 0.125
+    scheduler = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+    if uses_trainer:
+        restore_configuration = save_configuration(scheduler)
+        optimizer.load_state_dict(checkpoint)
+        restore_configuration()
+    schedule = StudySchedule(scheduler, None, ["loss"])
+    if not uses_trainer:
+        optimizer.load_state_dict(checkpoint)
+    schedule.advance(0.5)
+    assert optimizer.param_groups[0]["lr"] == 0.125 and "checkpoint's learning rate of 0.125" in caplog.text
+    schedule.set_scores([(0.6, {"loss": 1.0}), (0.7, {"loss": 1.0})])
+    for progress in (0.7, None):
+        schedule.advance(progress)
+        assert optimizer.param_groups[0]["lr"] == 0.0625

@@ -494,20 +494,72 @@ def test_finder_during_a_round_keeps_its_training(peer, create_trainer, finds_ra
 
 
 @pytest.fixture
-def calibrated_module(peer, create_trainer, serialize_model):
-    """Each validation sets `temperature`, which is shared, to 3."""
+def calibrated_module(peer, serialize_model):
+    """Of its three shared parameters, only `weight` is trained."""
     module = CounterModule()
-    module.temperature = torch.nn.Parameter(torch.ones(()))
+    module.temperature, module.other = torch.nn.Parameter(torch.ones(())), torch.nn.Parameter(torch.ones(8))
     peer.models[0] = serialize_model(module)
-    calibrate = LambdaCallback(on_validation_epoch_end=lambda trainer, module: module.temperature.data.fill_(3))
-    create_trainer([calibrate], max_epochs=1).fit(module, LOADER, LOADER)
     return module
 
 
-def test_discarded_change_of_a_validation_is_reported_once(caplog, calibrated_module):
-    assert ["shared tensors temperature" in record.message for record in caplog.get_records("setup")].count(True) == 1
+@pytest.mark.parametrize("hook_name", ["on_validation_start", "on_validation_epoch_end", "on_validation_end"])
+def test_validation_hook_that_changes_one_shared_parameter_raises(create_trainer, calibrated_module, hook_name):
+    calibrate = LambdaCallback(**{hook_name: lambda trainer, module: module.temperature.data.fill_(3)})
+    with pytest.raises(SwarmLedgerError, match="has changed the model's parameters temperature and"):
+        create_trainer([calibrate], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
 
 
-@pytest.mark.xfail(strict=True, reason="a validation's change is computed from the committed model")
-def test_validation_calibrates_a_shared_parameter(calibrated_module):
+def test_discarded_change_of_a_validation_is_reported_once(peer, create_trainer, caplog, calibrated_module):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.temperature.data.clamp_(max=0.5)
+
+    calibrated_module.__class__ = Module
+    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert (caplog.text.count("shared tensors temperature"), list_committed_weights(peer)[-1]) == (1, 16)
+
+
+def test_rounding_error_of_a_folded_adapter_does_not_end_the_training(peer, create_trainer, serialize_model):
+    class FoldingLayer(torch.nn.Linear):
+        def train(self, mode=True):
+            if mode != self.training:
+                self.weight.data += -1e6 if mode else 1e6
+            return super().train(mode)
+
+    module = CounterModule()
+    module.layer = FoldingLayer(4, 4).requires_grad_(False)
+    peer.models[0] = serialize_model(module)
+    create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a validation step's change looks like a clamp in the forward pass"
+)
+def test_validation_step_calibrates_a_shared_parameter(create_trainer, calibrated_module):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.temperature.data.fill_(3)
+
+    calibrated_module.__class__ = Module
+    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
     assert calibrated_module.temperature == 3
+
+
+def test_second_revert_restores_the_best_checkpoint(peer, create_trainer, tmp_path):
+    """Round 4 undoes rounds 2 and 3, and round 6 restores them. The site validates no later model that is as good."""
+
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.log("score", -abs(self.weight.item() - 12))
+
+    def revert_model(module, round_number):
+        if target := {3: 1, 5: 3}.get(round_number):
+            peer.changes[round_number + 1] = [{"type": "revert", "round": target}]
+            peer.models += [peer.models[1]] if target == 1 else [peer.models[3], peer.models[0]]
+
+    peer.max_rounds, checkpoint = 8, ModelCheckpoint(tmp_path, monitor="score", mode="max")
+    trainer = create_trainer([checkpoint], {"on_merged_model": revert_model}, max_epochs=1, limit_train_batches=4)
+    trainer.fit(Module(), LOADER, LOADER)
+    assert torch.load(checkpoint.best_model_path)["state_dict"]["weight"] == 12
+    assert len(checkpoint.best_k_models) == 1

@@ -122,6 +122,8 @@ def test_scheduler_without_a_length_is_refused():
         callback.attach_scheduler(lr_scheduler.StepLR(optimizer, 3), 10**9)
     with pytest.raises(SwarmLedgerError, match="pass monitor"):
         callback.attach_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), 10)
+    with pytest.raises(SwarmLedgerError, match="step it yourself"):
+        callback.attach_scheduler(type("CustomScheduler", (), {"optimizer": optimizer})(), 10)
 
 
 @pytest.mark.parametrize("style", ["plain", "closure", "closure_keyword", "scaler", "fused_scaler"])

@@ -21,7 +21,7 @@ from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback, frameworks, load_model, local_tensors, save_model  # noqa: E402
 from swarmledger.torch import callback as callback_module  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
-from tests.support.cluster import wait_until  # noqa: E402
+from tests.support.cluster import run_command, wait_until  # noqa: E402
 
 
 @pytest.fixture
@@ -457,3 +457,73 @@ def test_new_optimizer_with_initial_state_does_not_repeat_a_handled_revert(start
     options = {"optimizer": optimizer, "on_revert": lambda module, round_number: reverts.append(round_number)}
     SwarmCallback(model, peer.site_directory, sample_count=1, **options).on_train_begin()
     assert reverts == []
+
+
+def test_restarted_trainer_without_a_checkpoint_handles_a_revert_once(start_study):
+    peer = start_study(nn.Linear(1, 1), max_rounds=None)
+
+    def restart_trainer():
+        model, reverts = nn.Linear(1, 1), []
+        optimizer = torch.optim.Adagrad(model.parameters())
+        optimizer.state[model.bias]["sum"] += 1
+        options = {"optimizer": optimizer, "on_revert": lambda module, round_number: reverts.append(round_number)}
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, **options)
+        callback.on_train_begin()
+        result = list(reverts), bool(optimizer.state[model.bias].get("sum"))
+        callback.on_batch_end()
+        return result
+
+    assert restart_trainer() == ([], True)
+    peer.changes = {2: [{"type": "revert", "round": 0}]}
+    peer.commit()
+    peer.commit()
+    assert restart_trainer() == ([3], False)
+    assert restart_trainer() == ([], True)
+
+
+def test_repeated_round_accepts_a_copy_that_the_merged_model_hook_refreshes(start_study, monkeypatch):
+    model, get_status = nn.Linear(1, 1), Client.get_status
+    peer, master_bias = start_study(model), model.bias.detach().clone()
+    peer.max_steps, options = 20, {"on_merged_model": lambda module, _: master_bias.copy_(module.bias.detach())}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    callback.on_train_begin()
+
+    def train_steps(step_count):
+        for _ in range(step_count):
+            model.bias.data.copy_(master_bias.add_(1))
+            callback.on_batch_end()
+
+    def interrupt_wait(*arguments):
+        monkeypatch.setattr(Client, "get_status", get_status)
+        raise KeyboardInterrupt
+
+    train_steps(20)
+    peer.auto_commit = False
+    monkeypatch.setattr(Client, "get_status", interrupt_wait)
+    with pytest.raises(KeyboardInterrupt):
+        train_steps(20)
+    train_steps(4)
+    assert callback.round == 2
+
+
+@pytest.mark.parametrize("compression", ["lossless", "int2"])
+def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path, compression):
+    def create_model(is_tied):
+        model = nn.Sequential(nn.Linear(16, 16, bias=False), nn.Linear(16, 16, bias=False))
+        model[0].weight = nn.Parameter(torch.ones(16, 16))
+        model[1].weight = model[0].weight if is_tied else nn.Parameter(torch.full((16, 16), 1.5))
+        return model
+
+    save_model(create_model(False), tmp_path / "initial")
+    site, path = found_study(tmp_path / "initial", compression=compression)[0].path, tmp_path / "exported"
+    train_model(create_model(False), site, lambda module: 0.01 * module[0].weight.sum())
+    run_command("export", site, "--output", path)
+    with pytest.raises(SwarmLedgerError, match="tied in the module but differ"):
+        load_model(create_model(True), path)
+    for load_tied_model in (
+        lambda: load_model(create_model(True), path, genesis_path=site / "genesis.json"),
+        SwarmCallback(create_model(True), site, sample_count=1).on_train_begin,
+    ):
+        refusal = pytest.raises(SwarmLedgerError, match="tied in the module but differ")
+        with refusal if compression == "lossless" else contextlib.nullcontext():
+            load_tied_model()

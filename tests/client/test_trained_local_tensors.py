@@ -478,3 +478,29 @@ def test_extra_state_that_has_changed_survives_a_restart(start_fake_peer, serial
         peer.state, peer.max_rounds, peer.max_steps, peer.seconds_left = "ready", round_number, 2, 10**6
         train_model(model := CountingLayer(1, 1), peer.site_directory, count_step, "_extra_state")
     assert (model.step_count, "is not stored" in caplog.text) == ((6, False) if is_loadable else (2, True))
+
+
+@pytest.mark.parametrize("patterns", [PATTERNS, ["norm.*", "head.weight", "head.bias", "head.prototypes"]])
+def test_load_model_does_not_leave_a_local_tensor_of_a_later_round(found_study, tmp_path, patterns):
+    model, new_model, path = create_model(), create_model(), tmp_path / "round-1"
+    save_model(model, tmp_path / "initial", patterns)
+    site = found_study(tmp_path / "initial", max_rounds=3)[0].path
+
+    def set_prototypes(module, round_number):
+        module.head.prototypes.fill_(round_number - 1)
+
+    train_model(model, site, compute_loss, patterns, on_merged_model=set_prototypes)
+    run_command("export", site, "--round", 1, "--output", path)
+    with pytest.raises(SwarmLedgerError, match=r"head\.prototypes were first trained after this model"):
+        load_model(model, path, patterns, genesis_path=site / "genesis.json")
+    load_model(new_model, path, patterns, genesis_path=site / "genesis.json")
+    assert new_model.head.prototypes.tolist() == [0, 0]
+
+
+def test_temporary_files_of_killed_writes_are_deleted(peer):
+    abandoned_path, current_path = (peer.site_directory / f".swarmledger-{name}.tmp" for name in ("0a", "0b"))
+    for path in (abandoned_path, current_path):
+        path.touch()
+    os.utime(abandoned_path, (0, 0))
+    train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
+    assert list(peer.site_directory.glob(".swarmledger-*")) == [current_path]

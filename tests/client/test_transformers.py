@@ -353,3 +353,28 @@ def test_non_finite_weights_are_not_taken_for_a_swap(peer, run_trainer):
 
     run_trainer(callbacks=[FaultCallback()])
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+@pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_save", "on_step_begin"])
+def test_swap_of_one_layer_is_not_submitted(peer, tmp_path, serialize_model, restore_hook):
+    model = Counter()
+    model.others = torch.nn.ParameterList(torch.ones(8) for _ in range(20))
+    peer.models[0] = serialize_model(model)
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), create_swap_callback("on_step_end", restore_hook)]
+    settings = {"eval_strategy": "steps", "eval_steps": 4, "save_strategy": "steps", "save_steps": 4}
+    arguments, dataset = create_trainer(tmp_path, [], **settings).args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(
+        model, arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks
+    ).train()
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_second_revert_restores_the_best_model(peer, run_trainer):
+    """Round 4 undoes rounds 2 and 3, and round 7 restores them. Rounds 5 and 8 have bad models."""
+    peer.max_rounds = 3
+    run_trainer(**BEST_MODEL)
+    for round_number, target_round, expected_loss in ((4, 1, -4), (7, 3, -12)):
+        peer.changes[round_number] = [{"type": "revert", "round": target_round}]
+        peer.state, peer.max_rounds = "ready", round_number + 2
+        peer.models += [peer.models[target_round], peer.models[0]]
+        assert run_trainer(resume=True, **BEST_MODEL).state.best_metric == expected_loss

@@ -21,6 +21,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.merge.schema import SchemaError
 from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import (
     preserve_random_state,
@@ -302,9 +303,8 @@ class SwarmCallback:
         return self._replica.get_committed_state_dict()
 
     def list_changed_shared_names(self) -> set[str]:
-        """Return the shared tensors in which the module differs from the committed model."""
-        with use_mode(self._model, is_training=True):
-            return set(self._replica.iterate_changed_names())
+        """Return the shared tensors in which the module differs from the committed model, in its current mode."""
+        return set(self._replica.iterate_changed_names())
 
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
         """Call one of `framework.collective_functions`, also from a hook that runs on rank 0 alone."""
@@ -500,6 +500,11 @@ class SwarmCallback:
             restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
             start_time = time.monotonic()
             self._replica.load_committed_model(tensors, restored_names)
+        if (names := self._replica.distant_tied_names) and not self._wait_for_peer(StudySession.has_lossy_round):
+            raise SchemaError(f"tensors {names} are tied in the module but differ in the study's model; untie them")
+        if plan.model_round == self._loaded_round:
+            # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
+            self._continuity.release()
         self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
         self._start_training()
         if study and (plan.follows_revert or self._has_missed_revert(study)):

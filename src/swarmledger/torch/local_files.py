@@ -5,7 +5,9 @@ import json
 import logging
 import os
 import shutil
+import time
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,7 +15,7 @@ import safetensors.torch
 
 from swarmledger.client.retry import Backoff
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.files import SECRET_MODE, write_file
+from swarmledger.files import SECRET_MODE, TEMPORARY_NAME_PATTERN, write_file
 from swarmledger.torch.state import Tensors, are_identical
 
 logger = logging.getLogger("swarmledger.torch")
@@ -21,11 +23,14 @@ logger = logging.getLogger("swarmledger.torch")
 STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
 HISTORIES_KEY = "histories"
 """In a file's metadata, the history directories of the site. A file that is renamed for a new key keeps them."""
+DIGESTS_KEY = "digests"
 _HISTORY_DIRECTORY_NAME = "local-tensor-history"
 _IDENTIFIER_LENGTH = 16
 # The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.
 _RESERVED_FILE_COUNT = 10
 _RESERVED_BYTES = 1024**3
+# No write takes this long without changing its temporary file.
+_ABANDONED_FILE_AGE_SECONDS = 3600
 
 Result = TypeVar("Result")
 
@@ -103,11 +108,12 @@ class LocalFiles:
         return None
 
     def record_score(
-        self, model_hash: str, round_number: int, tensors: Tensors, metrics: dict[str, float]
+        self, model_hash: str, round_number: int, tensors: Tensors, metrics: dict[str, float], digests: dict[str, str]
     ) -> dict[str, float]:
         """Add `tensors` to the history, and return the metrics of the tensors that it then has for that model.
 
         The first ones stay. After a restart, a revert or a round without a merge, a model meets later local tensors.
+        `digests` are the hashes of local tensors that were not trained yet.
         """
         if (record := self.read_history(model_hash)) is not None:
             recorded_tensors, metadata = record
@@ -126,8 +132,16 @@ class LocalFiles:
             return metrics
         self.history_directory.mkdir(parents=True, exist_ok=True)
         path = self.history_directory / f"{model_hash}-{round_number}.safetensors"
-        write_tensor_file(path, tensors, {"metrics": json.dumps(metrics)})
+        write_tensor_file(path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)})
         return metrics
+
+    def remove_abandoned_files(self) -> None:
+        """Delete the temporary files of writes that were killed. Other processes may write to the same directory."""
+        for directory in (self.path.parent, self.history_directory):
+            for path in directory.glob(TEMPORARY_NAME_PATTERN):
+                with suppress(FileNotFoundError, PermissionError):
+                    if time.time() - path.stat().st_mtime > _ABANDONED_FILE_AGE_SECONDS:
+                        path.unlink()
 
     def prune_history(self, retained_hashes: Collection[str], committed_round: int) -> None:
         """Delete the files of the models that the study had dropped by `committed_round`."""

@@ -40,7 +40,7 @@ from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import Tensors, load_tensors, map_parameters_to_state_names
+from swarmledger.torch.state import Tensors, hash_tensors, load_tensors, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -172,14 +172,20 @@ class LocalTensorKeeper:
         if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
             return {}
         tensors = {name: local_state.snapshot[name] for name in names}
-        return self._files.record_score(model_hash, round_number, tensors, metrics)
+        hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256}
+        other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
+        digests = hash_tensors(local_state.snapshot, other_names)
+        return self._files.record_score(model_hash, round_number, tensors, metrics, digests)
 
     @property
     def has_history(self) -> bool:
         return bool(self._stored_names) and not self._dry_run
 
     def prune_history(self, study: dict[str, Any]) -> None:
-        if self._files is not None and study["retained_models"] is not None:
+        if self._files is None:
+            return
+        self._files.remove_abandoned_files()
+        if study["retained_models"] is not None:
             self._files.prune_history(set(study["retained_models"]), study["committed_round"])
 
     def _compare_with_genesis(self, restored_names: set[str]) -> None:

@@ -4,6 +4,7 @@ A file needs any one name of a tied tensor. `save_model` uses the names of the f
 loaded into the module, and otherwise the first in sort order, as the safetensors library does.
 """
 
+import json
 import logging
 import os
 from pathlib import Path
@@ -17,8 +18,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors, open_atomically
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.tensor_catalog import encode_catalog
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, check_header_length
+from swarmledger.ledger.tensor_catalog import TensorCatalog, encode_catalog
+from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, SchemaError, check_header_length
 from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files, read_catalog
 from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
 from swarmledger.site.model_file import ModelFile
@@ -26,6 +27,7 @@ from swarmledger.text import format_list
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
+    compare_with_catalog,
     create_catalog,
     describe_unrecorded_tensors,
     list_comparable_names,
@@ -33,10 +35,24 @@ from swarmledger.torch.frozen_tensors import (
     list_frozen_names,
     list_trainable_names,
 )
-from swarmledger.torch.local_files import LocalFiles, find_state_directory, list_member_keys, read_tensor_file
+from swarmledger.torch.local_files import (
+    DIGESTS_KEY,
+    LocalFiles,
+    find_state_directory,
+    list_member_keys,
+    read_tensor_file,
+)
 from swarmledger.torch.saved_names import has_pretrained_model
 from swarmledger.torch.selection import Patterns, TensorSelection
-from swarmledger.torch.state import Tensors, are_identical, convert_to_array, get_state, load_tensors, unwrap_model
+from swarmledger.torch.state import (
+    Tensors,
+    are_identical,
+    convert_to_array,
+    get_state,
+    hash_tensors,
+    load_tensors,
+    unwrap_model,
+)
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -101,6 +117,12 @@ def load_model(
         selection = TensorSelection(module, local_tensors)
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
         match = selection.match_file(sources, allow_cast=True)
+        if match.distant_tied_names and (genesis is None or genesis.settings.merged_encoding == "lossless"):
+            raise SchemaError(
+                f"tensors {match.distant_tied_names} are tied in the module but differ in the model file; untie them. "
+                "If a lossy encoding has rounded them separately, pass the genesis_path of a study that was founded "
+                "with it, or keep only the first of these names in the file"
+            )
         selection.check_local_tensors(trained_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
         # A script may have frozen the module for inference.
         missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()
@@ -119,7 +141,9 @@ def load_model(
             record = files.read_history(model_hash, metadata)
             if record is not None:
                 selection.check_local_tensors(record[0], match.values, files.history_directory, _KEEP_ADVICE)
-                trained_tensors, missing_names = record[0] | trained_tensors, set()
+                trained_tensors = record[0] | trained_tensors
+                later_names, missing_names = missing_names - trained_tensors.keys(), set()
+                _check_untrained_tensors(module, selection, catalog, later_names, record[1])
         missing_names -= trained_tensors.keys()
         with attribute_errors(checkpoint_path):
             frozen_names = list_frozen_names(selection) | (
@@ -144,6 +168,25 @@ def load_model(
             )
         selection.load_file(match, trained_tensors)
         load_tensors(module, trained_tensors, allow_resize=True)
+
+
+def _check_untrained_tensors(
+    module: torch.nn.Module,
+    selection: TensorSelection,
+    catalog: TensorCatalog,
+    names: set[str],
+    metadata: dict[str, str],
+) -> None:
+    """The site first trained `names` after it had scored the model, so the history's file has only their hashes."""
+    state, digests = get_state(module), json.loads(metadata.get(DIGESTS_KEY, "{}"))
+    results = compare_with_catalog(module, selection, catalog, names)
+    current_digests = hash_tensors(state, names & digests.keys() & state.keys())
+    results |= {name: digest == digests[name] for name, digest in current_digests.items()}
+    if differing_names := sorted(name for name, is_equal in results.items() if not is_equal):
+        raise SwarmLedgerError(
+            f"the local tensors {format_list(differing_names)} were first trained after this model, and the module "
+            f"lacks their earlier values; load the model into a newly initialized module, or {_KEEP_ADVICE}"
+        )
 
 
 def _extract_site_tensors(

@@ -27,6 +27,8 @@ _MAX_SCHEDULE_LENGTH = 10**7
 _OWN_LENGTH_STEP_COUNT = 1000
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 _ORIGIN_KEY = "swarmledger_origin"
+# The rate of a checkpoint whose plateau reductions were made without the ledger, until the next `advance`.
+_LOADED_RATE_KEY = "swarmledger_loaded_rate"
 # The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
 _GROUP_LIST_NAMES = ("base_lrs", "lr_lambdas", "max_lrs", "base_momentums", "max_momentums")
 
@@ -63,6 +65,7 @@ def save_configuration(scheduler: Any) -> Callable[[], None]:
                 vars(part).pop(INITIAL_VALUES_ATTRIBUTE, None)
             scheduler.load_state_dict(state)
             for group, values in zip(scheduler.optimizer.param_groups, settings, strict=True):
+                _record_loaded_rate(group)
                 group.update(values)
 
     return restore_configuration
@@ -150,9 +153,25 @@ class StudySchedule:
                 self._has_end, self._needs_replay = has_end, False
             self._count_new_scores(has_end)
             self._step_schedulers(targets, has_end)
+        self._keep_loaded_reductions()
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
         self._last_rates = [] if self._tracks else self._get_rates()
+
+    def _keep_loaded_reductions(self) -> None:
+        """The ledger may lack the scores for which a plateau scheduler has reduced a checkpoint's rate."""
+        for index, group in enumerate(self._get_groups()):
+            rate = group.pop(_LOADED_RATE_KEY, math.inf)
+            if not self._tracks and rate < float(group["lr"]):
+                logger.warning(
+                    "group %d continues from its checkpoint's learning rate of %g, although the ledger's scores give "
+                    "%g; the sites' rates are equal only if their checkpoints' rates are",
+                    index,
+                    rate,
+                    group["lr"],
+                )
+                group[_ORIGIN_KEY] = (self._get_total_position(), rate, index)
+                self._restore_added_rates()
 
     def _compute_positions(self, study_time: float, has_end: bool) -> list[int]:
         return [track.compute_position(study_time, has_end) for track in self._tracks]
@@ -224,6 +243,7 @@ class StudySchedule:
     def _finish_load(self, optimizer: object) -> None:
         """The checkpoint may be from before the study, and lack the rates from which a replay starts."""
         for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
+            _record_loaded_rate(group)
             for key in replaced_group.keys() & {"initial_lr", _ORIGIN_KEY}:
                 group.setdefault(key, replaced_group[key])
         self._last_rates = []
@@ -351,6 +371,12 @@ def _reset_position(scheduler: Any, sets_rate: bool) -> None:
         if sets_rate:
             scheduler._initial_step()
     scheduler._last_lr = [float(group["lr"]) for group in scheduler.optimizer.param_groups]
+
+
+def _record_loaded_rate(group: dict[str, Any]) -> None:
+    """The checkpoint of a group that has followed a `StudySchedule` has one of these keys."""
+    if "initial_lr" not in group and _ORIGIN_KEY not in group:
+        group[_LOADED_RATE_KEY] = float(group["lr"])
 
 
 def _set_rate(group: dict[str, Any], rate: Any) -> None:

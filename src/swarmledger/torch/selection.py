@@ -13,7 +13,7 @@
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -42,6 +42,8 @@ _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 _FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
 _FILE_RECORD_ATTRIBUTE = "_swarmledger_file_record"
+# Tied tensors within this fraction of their norm need no evidence of a lossy encoding.
+_MAX_CLOSE_DISTANCE = 0.05
 
 
 class FileMatch(NamedTuple):
@@ -55,6 +57,8 @@ class FileMatch(NamedTuple):
     """The file's other tensors, which the site never changes in the study."""
     backbone_values: Tensors = {}  # noqa: RUF012
     """The constants that are loaded, under their names in the module."""
+    distant_tied_names: Sequence[str] = ()
+    """Tied tensors whose values differ so much that only a study with a lossy encoding can have trained them as one."""
 
 
 class TensorSelection:
@@ -165,9 +169,10 @@ class TensorSelection:
                     _check_source(file_name, sources[file_name], self._get_dense_tensor(name), allow_cast)
                 match.shared_names[file_name] = name
                 match.values[name] = sources[file_name]
+        distant_names: list[str] = []
         for aliases in self.groups:
             if present := [name for name in aliases if name in match.values]:
-                self._check_tied_values(present, match.values)
+                distant_names += self._check_tied_values(present, match.values)
                 match.values.update(dict.fromkeys(aliases, match.values[present[0]]))
             elif aliases[0] in self._observer_names:
                 self._omitted_names.update(aliases)
@@ -176,7 +181,7 @@ class TensorSelection:
                     f"{describe_tensor(aliases[0])} of the module is missing from the model file; "
                     "list it in local_tensors if it belongs to this site"
                 )
-        return match
+        return match._replace(distant_tied_names=distant_names)
 
     def check_local_tensors(self, tensors: Tensors, shared_names: Collection[str], path: Path, advice: str) -> None:
         """Raise SchemaError unless the stored `tensors` fit the module. The training may create and resize buffers."""
@@ -212,22 +217,29 @@ class TensorSelection:
             names[file_name] = matches[0]
         return names
 
-    def _check_tied_values(self, names: list[str], values: Tensors) -> None:
-        """A lossy encoding rounds each name of a tied tensor separately. All sites then use the first name's value."""
-        first = values[names[0]]
+    def _check_tied_values(self, names: list[str], values: Tensors) -> list[str]:
+        """A lossy encoding rounds each name of a tied tensor separately. All sites then use the first name's value.
+
+        Returns `names` if their values are not close.
+        """
+        first, is_distant = values[names[0]], False
         for other in [values[name] for name in names[1:] if not torch.equal(first, values[name])]:
             # Unrelated tensors are further from each other than from zero.
             norm = min(float(value.float().norm()) for value in (first, other))
-            if not first.is_floating_point() or not (first.float() - other.float()).norm() < norm:
+            distance = float((first.float() - other.float()).norm())
+            if not first.is_floating_point() or not distance < norm:
                 raise SchemaError(f"tensors {names} are tied in the module but differ in the model file")
+            is_distant |= distance > _MAX_CLOSE_DISTANCE * norm
             if not self._has_reported_ties:
                 self._has_reported_ties = True
                 logger.warning(
-                    "tensors %s are tied in the module but differ slightly in the model file, as after a lossy "
-                    "encoding; all get the value of %r. If they are trained separately, untie them",
+                    "tensors %s are tied in the module but differ by %.2g%% in the model file; as after a lossy "
+                    "encoding, all get the value of %r. If they are trained separately, untie them",
                     names,
+                    100 * distance / norm,
                     names[0],
                 )
+        return names if is_distant else []
 
     def _get_buffer_names(self, path: str, submodule: torch.nn.Module) -> set[str]:
         names = {normalize_name(name) for name, _ in submodule.named_buffers(path, remove_duplicate=False)}

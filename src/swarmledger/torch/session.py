@@ -100,6 +100,11 @@ class StudySession:
             history.add_entry(self.fetch_entry(history.last_round + 1))
         return history.list_scores()
 
+    def has_lossy_round(self) -> bool:
+        """Return whether a round up to the committed model's had a lossy encoding."""
+        entries = map(self.fetch_entry, range(self.model_round, 0, -1))
+        return any(entry["compression"] != "lossless" or entry["secure_aggregation"] for entry in entries)
+
     def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""
         if not metrics:

@@ -1,10 +1,11 @@
-"""Tells a callback's permanent change of most weights at the end of a step from a temporary swap, as for an EMA.
+"""Tells a callback's permanent change of the weights at the end of a step from a temporary swap, as for an EMA.
 
 Only the later hooks show which it is, so the end of such a step is postponed. Every method is collective.
 """
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from enum import IntEnum
 
 import torch
 
@@ -12,52 +13,87 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.ranks import RankGroup
+from swarmledger.torch.state import is_dense_tensor
 
 _SWAP_REMEDY = "swap other weights in during on_step_end, and restore them in on_evaluate"
+
+
+class _Extent(IntEnum):
+    """How many of the weights have changed."""
+
+    NONE = 0
+    SOME = 1
+    MOST = 2
+
+
+class _WeightSample:
+    """Has a value of each trainable parameter, because a swap may cover a single layer."""
+
+    def __init__(self, module: torch.nn.Module) -> None:
+        self._sampled_parameters = select_sampled_parameters(module)
+        self._parameters = [
+            value
+            for value in module.parameters()
+            if value.requires_grad and type(value) is torch.nn.Parameter and is_dense_tensor(value) and value.numel()
+        ]
+        self._sample = sample_parameters(self._sampled_parameters)
+        self._values = self._read_values()
+
+    def measure_change(self) -> _Extent:
+        if torch.allclose(self._read_values(), self._values, rtol=0, atol=0, equal_nan=True):
+            return _Extent.NONE
+        return _Extent.MOST if have_most_values_changed(self._sampled_parameters, self._sample) else _Extent.SOME
+
+    def _read_values(self) -> torch.Tensor:
+        sample = sample_parameters(self._sampled_parameters)
+        with torch.no_grad():
+            return torch.cat([sample, *(value.as_strided((1,), (1,)).to(sample.device) for value in self._parameters)])
 
 
 class SwapTracker:
     """Calls `end_step` once per step, while the module holds the training's weights."""
 
     def __init__(self, module: torch.nn.Module, swarm: SwarmCallback, end_step: Callable[[], None]) -> None:
-        self._is_postponed = False
         self._module = module
         self._swarm = swarm
         self._end_step = end_step
         self._ranks = RankGroup()
-        self._is_perturbed = False
-        """Whether `on_step_begin` has changed most weights, as with noise that `on_step_end` removes."""
-        self._was_change_permanent = False
+        self._is_postponed = False
+        self._perturbation = _Extent.NONE
+        """What `on_step_begin` has changed, as with noise that `on_step_end` removes."""
+        self._permanent_change = _Extent.NONE
+        """What the hooks of the previous step have changed and not restored."""
         self._is_restored_at_step_begin = False
         self._backup: dict[torch.Tensor, torch.Tensor] = {}
         self.record_training_weights()
 
     def record_training_weights(self) -> None:
-        self._parameters = select_sampled_parameters(self._module)
-        self._training_sample = sample_parameters(self._parameters)
+        self._training_sample = _WeightSample(self._module)
 
     @contextmanager
-    def watch_step_end(self) -> Iterator[None]:
+    def watch_step_end(self, is_action_due: Callable[[], bool]) -> Iterator[None]:
+        """`is_action_due` tells whether an evaluation or a checkpoint follows the block."""
         self.record_training_weights()
         if self._is_restored_at_step_begin:
             # No `on_step_begin` follows the last step.
             self._backup = {value: value.detach().clone() for value in self._module.parameters() if value.requires_grad}
         yield
-        self._is_postponed = not self._swarm.should_stop and self._has_changed_since(self._training_sample)
+        change = self._measure_change(self._training_sample)
+        may_be_swap = change == _Extent.MOST or (change == _Extent.SOME and is_action_due())
+        self._is_postponed = may_be_swap and not self._swarm.should_stop
         if not self._is_postponed:
-            self._finish_step()
+            self._finish_step(change)
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
         """`on_save` sees the committed model, unless it may have to restore the training's weights."""
-        may_be_swapped = not (self._was_change_permanent or self._is_perturbed)
-        if may_be_swapped and self._has_changed_since(self._training_sample):
+        if self._measure_change(self._training_sample) > max(self._permanent_change, self._perturbation):
             yield
             return
         with self._swarm.use_committed_model():
-            committed_sample = sample_parameters(self._parameters)
+            committed_sample = _WeightSample(self._module)
             yield
-            if self._has_changed_since(committed_sample) and not self._swarm.should_stop:
+            if self._measure_change(committed_sample) == _Extent.MOST and not self._swarm.should_stop:
                 raise SwarmLedgerError(
                     "on_save runs on the committed model, and a callback has left other values in most of its "
                     f"parameters there, which cannot become part of the training; {_SWAP_REMEDY}"
@@ -67,37 +103,39 @@ class SwapTracker:
     def watch_actions(self) -> Iterator[None]:
         """The block evaluates and saves."""
         yield
-        if self._is_postponed and (self._is_perturbed or not self._has_changed_since(self._training_sample)):
-            self._finish_step()
+        if self._is_postponed and self._measure_change(self._training_sample) <= self._perturbation:
+            self._finish_step(_Extent.NONE)
 
     @contextmanager
     def watch_step_begin(self) -> Iterator[None]:
-        previous_sample = sample_parameters(self._parameters)
+        previous_sample = _WeightSample(self._module)
         yield
-        has_changed = self._has_changed_since(previous_sample)
-        self._is_perturbed = has_changed and self._has_changed_since(self._training_sample)
+        change = self._measure_change(previous_sample)
+        if not change and not self._is_postponed:
+            self._perturbation = _Extent.NONE
+            return
+        remaining_change = self._measure_change(self._training_sample)
+        self._perturbation = min(change, remaining_change)
         if not self._is_postponed:
             return
-        if self._is_perturbed:
+        if self._perturbation == _Extent.MOST:
             raise SwarmLedgerError(
                 "callbacks have changed most parameters in on_step_end, and to other values again in on_step_begin, "
                 f"so it is unknown which are the training's; {_SWAP_REMEDY}"
             )
-        self._is_restored_at_step_begin |= has_changed
-        self._finish_step()
-        self._was_change_permanent = not has_changed
+        self._is_restored_at_step_begin |= change > remaining_change
+        self._finish_step(remaining_change)
 
     def finish_training(self) -> None:
         if self._is_postponed:
             for parameter, value in self._backup.items():
                 parameter.data.copy_(value)
-            self._finish_step()
+            self._finish_step(_Extent.NONE)
 
-    def _finish_step(self) -> None:
-        self._is_postponed = self._was_change_permanent = False
-        self._backup = {}
+    def _finish_step(self, permanent_change: _Extent) -> None:
+        self._is_postponed, self._permanent_change, self._backup = False, permanent_change, {}
         self._end_step()
         self.record_training_weights()
 
-    def _has_changed_since(self, sample: torch.Tensor) -> bool:
-        return bool(self._ranks.broadcast_number(have_most_values_changed(self._parameters, sample)))
+    def _measure_change(self, sample: _WeightSample) -> _Extent:
+        return _Extent(int(self._ranks.broadcast_number(sample.measure_change())))

@@ -1,0 +1,11 @@
+# The upgrade from 0.3.0 undid a plateau scheduler's reductions
+
+**Found by** a model acting as tester of the callbacks: a resumed trainer's rate rose from 0.00081 to 0.1.
+
+**Cause.** The replay starts from the configured rate, and the rounds before the upgrade lack the metric.
+
+**Fix.** If an optimizer has only plateau schedulers, and a checkpoint that never followed the ledger has a lower rate than the replay, that rate continues, with a warning. Later scores reduce it further.
+
+**Cost.** Sites whose rates differed under 0.3.0 keep that ratio.
+
+**Test.** `tests/client/test_learning_rates.py::test_checkpoint_keeps_reductions_that_the_ledger_lacks`.
