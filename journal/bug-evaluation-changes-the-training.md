@@ -18,8 +18,6 @@
 
 **`save_model`** wrote the folded weights of a `loralib` layer in evaluation mode, so the adapter was applied twice after a load. A model acting as tester of the clients found it. It now reads in training mode too.
 
-**Open.** A model acting as tester of the clients showed that a validation hook's change of one shared parameter was discarded silently. It is computed from the committed model, so writing it over the local weights could undo the round's training, and the final model must stay the ledger's. Raising would stop modules that clamp or mask a parameter in their forward pass. Lightning now warns, which costs one comparison of the shared tensors per validation. No other fix was tried.
-
 **Regressions.** A model acting as tester of this fix found three, each now with a test: `train()` raised for a module of `torch.export`, the skipped Lightning hook made the module unpicklable, and a subset that `on_merged_model` drew from NumPy was the same in every round.
 
 **Cost.** Each Lightning checkpoint swaps the weights.

@@ -4,8 +4,8 @@
 
 **Cause.** A step ends after all `on_step_end` hooks. After a swap it waited only for an evaluation, and a callback may swap back in `on_save` or `on_step_begin`. `on_save` also ran on the committed model, whose removal undid the swap back.
 
-**Fix.** `SwapTracker` postpones the end of any step whose hooks change most sampled weights. The step ends once they are back, or else after the next `on_step_begin`. If that hook had added noise, the change was its removal, and the step ends before the next one. `on_save` runs on the module as it is while it may hold a swap. After the script's last step, a copy restores the weights if the callback is known to swap back in `on_step_begin`. Two sequences that leave the training's weights unknown raise.
+**Fix.** `SwapTracker` postpones the end of any step whose hooks change most sampled weights, or any before an evaluation or a checkpoint, since an average may cover one layer. The step ends once they are back, or else after the next `on_step_begin`. If that hook had added noise, the change was its removal, and the step ends before the next one. `on_save` runs on the module as it is while it may hold a swap. After the script's last step, a copy restores the weights if the callback is known to swap back in `on_step_begin`. Two sequences that leave the training's weights unknown raise.
 
-**Cost.** Two comparisons of samples per step, each with a broadcast under DDP, and a copy of the trainable parameters per step for a callback that swaps back in `on_step_begin`. Not measured. A callback that changes most weights permanently costs one discarded step at the study's end, and `on_save` sees local weights unless the previous step had such a change too.
+**Cost.** Five reads per step of a sample with one value of each trainable parameter, two broadcasts under DDP, and a copy of the trainable parameters per step for a callback that swaps back in `on_step_begin`. Not measured. A callback that changes weights permanently in such a step makes its evaluation score the previous model, costs one discarded step at the study's end, and `on_save` sees local weights unless the previous step had such a change too.
 
 **Tests.** Those of swaps, noise and `on_save` in `tests/client/test_transformers.py`.
