@@ -6,7 +6,7 @@ A change to this code must keep each of these. `simulator/requests.py` checks 1 
 2. An entry ends every other proposal about its subjects, and no ID recurs. All peers derive an ID from the state alone.
 3. A site approves at most one of two contradicting changes: its newer request. It approves nothing that is invalid after its other approvals.
 4. Once a request is answered, no entry ignores it. That covers later ballots, the votes of earlier ballots, and later members.
-5. A peer approves something without a request only to renew a correction whose mistake was applied.
+5. A peer approves something without a request only to renew a correction whose mistake was applied, or to approve its own change under the ID of format 3 too.
 6. A site's records have one order, which survives the loss of its disk. None counts after the site's removal.
 7. A proposal of format 3 stays only if the ledger shows that no entry has ended it.
 

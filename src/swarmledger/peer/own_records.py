@@ -10,6 +10,7 @@ import math
 from collections.abc import Callable, Collection
 
 from swarmledger.errors import RequestError, TransientError
+from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.entry import Evaluation
 from swarmledger.ledger.governance import Change, Proposal, SignedApprovals, compute_proposal_id
 from swarmledger.ledger.signing import Signer
@@ -61,7 +62,7 @@ class OwnRecords:
         return -math.inf if self._is_approval_record_outdated() else math.inf
 
     def start_job(self) -> None:
-        """Announce a new address, and renew the corrections that an entry has ended."""
+        """Announce a new address, renew the corrections that an entry has ended, and approve format 3's duplicates."""
         if self._job.is_idle and self._is_approval_record_outdated():
             self._job.start(self._renew_approval_record())
 
@@ -80,12 +81,14 @@ class OwnRecords:
                 await self._reserve_sequences()
                 approved = self._pending.select_approved_by(self._signer.key)
                 renewals, corrections = self._update_corrections()
+                renewals |= self._pending.select_unmarked_duplicates(self._signer.key)
                 if not renewals:
                     break
                 await self._sign_approval_record(approved | renewals, corrections)
             state, approve = self._history.state, select_proposals()
             changes = [*confirm, *(proposal.change for proposal in approve)]
-            withdrawn_changes = [item.change for key, item in self._pending.ended.items() if key in withdraw]
+            known = self._pending.ended | self._pending.proposals
+            withdrawn_changes = [encode_value(known[key].change) for key in withdraw if key in known]
             replaced = {
                 proposal_id: proposal
                 for proposal_id, proposal in approved.items()
@@ -94,7 +97,7 @@ class OwnRecords:
             approved = {
                 proposal_id: proposal
                 for proposal_id, proposal in approved.items()
-                if not (proposal_id in replaced or proposal_id in withdraw or proposal.change in withdrawn_changes)
+                if not (proposal_id in replaced or encode_value(proposal.change) in withdrawn_changes)
             }
             approved |= {compute_proposal_id(state.study_id, proposal): proposal for proposal in approve}
             corrections = add_corrections(self._history, corrections, approved, replaced.values(), approve, confirm)
@@ -219,15 +222,17 @@ class OwnRecords:
         key, quorum = self._signer.key, self._replica.quorum
         if key not in self._history.state.members or not (quorum.is_recovered and self._gossip.has_records):
             return False
-        return (
-            self._pending.get_address(key) != self._address or self._update_corrections()[1] != self._get_corrections()
-        )
+        return self._needs_signature() or self._update_corrections()[1] != self._get_corrections()
+
+    def _needs_signature(self) -> bool:
+        key = self._signer.key
+        return self._pending.get_address(key) != self._address or bool(self._pending.select_unmarked_duplicates(key))
 
     async def _renew_approval_record(self) -> None:
         try:
             async with self._lock:
                 renewals, corrections = self._update_corrections()
-                if not renewals and self._pending.get_address(self._signer.key) == self._address:
+                if not (renewals or self._needs_signature()):
                     await self._store_corrections({self._get_signature(): corrections})
                     return
             await self.sign_approvals()

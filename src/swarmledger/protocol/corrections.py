@@ -22,7 +22,7 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.conflicts import find_incompatibility, is_contradiction
-from swarmledger.protocol.proposals import PendingProposals, create_proposal
+from swarmledger.protocol.proposals import PendingProposals, create_proposal, list_proposal_ids
 
 _CONFIRMATION_ROUND_COUNT = 2
 """The open round may be about to commit, so the other sites get the next one too."""
@@ -83,9 +83,7 @@ def update_corrections(
                 renewals.append(renewal)
                 if replaced := tuple(item for item in correction.replaced if _is_current(history, item)):
                     remaining.append(Correction(renewal, replaced))
-        elif not correction.is_confirmation or pending.proposals.keys() & _index_proposals(
-            history, correction.replaced
-        ):
+        elif not correction.is_confirmation or pending.proposals.keys() & _index_mistakes(history, correction):
             remaining.append(msgspec.structs.replace(correction, last_round=None))
         elif state.round < (last_round := correction.last_round or state.round + _CONFIRMATION_ROUND_COUNT):
             remaining.append(msgspec.structs.replace(correction, last_round=last_round))
@@ -94,6 +92,11 @@ def update_corrections(
 
 def _index_proposals(history: History, proposals: Iterable[Proposal]) -> dict[bytes, Proposal]:
     return {compute_proposal_id(history.state.study_id, proposal): proposal for proposal in proposals}
+
+
+def _index_mistakes(history: History, correction: Correction) -> dict[bytes, Proposal]:
+    """After an upgrade, the other sites may approve a replaced change under its other ID."""
+    return {key: proposal for proposal in correction.replaced for key in list_proposal_ids(history, proposal)}
 
 
 def _is_current(history: History, proposal: Proposal) -> bool:
@@ -106,7 +109,7 @@ def _create_renewal(history: History, correction: Correction) -> Proposal | None
     last_round = correction.last_round or history.state.round
     increment = sum(
         count_common_subjects(item.change, proposal.change)
-        for key, item in _index_proposals(history, correction.replaced).items()
+        for key, item in _index_mistakes(history, correction).items()
         if key in applied_rounds and applied_rounds[key] <= last_round
     )
     renewal = create_proposal(history, proposal.change)

@@ -161,6 +161,20 @@ class PendingProposals:
     def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
         return {proposal_id: item for proposal_id, item in self.proposals.items() if key in self.approvers[proposal_id]}
 
+    def select_unmarked_duplicates(self, key: Key) -> dict[bytes, Proposal]:
+        """Return the pending proposals of format 3 that `key` approves only under their marked ID.
+
+        The reverse would revive an unmarked proposal that has ended in an entry which this peer still lacks.
+        """
+        history = self._history
+        return {
+            proposal_id: proposal
+            for proposal_id, proposal in self.proposals.items()
+            if not proposal.is_deliberate and needs_entries(history.genesis, proposal.change)
+            if key not in self.approvers[proposal_id]
+            and any(key in self.approvers.get(item, ()) for item in list_proposal_ids(history, proposal))
+        }
+
     def has_majority(self, proposal_id: bytes) -> bool:
         """A member's own removal is in `approved` without one."""
         return len(self.approvers[proposal_id]) >= self._history.state.members.majority
@@ -285,6 +299,12 @@ def create_proposal(history: History, change: Change) -> Proposal:
     """
     generation = history.state.configuration.get_generation(change)
     return Proposal(change, generation, needs_entries(history.genesis, change) or _is_leftover(history, change))
+
+
+def list_proposal_ids(history: History, proposal: Proposal) -> list[bytes]:
+    """Return the unmarked and the marked ID of the proposal's change and generation. At most one is ever applied."""
+    proposals = (Proposal(proposal.change, proposal.generation, is_deliberate) for is_deliberate in (False, True))
+    return [compute_proposal_id(history.state.study_id, item) for item in proposals]
 
 
 def has_read_quorum(members: MemberSet, has_records: Mapping[Key, bool]) -> bool:

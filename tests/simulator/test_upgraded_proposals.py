@@ -1,0 +1,76 @@
+"""A proposal of release 0.3.0 and the marked proposal of the same change count as one."""
+
+import asyncio
+
+import pytest
+
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.governance import Proposal, compute_proposal_id
+from swarmledger.peer.approvals import withdraw_approval
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+from tests.simulator.test_corrections import list_approved_changes
+from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
+
+
+@pytest.fixture(autouse=True)
+def use_format_3_genesis(monkeypatch):
+    monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 3)
+
+
+async def approve_unmarked_proposal(study, site, change):
+    """Sign the proposal that release 0.3.0 creates for `change`, and return its ID."""
+    proposal = Proposal(change, 0)
+    study.checker.approvers[hash_value(change)].add(site.key)
+    await study.loop.start_task(site.process, site.peer.own_records.sign_approvals(lambda: [proposal]))
+    return compute_proposal_id(study.checker.state.study_id, proposal).hex()
+
+
+def test_requests_before_and_after_the_upgrade_form_one_majority():
+    async def run_scenario(study):
+        await open_round(study)
+        first, second, _ = study.sites
+        await propose_at_sites(study, [second], set_rate(1))
+        await approve_unmarked_proposal(study, first, set_rate(1))
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.training == {"rate": 1}
+        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_marked_id", [False, True])
+def test_withdrawal_covers_both_proposals_of_a_change(is_marked_id):
+    async def run_scenario(study):
+        await open_round(study)
+        first, second, *_ = study.sites
+        (response,) = await propose_at_sites(study, [second], set_rate(1))
+        unmarked_id = await approve_unmarked_proposal(study, first, set_rate(1))
+        await asyncio.sleep(3)
+        assert list_approved_changes(second) == [set_rate(1)] * 2
+        assert list_approved_changes(first) == [set_rate(1)]
+        await send_request(study, second, withdraw_approval, response["proposal_id"] if is_marked_id else unmarked_id)
+        await wait_for_more_rounds(study, 1)
+        assert not list_approved_changes(second)
+
+    assert_scenario_passes(run_scenario, 4)
+
+
+@pytest.mark.parametrize("is_mistake_marked", [False, True])
+def test_correction_is_renewed_after_the_other_proposal_of_its_mistake(is_mistake_marked):
+    async def run_scenario(study):
+        await open_round(study)
+        first, *others = study.sites
+        if is_mistake_marked:
+            await propose_at_sites(study, [first], set_rate(10))
+        else:
+            await approve_unmarked_proposal(study, first, set_rate(10))
+        await propose_at_sites(study, [first], set_rate(1))
+        if is_mistake_marked:
+            await approve_unmarked_proposal(study, others[0], set_rate(10))
+            await asyncio.sleep(3)
+        await propose_at_sites(study, others, set_rate(10))
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.training == {"rate": 10}
+        assert list_states(await propose_at_sites(study, others[:1], set_rate(1))) == ["approved"]
+
+    assert_scenario_passes(run_scenario, 3)
