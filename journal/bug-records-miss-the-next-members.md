@@ -11,7 +11,7 @@
 
 **Rejected.** A joiner could read from a quorum before it counts as a holder, but rounds would then stall if one member fails at its admission. A change could wait until the next members have equal records, but a stolen key could then delay it by signing.
 
-**What remains.** A score that a majority stores between the leader's proposal and their votes is not in the entry. It reaches the joiners within a few heartbeats, and until then only the previous members' disks hold it.
+**What remains.** `bug-score-misses-a-proposed-change-of-members.md` has one case of scores.
 
 **Cost.** Such an entry has up to twice as many approval records, and a site's removal of itself has all instead of one. A request or a score during the vote waits for the commit, and gets 503 if that is late. Entries and approval records each have one more field.
 

@@ -69,7 +69,8 @@ def test_later_ballot_answers_no_request_before_it_has_ended_its_instance():
     assert_scenario_passes(run_scenario, 3)
 
 
-def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores():
+@pytest.mark.parametrize("has_reservation", [False, True])
+def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores(has_reservation):
     async def run_scenario(study):
         isolated, successor, follower = await pause_study(study)
         # The leader proposes its own removal while it still counts the others as online.
@@ -82,6 +83,9 @@ def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores():
         study.fabric.unblock_paths(paths)
         await asyncio.sleep(10)
         follower.stop_process(loses_power=False)
+        if not has_reservation:
+            # As after a restart, the first call then stores no record.
+            successor.peer.own_records._reserved_incarnation = b""
         assert isolated in study.members and isolated.peer.replica.voter.current.accepted_entry
         assert "metrics" in await send_request(study, successor, submit_evaluation, 1, 40, {"auc": 0.3})
 

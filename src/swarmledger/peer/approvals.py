@@ -3,6 +3,7 @@
 A site's request replaces its approvals of contradicting proposals. Each answer follows `publish_approvals`.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Callable, Collection
 from typing import Any
@@ -32,6 +33,9 @@ from swarmledger.peer.queries import read_entry, require_history, require_member
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
 from swarmledger.protocol.conflicts import find_incompatibility, is_combination_valid, is_contradiction
+from swarmledger.protocol.messages import DeferralRequest
+from swarmledger.protocol.proposals import list_proposal_ids
+from swarmledger.transport.rpc import RpcError
 
 MAX_PENDING_PROPOSALS = 256
 
@@ -232,10 +236,26 @@ def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) ->
 
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
     def select_proposals() -> list[Proposal]:
-        _check_compatibility(peer, proposal)
+        _check_compatibility(peer, proposal, leader_deferred_ids)
         return [proposal]
 
+    leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
     return await _change_approvals(peer, select_proposals)
+
+
+async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | None:
+    """Return the leader's deferred proposals if the answer may depend on them, or None if this peer knows them."""
+    leader, minority_ids = peer.replica.election.expected_leader, _list_minority_ids(peer)
+    if peer.history.state.members.group_count == 1 or leader == peer.key:
+        return None
+    if not minority_ids or _find_incompatibility(peer, proposal, ()) is None:
+        return []
+    try:
+        async with asyncio.timeout(peer.replica.detector.timeout_seconds):
+            return (await peer.rpc.call(leader, DeferralRequest(), list[bytes]))[0]
+    except (RpcError, TimeoutError) as error:
+        message = "no leader has answered whether a member's removal of itself is deferred; repeat the request"
+        raise RequestError("no_quorum", message) from error
 
 
 async def _change_approvals(
@@ -293,19 +313,27 @@ def _check_proposal(peer: Peer, proposal: Proposal) -> None:
         raise RequestError("invalid_proposal", str(error)) from error
 
 
-def _check_compatibility(peer: Peer, proposal: Proposal) -> None:
-    """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
+def _list_minority_ids(peer: Peer) -> list[bytes]:
+    """Return the IDs of the other members' own removals that neither this site nor a majority approves."""
+    pending = peer.gossip.pending
+    return [key for key in pending.approved if peer.key not in pending.approvers[key] and not pending.has_majority(key)]
+
+
+def _find_incompatibility(peer: Peer, proposal: Proposal, ignored_ids: Collection[bytes]) -> str | None:
     state, pending = peer.history.state, peer.gossip.pending
-    proposals = pending.approved | (own_proposals := pending.select_approved_by(peer.key))
+    proposals = pending.approved | pending.select_approved_by(peer.key)
     if compute_proposal_id(state.study_id, proposal) in proposals or _has_ended(peer, proposal):
-        return
+        return None
+    others = [item.change for key, item in proposals.items() if key not in ignored_ids]
+    return find_incompatibility(state.configuration, proposal.change, others)
+
+
+def _check_compatibility(peer: Peer, proposal: Proposal, leader_deferred_ids: list[bytes] | None) -> None:
+    """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
     # One member's deferred removal of itself must not veto a majority's change.
-    if minority_ids := {key for key in proposals if key not in own_proposals and not pending.has_majority(key)}:
-        statuses = {key: observation.status for key, observation in peer.replica.detector.online.items()}
-        for key in minority_ids.intersection(select_changes(peer.history, pending, statuses).deferral_reasons):
-            del proposals[key]
-    others = [item.change for item in proposals.values()]
-    if reason := find_incompatibility(state.configuration, proposal.change, others):
+    if ignored_ids := set(_list_minority_ids(peer)):
+        ignored_ids &= set(peer.gossip.list_deferred_ids() if leader_deferred_ids is None else leader_deferred_ids)
+    if reason := _find_incompatibility(peer, proposal, ignored_ids):
         raise RequestError(
             "invalid_proposal",
             f"after the pending changes that are approved or have this site's approval, {reason}; "
@@ -339,7 +367,7 @@ def _find_applied_id(peer: Peer, change: Change) -> bytes | None:
     history = peer.history
     if (generation := history.state.configuration.find_applied_generation(change)) is None:
         return None
-    ids = [compute_proposal_id(history.state.study_id, Proposal(change, generation, flag)) for flag in (False, True)]
+    ids = list_proposal_ids(history, Proposal(change, generation))
     return next((item for item in ids if item in history.applied_proposal_rounds), ids[0])
 
 

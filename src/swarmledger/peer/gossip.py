@@ -25,6 +25,7 @@ from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.peer.evaluation_handover import EvaluationHandover
 from swarmledger.peer.record_quorum import NO_RECORDS, RecordQuorum, Reports
 from swarmledger.peer.stepper import Stepper
+from swarmledger.protocol.changes import select_changes
 from swarmledger.protocol.messages import LeaderReport, ProposalRecords, RecordReport, SequenceReservation
 from swarmledger.protocol.proposals import (
     PendingProposals,
@@ -148,6 +149,9 @@ class Gossip:
 
     def create_report(self, caller: Key) -> RecordReport:
         leadership, leader_report = self._replica.election.leadership, None
+        # An earlier vote for other members would keep its voter from counting as a holder until the instance ends.
+        if leadership is not None and leadership.has_earlier_vote:
+            self.request_leader_report()
         if leadership is not None and leadership.builder.has_all_approvals and leadership.is_first_ballot:
             directive, entry = leadership.directive, leadership.directive.entry
             leader_report = LeaderReport(
@@ -165,6 +169,11 @@ class Gossip:
             leader_report,
             self._find_membership_round(),
         )
+
+    def list_deferred_ids(self) -> list[bytes]:
+        """With several groups, only the leader gets enough heartbeats for a correct result."""
+        statuses = {key: observation.status for key, observation in self._detector.online.items()}
+        return list(select_changes(self._history, self.pending, statuses).deferral_reasons)
 
     async def pull_all_records(self, source: Key, *, is_approvals_only: bool = False) -> None:
         """Return once this peer has stored what `source` held at the call, or newer records."""
@@ -185,8 +194,7 @@ class Gossip:
         if not list_records(records):
             return
         await self.store_records(records)
-        # An earlier vote for other members would keep its voter from counting as a holder until the instance ends.
-        if records.approval_records or ((leader := self._replica.election.leadership) and leader.has_earlier_vote):
+        if records.approval_records:
             self.request_leader_report()
         # Such a disk counts as no holder anyway, and a higher sequence would hide its lost votes from the witnesses.
         if not self.has_records:
@@ -239,9 +247,10 @@ class Gossip:
         self._on_change(pending.learners != learners)
 
     def _find_membership_round(self) -> int:
-        history, entry = self._history, self._replica.voter.current.accepted_entry
-        if entry is not None and entry.changes_members:
-            return entry.round
+        history, directive = self._history, self._replica.election.directive
+        for entry in (self._replica.voter.current.accepted_entry, directive.entry if directive else None):
+            if entry is not None and entry.changes_members:
+                return entry.round
         return history.membership_rounds[-1] if history.membership_rounds else history.first_round - 1
 
     def _is_read_due(self) -> bool:

@@ -35,6 +35,7 @@ from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
+    DeferralRequest,
     ForwardedRequest,
     ModelCopiesRequest,
     ModelSurveyRequest,
@@ -465,6 +466,8 @@ class Peer:
             case StoreRequest():
                 await self.gossip.store_marked_records(request.records)
                 return self.gossip.create_report(source)
+            case DeferralRequest():
+                return self.gossip.list_deferred_ids()
             case ProposalRecords():
                 await self.gossip.store_records(request)
                 return True

@@ -39,7 +39,7 @@ class RecordQuorum:
         self._create_own_report = create_own_report
 
     def has_majority(self, reports: Reports) -> bool:
-        """A member that has voted for other members counts only once this peer has committed that round too."""
+        """A member that has seen an entry with other members counts only once this peer has committed that round."""
         state = self._replica.history.state
         return sum(report.membership_round <= state.round for report in reports.values()) >= state.members.majority
 
@@ -64,10 +64,13 @@ class RecordQuorum:
         def get_remaining_seconds(seconds: float) -> float:
             return max(0.0, started_at + seconds - self._context.get_time())
 
-        reports[detector.key], keys = self._create_own_report(), self._select_first_keys()
+        keys = self._select_first_keys()
         for _ in range(math.ceil(detector.timeout_seconds / detector.heartbeat_seconds)):
+            reports[detector.key] = self._create_own_report()
             for key in keys:
-                if key not in reports and key not in active_keys:
+                # A decision may have discarded the member's vote for other members since its report.
+                is_report_due = key not in reports or reports[key].membership_round > history.state.round
+                if is_report_due and key != detector.key and key not in active_keys:
                     active_keys.add(key)
                     self._context.tasks.start_task(call_member(key))
             wait_seconds = min(get_remaining_seconds(detector.timeout_seconds), detector.heartbeat_seconds)

@@ -370,6 +370,10 @@ class StoreRequest(Record, frozen=True, tag=17):
     records: ProposalRecords
 
 
+class DeferralRequest(Record, frozen=True, tag=18):
+    """The reply has the IDs of the approved proposals that the next entry cannot apply."""
+
+
 class LeaderReport(Record, frozen=True):
     """A leader that has read every acknowledged approval, in the first ballot of its instance that can propose.
 
@@ -392,7 +396,7 @@ class RecordReport(Record, frozen=True):
     caller_sequence: int
     leader: LeaderReport | None
     membership_round: int
-    """No later entry that the member has committed or voted for changes the members."""
+    """No later entry that the member has committed, voted for or seen proposed changes the members."""
 
 
 class ModelCopiesRequest(Record, frozen=True, tag=40):
@@ -476,7 +480,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice
-ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest
+ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest | DeferralRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
 DataRequest = RoundChunkRequest | SeedRequest | ModelManifestRequest | ModelChunkRequest | ProbeRequest
