@@ -10,3 +10,20 @@
 | Secure | 1.21, 1.43, 1.59 | 1.80, 1.32, 0.73 |
 
 The host was contended: the virtual CPUs waited 220 to 750 s per run, and the times are about twice those of a quiet host. The ranges overlap for every encoding, so this shows no cost and rules out only a large one. It must be repeated on a quiet host, and with 800 MB and 1,000 peers.
+
+## Approvals, joins and removals with many peers
+
+68fd13f and 45f23dd ran alternately, once for each size, on one otherwise idle virtual machine with 32 cores. The founders ran under `cluster up`, with 20,000 parameters, `round_interval_seconds = 20` and `close_early = false`, and each submitted an update in every round through `Client`. After round 1, one site ran `study set retention.keep_last=3`, then proposed 50 running sites as members, and then their removal. `cluster approve --all` followed each step. A step began once the previous one was applied and its command had returned. The cells are the command's seconds, and the entries from its start up to the one that completed the step.
+
+| Founders | Step | 68fd13f | 45f23dd |
+|---|---|---|---|
+| 500 | Setting | 1 s, 1 entry | 63 s, 3 entries |
+| 500 | 50 joins | 2 s, 1 entry | 61 s, 3 entries |
+| 500 | 50 removals | 4 s, 1 entry | Over 75 s, 3 entries |
+| 950 | Setting | 5 s, 1 entry | **Not applied** after 220 s and 10 entries, when the run was ended |
+| 950 | 50 joins | 24 s, 2 entries | Not reached |
+| 950 | 50 removals | 38 s, 1 entry | Not reached |
+
+Each command that returned had every site's approval. The first site answered no request with an error, and the most frequent warnings in the logs named no oversized frame or entry. With 45f23dd, one entry applied all 50 joins and one all 50 removals; the latter came 35 s after its predecessor. Rounds went on during the approvals: each merged all founders' updates, except one with 499 of 500.
+
+The cause of the cost, by the code: a site's first approval after its start calls a majority and 32 more members three times, to read its reservation, to store a new one and to store the record (`peer/own_records.py`, `peer/record_quorum.py`). Later approvals need only the last call. Each member writes each record durably. That is linear for one site, but quadratic for a machine that runs them all, and the runs of 45f23dd used 26 and 29 of the 32 cores on average. One `study set` took under 1 s with 500 peers and 4 s with 950. Peers on separate machines were not measured.
