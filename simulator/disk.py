@@ -204,7 +204,7 @@ class SimulatedDisk:
         self.identities[index] = next(_IDENTITIES).to_bytes(16)
         self.on_operation()
 
-    def open_marker(self, key: bytes) -> None:
+    def open_marker(self, key: bytes, study_id: bytes = b"", incarnation: bytes = b"") -> None:
         """A simulated disk has one marker."""
 
     def is_marker_displaced(self) -> bool:

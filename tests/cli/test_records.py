@@ -13,6 +13,7 @@ import pytest
 import safetensors.numpy
 
 from swarmledger.consensus.acceptor import VoterState
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.site.directory import Site
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
@@ -131,7 +132,8 @@ def test_verify_finds_a_forged_vote_with_a_valid_checksum(cli, entries):
 
 def test_inspect_shows_a_vote_without_a_certificate(cli, entries):
     disk = LocalDisk(Path("site/data"))
-    disk.open_marker(Site(Path("site")).read_public_key())
+    site = Site(Path("site"))
+    disk.open_marker(site.read_public_key(), hash_value(site.read_genesis()))
     with closing(Database(disk)) as database:
         (committed,) = database.read_entries(LAST_ROUND, LAST_ROUND)
         write_voter(disk, database, VoterState(bytes(16), round=LAST_ROUND, accepted_entry=committed.entry))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from swarmledger.consensus.recovery import DistrustCause, VoteWitness
 from swarmledger.errors import RequestError
-from swarmledger.ledger.encoding import encode_value
+from swarmledger.ledger.encoding import encode_value, hash_value
 from swarmledger.ledger.governance import Proposal, RemoveMember
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory, open_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
@@ -126,7 +126,7 @@ def test_power_loss_while_the_identity_is_renewed_is_no_copy(study, tmp_path, mo
 
 
 def write_marker(data_path, study, sequence, *, is_displaced=False):
-    marker = VolatileMarker(data_path, study.keys[0], read_only=False)
+    marker = VolatileMarker(data_path, study.keys[0], hash_value(study.genesis), read_only=False)
     if is_displaced:
         marker._device = b"another!"
     marker.write_content(encode_value(VoteWitness(study.records[0].incarnation, sequence)))
@@ -146,7 +146,8 @@ def test_return_to_a_device_does_not_hide_the_votes_on_another_one(study, tmp_pa
 
 def test_marker_of_another_key_with_the_same_path_and_birth_time_is_ignored(study, tmp_path):
     witness = VoteWitness(study.records[1].incarnation, 5)
-    VolatileMarker(tmp_path / "data", study.keys[1], read_only=False).write_content(encode_value(witness))
+    marker = VolatileMarker(tmp_path / "data", study.keys[1], hash_value(study.genesis), read_only=False)
+    marker.write_content(encode_value(witness))
     assert load_state(tmp_path / "data", study).distrust_cause is None
 
 
@@ -178,8 +179,32 @@ def test_directory_that_reuses_an_inode_neither_reads_nor_erases_the_marker(stud
     with monkeypatch.context() as patch:
         patch.setattr("swarmledger.storage.marker.read_birth_time", lambda _: 2**62)
         for read_only in (True, False, True):
-            assert VolatileMarker(data_path, study.keys[0], read_only=read_only).read_content() == b""
+            marker = VolatileMarker(data_path, study.keys[0], hash_value(study.genesis), read_only=read_only)
+            assert marker.read_content() == b""
         write_marker(data_path, study, 0)
+    assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
+
+
+def test_votes_of_a_block_level_copy_in_another_study_are_no_rollback(study, tmp_path):
+    assert load_state(tmp_path / "data", study).distrust_cause is None
+    marker = VolatileMarker(tmp_path / "data", study.keys[0], bytes(32), read_only=False)
+    marker.write_content(encode_value(VoteWitness(study.records[0].incarnation, 5)))
+    assert load_state(tmp_path / "data", study).distrust_cause is None
+
+
+@pytest.mark.xfail(strict=True, reason="the sequence restarts at 0 if the marker and the database are both lost")
+def test_rollback_is_detected_after_a_reboot_with_a_lost_database(study, tmp_path):
+    data_path = tmp_path / "data"
+    disk = LocalDisk(data_path)
+    stored = open_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+    write_voter(disk, stored.database, replace(stored.voter, sequence=15))
+    stored.database.close()
+    snapshot_path = shutil.copytree(data_path, tmp_path / "snapshot")
+    remove_markers(tmp_path)
+    for path in data_path.glob(f"{DATABASE_NAME}*"):
+        path.unlink()
+    load_state(data_path, study)
+    overwrite_files(snapshot_path, data_path)
     assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
 
 

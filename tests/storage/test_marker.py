@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from swarmledger.consensus.recovery import VoteWitness
+from swarmledger.ledger.encoding import encode_value
 from swarmledger.storage import marker
 from swarmledger.storage.disk import LocalDisk
 
@@ -22,21 +24,54 @@ def open_disk(path, *, read_only=False):
     return disk
 
 
-def write_legacy_marker(data_path):
+def encode_witness(sequence, incarnation=b"a" * 16):
+    return encode_value(VoteWitness(incarnation, sequence))
+
+
+def write_legacy_marker(data_path, content=None):
     """Write the marker as 0.3.0 does."""
-    status = data_path.stat()
+    status, content = data_path.stat(), content or encode_witness(1)
     identity = f"{Path('/proc/sys/kernel/random/boot_id').read_text()} {status.st_dev} {status.st_ino}"
     path = marker.MARKER_DIRECTORY / f"swarmledger-marker-{hashlib.sha256(identity.encode()).hexdigest()[:32]}"
-    path.write_bytes(b"\x06legacy".ljust(64, b"\0") + os.fsencode(data_path) + b"\0")
+    path.write_bytes((bytes([len(content)]) + content).ljust(64, b"\0") + os.fsencode(data_path) + b"\0")
     return path
 
 
-def test_first_writer_converts_the_marker_of_an_earlier_release(tmp_path):
+def test_marker_of_an_earlier_release_is_read_and_kept_current(tmp_path):
     legacy_path = write_legacy_marker(tmp_path)
     for read_only in (True, False, True):
         disk = open_disk(tmp_path, read_only=read_only)
-        assert (disk.read_marker(), disk.is_marker_displaced()) == (b"legacy", False)
-    assert not legacy_path.exists()
+        assert (disk.read_marker(), disk.is_marker_displaced()) == (encode_witness(1), False)
+    open_disk(tmp_path).write_marker(encode_witness(2))
+    data = legacy_path.read_bytes()
+    assert data[1 : 1 + data[0]] == encode_witness(2)
+    legacy_path.unlink()
+    assert open_disk(tmp_path).read_marker() == encode_witness(2)
+
+
+@pytest.mark.parametrize(("legacy_sequence", "is_legacy_expected"), [(4, False), (5, True), (6, True)])
+def test_second_upgrade_reads_the_marker_with_the_highest_sequence(tmp_path, legacy_sequence, is_legacy_expected):
+    content, legacy_content = encode_witness(5), encode_witness(legacy_sequence, b"b" * 16)
+    open_disk(tmp_path).write_marker(content)
+    write_legacy_marker(tmp_path, legacy_content)
+    assert open_disk(tmp_path).read_marker() == (legacy_content if is_legacy_expected else content)
+
+
+@pytest.mark.parametrize(("incarnation", "expected"), [(b"a" * 16, encode_witness(1)), (b"b" * 16, b"")])
+def test_incarnation_identifies_a_legacy_marker_despite_a_wrong_clock(tmp_path, monkeypatch, incarnation, expected):
+    write_legacy_marker(tmp_path)
+    monkeypatch.setattr(marker, "read_birth_time", lambda _: 2**62)
+    disk = LocalDisk(tmp_path)
+    disk.open_marker(b"key", b"study", incarnation)
+    assert disk.read_marker() == expected
+
+
+def test_legacy_marker_is_used_if_the_new_one_cannot_be_created(tmp_path):
+    write_legacy_marker(tmp_path)
+    marker.get_marker_path(tmp_path, b"key").mkdir()
+    assert open_disk(tmp_path).read_marker() == encode_witness(1)
+    open_disk(tmp_path).write_marker(encode_witness(2))
+    assert open_disk(tmp_path).read_marker() == encode_witness(2)
 
 
 def test_legacy_marker_from_before_the_directory_is_ignored(tmp_path, monkeypatch):

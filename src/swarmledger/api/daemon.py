@@ -37,6 +37,10 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
     with site.lock():
         if cause := find_bind_error(site.config.api_listen):
             raise SwarmLedgerError(f"cannot listen on {site.config.api_listen} (api_listen in peer.toml): {cause}")
+        try:
+            site.update_member_key()
+        except SwarmLedgerError as error:
+            logger.warning("cannot make member.json match identity.key: %s", error)
         site.sync_files()
         uvloop.run(_run_until_signal(site, is_restored, local_peer_count))
 

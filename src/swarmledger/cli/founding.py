@@ -156,6 +156,7 @@ def join_command(
     model = ModelFile(model_path) if model_path else None
     with show_progress("Storing the model", model.layout.data_size if model else 0) as advance:
         join_study(site, genesis, model, seeds, advance)
+    site.update_member_key()
     is_founder = any(founder.key == key for founder in genesis.founders)
     result = {"study_id": hash_value(genesis).hex(), "study": genesis.settings.name, "is_founder": is_founder}
     if as_json:

@@ -1,4 +1,4 @@
-"""An existing site directory. Everything outside data/ is written once, by `init` and `join`, or by the operator."""
+"""An existing site directory. `init`, `join` and the operator write the files outside data/."""
 
 import contextlib
 import fcntl
@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
@@ -16,6 +17,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import (
     MAX_GENESIS_BYTES,
     attribute_errors,
+    encode_json,
     read_json,
     read_text,
     read_token,
@@ -23,7 +25,7 @@ from swarmledger.files import (
     sync_files,
     write_file,
 )
-from swarmledger.ledger.genesis import Genesis, parse_genesis, parse_member
+from swarmledger.ledger.genesis import Genesis, format_member, parse_genesis, parse_member
 from swarmledger.ledger.members import Member, normalize_name, split_address
 from swarmledger.ledger.signing import Key
 from swarmledger.site.addresses import check_address, join_address, parse_ip_address
@@ -68,6 +70,16 @@ class Site:
 
     def read_public_key(self) -> Key:
         return Ed25519PrivateKey.from_private_bytes(self.read_private_key()).public_key().public_bytes_raw()
+
+    def update_member_key(self) -> None:
+        """Write the key of a restored identity.key to member.json. A peer needs no readable member.json."""
+        path, key = self.path / MEMBER_NAME, self.read_public_key()
+        try:
+            member = read_json(path, parse_member)
+        except SwarmLedgerError:
+            return
+        if member.key != key:
+            write_file(path, encode_json(format_member(msgspec.structs.replace(member, key=key))), overwrite=True)
 
     def read_genesis(self) -> Genesis:
         if not self.genesis_path.exists():

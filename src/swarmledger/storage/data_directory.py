@@ -67,7 +67,8 @@ def initialize_data_directory(disk: Disk, key: Key, incarnation: bytes) -> None:
 
 def is_directory_current(disk: Disk, database: Database) -> bool:
     """The marker is read before the voter, so that a vote of a running peer does not look like a rollback."""
-    disk.open_marker(_read_stored_key(database) or b"")
+    owner, voter = database.read_value(_OWNER_NAME, tuple[bytes, Key]), read_voter(database)
+    disk.open_marker(_read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
     marker, voter = read_marker(disk), read_voter(database)
     return voter is not None and check_marker(voter, marker) is None
 
@@ -84,7 +85,6 @@ def open_data_directory(
     disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes], *, is_restored: bool = False
 ) -> StoredState:
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
-    disk.open_marker(key)
     clear_scratch(disk)
     disk.sync_stored_files()
     try:
@@ -154,6 +154,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
         except LedgerError as error:
             raise CorruptDatabaseError(error) from error
         voter = read_voter(database)
+        disk.open_marker(key, history.state.study_id, voter.incarnation if voter else b"")
         cause: DistrustCause | None
         if voter is None or _belongs_to_other_key(database, genesis, key, voter):
             voter, cause = VoterState(b""), DistrustCause.EMPTY

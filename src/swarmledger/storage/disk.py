@@ -82,8 +82,8 @@ class Disk(Protocol):
     def renew_identity(self, index: int) -> None:
         """Durably change one of the two values."""
 
-    def open_marker(self, key: bytes) -> None:
-        """Select the marker of the site with `key`. This precedes every other use of the marker."""
+    def open_marker(self, key: bytes, study_id: bytes = b"", incarnation: bytes = b"") -> None:
+        """Select the marker of the site with `key` in a study. This precedes every other use of the marker."""
 
     def read_marker(self) -> bytes:
         """Return the directory's volatile marker, which no copy, snapshot or reboot preserves, or b""."""
@@ -232,8 +232,8 @@ class LocalDisk:
         (self._root / STAMP_NAMES[index]).touch(SECRET_MODE)
         self.open_file(STAMP_NAMES[index]).sync()
 
-    def open_marker(self, key: bytes) -> None:
-        self._marker = VolatileMarker(self._root, key, read_only=self._read_only)
+    def open_marker(self, key: bytes, study_id: bytes = b"", incarnation: bytes = b"") -> None:
+        self._marker = VolatileMarker(self._root, key, study_id, incarnation, read_only=self._read_only)
 
     def is_marker_displaced(self) -> bool:
         return self._marker.is_displaced()

@@ -1,8 +1,9 @@
 """The volatile marker: a few bytes in shared memory, which outlive a process but not a boot.
 
 A disk cannot show that it was rolled back, because a snapshot restores every byte and inode. No disk snapshot includes
-the marker. Its name identifies the boot, the site's key, and the data directory's inode and birth time. So a directory
-shares its marker only with its block-level copies, on whichever device and path, and no other directory overwrites it.
+the marker. Its name identifies the boot, the site's key, the study, and the data directory's inode and birth time. So a
+directory shares its marker only with its block-level copies in the same study, on whichever device and path, and no
+other directory overwrites it.
 
 A missing marker never makes a directory trusted, so anybody may delete one at any time.
 """
@@ -14,6 +15,9 @@ import os
 import weakref
 from pathlib import Path
 
+import msgspec
+
+from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.storage.identity import read_birth_time
 
 logger = logging.getLogger(__name__)
@@ -26,48 +30,43 @@ _DEVICE_BYTES = 8
 _PATH_OFFSET = _CONTENT_BYTES + _DEVICE_BYTES
 
 
-def get_marker_path(data_path: Path, key: bytes) -> Path:
-    """On a file system without birth times, the device takes their place."""
+def get_marker_path(data_path: Path, key: bytes, study_id: bytes = b"") -> Path:
+    """`init` knows no `study_id`. On a file system without birth times, the device takes their place."""
     status = data_path.stat()
-    return _build_marker_path(f"{key.hex()} {read_birth_time(data_path) or status.st_dev} {status.st_ino}")
+    return _build_marker_path(f"{(key + study_id).hex()} {read_birth_time(data_path) or status.st_dev} {status.st_ino}")
 
 
 class VolatileMarker:
     """The file holds the content's length, the padded content, its device, and the path for `remove_markers`.
 
     A writer reads only a marker that it can also update, and keeps it open. So no outdated marker is left behind by a
-    process that it made trusted.
+    process that it made trusted. That includes an existing marker of 0.3.0, which that release reads if the upgrade
+    is undone. `incarnation` is the one in the database, and identifies that marker regardless of the clock.
     """
 
-    def __init__(self, data_path: Path, key: bytes, *, read_only: bool) -> None:
+    def __init__(
+        self, data_path: Path, key: bytes, study_id: bytes = b"", incarnation: bytes = b"", *, read_only: bool
+    ) -> None:
         self._descriptor: int | None = None
-        self._device = self._legacy_content = b""
+        self._legacy_descriptor: int | None = None
+        self._device = b""
         try:
             self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
-            path, legacy_path = get_marker_path(data_path, key), _find_legacy_marker(data_path)
-            legacy_content = _decode_content(legacy_path.read_bytes()) if legacy_path else b""
-            if read_only:
-                self._legacy_content = legacy_content
-            flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
-            descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
-            weakref.finalize(self, os.close, descriptor)
-            if not read_only:
-                if os.fstat(descriptor).st_uid != os.geteuid():
-                    raise PermissionError(f"{path} belongs to another user")
-                os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _PATH_OFFSET)
-            self._descriptor = descriptor
-            if legacy_path and not read_only:
-                if not self.read_content():
-                    self.write_content(legacy_content)
-                legacy_path.unlink(missing_ok=True)
+            if legacy_path := _find_legacy_marker(data_path, incarnation):
+                self._legacy_descriptor = self._open_file(legacy_path, data_path, read_only)
+            path = get_marker_path(data_path, key, study_id)
+            if not read_only and not os.path.lexists(path):
+                # The first start takes over the marker of `init`.
+                with contextlib.suppress(FileNotFoundError):
+                    get_marker_path(data_path, key).rename(path)
+            self._descriptor = self._open_file(path, data_path, read_only)
         except OSError as error:
-            self._descriptor = None
-            if not read_only:
+            if not read_only and self._legacy_descriptor is None:
                 logger.warning("cannot keep a marker in shared memory, so each restart counts as a reboot: %s", error)
 
     def read_content(self) -> bytes:
         """Return the last content written since the boot, or b""."""
-        return _decode_content(self._read_header()) or self._legacy_content
+        return _decode_content(self._read_header())
 
     def is_displaced(self) -> bool:
         """Return whether the content was written while the directory was on another device."""
@@ -77,12 +76,30 @@ class VolatileMarker:
     def write_content(self, content: bytes) -> None:
         if len(content) >= _CONTENT_BYTES:
             raise ValueError(f"a marker holds {_CONTENT_BYTES - 1} bytes, got {len(content)}")
-        if self._descriptor is not None:
-            padded_content = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0")
-            os.pwrite(self._descriptor, padded_content + self._device, 0)
+        header = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0") + self._device
+        for descriptor in (self._legacy_descriptor, self._descriptor):
+            if descriptor is not None:
+                os.pwrite(descriptor, header, 0)
+
+    def _open_file(self, path: Path, data_path: Path, read_only: bool) -> int:
+        flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
+        descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+        weakref.finalize(self, os.close, descriptor)
+        if not read_only:
+            if os.fstat(descriptor).st_uid != os.geteuid():
+                raise PermissionError(f"{path} belongs to another user")
+            os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _PATH_OFFSET)
+        return descriptor
 
     def _read_header(self) -> bytes:
-        return b"" if self._descriptor is None else os.pread(self._descriptor, _PATH_OFFSET, 0)
+        """Return the header with the highest sequence. A tie goes to a displaced one, and then to the legacy one."""
+        header = b"" if self._descriptor is None else os.pread(self._descriptor, _PATH_OFFSET, 0)
+        if self._legacy_descriptor is None:
+            return header
+        legacy_header = os.pread(self._legacy_descriptor, _CONTENT_BYTES, 0).ljust(_CONTENT_BYTES, b"\0") + self._device
+        return max(
+            legacy_header, header, key=lambda data: (_decode_sequence(data), data[_CONTENT_BYTES:] != self._device)
+        )
 
 
 def remove_markers(root: Path) -> None:
@@ -104,19 +121,27 @@ def _build_marker_path(identity: str) -> Path:
     return MARKER_DIRECTORY / f"{_NAME_PREFIX}{digest[:32]}"
 
 
-def _find_legacy_marker(data_path: Path) -> Path | None:
-    """Return the marker that 0.3.0 named after the device and inode, unless it is older than the directory."""
+def _find_legacy_marker(data_path: Path, incarnation: bytes) -> Path | None:
+    """Return the marker that 0.3.0 named after the device and inode, unless a deleted directory has left it."""
     data_status = data_path.stat()
     path = _build_marker_path(f"{data_status.st_dev} {data_status.st_ino}")
     with contextlib.suppress(FileNotFoundError):
         status = path.lstat()
-        if status.st_uid == os.geteuid() and status.st_mtime_ns >= read_birth_time(data_path):
+        if status.st_uid == os.geteuid() and (
+            status.st_mtime_ns >= read_birth_time(data_path)
+            or (incarnation and incarnation in _decode_content(path.read_bytes()))
+        ):
             return path
     return None
 
 
 def _decode_content(data: bytes) -> bytes:
     return data[1 : 1 + data[0]] if data else b""
+
+
+def _decode_sequence(data: bytes) -> int:
+    content = _decode_content(data)
+    return msgspec.msgpack.decode(content, type=VoteWitness).sequence if content else -1
 
 
 def _list_markers() -> list[tuple[Path, Path]]:
