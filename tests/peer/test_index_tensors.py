@@ -64,7 +64,8 @@ def list_indices(tensors):
     ],
 )
 def test_index_tensors_are_never_mixed(create_cluster, site_count, settings):
-    cluster = create_cluster(site_count, weights=BASE, **SETTINGS, **settings)
+    # With several groups, the first round could otherwise close before the leader has heard of every member.
+    cluster = create_cluster(site_count, weights=BASE, min_updates=site_count, **SETTINGS, **settings)
     assert merge_indices(cluster, map(permute_indices, range(site_count))) == list_indices(BASE)
     if settings.get("secure_aggregation"):
         assert {update["index_digest"] for update in cluster[0].get_entry(1)["updates"]} == {"00"}
