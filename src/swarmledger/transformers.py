@@ -170,7 +170,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         self._swaps, run_hooks = swaps, type(handler).on_step_end
 
         def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
-            with swaps.watch_step_end(lambda: trainer.control.should_evaluate or trainer.control.should_save):
+            with swaps.watch_step_end(control, is_last_step=state.global_step >= state.max_steps):
                 control = trainer.control = run_hooks(handler, args, state, control, *arguments, **options)
             self._stop_if_finished(args, state, control)
             return control

@@ -366,3 +366,20 @@ def test_checkpoint_keeps_reductions_that_the_ledger_lacks(uses_trainer, caplog)
     for progress in (0.7, None):
         schedule.advance(progress)
         assert optimizer.param_groups[0]["lr"] == 0.0625
+
+
+def test_revert_undoes_reductions_that_precede_a_rate_of_the_script(peer):
+    callback, optimizer, scheduler = start_plateau_trainer(peer)
+    collect_rates(callback, optimizer, scheduler, 4)
+    optimizer.param_groups[0]["lr"] *= 0.75
+    peer.changes[5] = [{"type": "revert", "round": 2}]
+    peer.models.append(peer.models[2])
+    assert collect_rates(callback, optimizer, scheduler, 3) == [0.09375, 0.5, 0.25]
+
+
+def test_replay_repeats_the_first_step_of_a_wrapped_scheduler():
+    optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1.0)
+    schedule = StudySchedule(WrappingScheduler(lr_scheduler.LinearLR(optimizer, 0.25, total_iters=3)), 20)
+    for step, expected_rate in ((0, 0.25), (9, 1), (3, 0.5)):
+        schedule.advance(step / 20)
+        assert optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)

@@ -337,7 +337,7 @@ def test_on_save_sees_the_committed_model_after_permanent_changes(peer, run_trai
             saved_weights.append(model.weight.item())
 
     run_trainer(callbacks=[ShiftCallback()], save_strategy="steps", save_steps=6)
-    assert saved_weights == [44, 88, 176]
+    assert saved_weights == [44, 132, 176]
 
 
 def test_swap_in_on_save_is_refused(run_trainer):
@@ -378,3 +378,48 @@ def test_second_revert_restores_the_best_model(peer, run_trainer):
         peer.state, peer.max_rounds = "ready", round_number + 2
         peer.models += [peer.models[target_round], peer.models[0]]
         assert run_trainer(resume=True, **BEST_MODEL).state.best_metric == expected_loss
+
+
+@pytest.mark.parametrize("step_limit", [1, 4])
+def test_callback_that_scales_each_step_continues_from_the_merged_model(peer, run_trainer, step_limit):
+    class ScaleCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            self.previous_weight = model.weight.item()
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data.fill_((self.previous_weight + model.weight.item()) / 2)
+
+    def commit_with_other_sites():
+        weight = safetensors.torch.load(peer.updates[len(peer.models)])["weight"]
+        peer.updates[len(peer.models)] = safetensors.torch.save({"weight": weight + 100})
+        commit()
+
+    commit, peer.commit, peer.max_steps = peer.commit, commit_with_other_sites, step_limit
+    run_trainer(callbacks=[ScaleCallback()])
+    weights = list_committed_weights(peer)
+    assert [weights[index + 1] - weights[index] for index in (1, 2, 3)] == [100 + step_limit / 2] * 3
+
+
+def test_first_swap_in_the_last_step_reaches_neither_the_update_nor_the_checkpoint(peer, run_trainer, tmp_path):
+    callback = create_swap_callback("on_step_end", "on_step_begin")
+    run_trainer({"train_until_finished": False}, [callback], max_steps=16, save_strategy="steps")
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    assert read_checkpoint_weights(tmp_path / "output") == {16: 16}
+
+
+@pytest.mark.parametrize("is_inverted", [False, True])
+def test_changes_in_both_hooks_of_a_step_do_not_end_the_training(peer, run_trainer, is_inverted):
+    """Each step keeps a small change, as a weight decay or a rounding error."""
+
+    class ShiftCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            model.weight.data += 64 * (state.global_step > 0)
+
+        def on_optimizer_step(self, args, state, control, model, **context):
+            model.weight.data -= 64 * (state.global_step > 0 and not is_inverted)
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 2**-10 - 64 * is_inverted
+
+    run_trainer(callbacks=[ShiftCallback()])
+    assert list_committed_weights(peer) == pytest.approx([0, 4, 8, 12, 16], abs=0.1)

@@ -74,6 +74,8 @@ class FrameworkHooks:
     handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
     finish_step: Callable[[], None] = lambda: None
     """Runs before an update is taken from the module."""
+    defers_update: bool = False
+    """Whether an update that is due must wait for the next step."""
     create_evaluation_scope: Callable[[], AbstractContextManager[None]] = nullcontext
     create_schedule_scope: Callable[[], AbstractContextManager[None]] = nullcontext
     collective_functions: dict[str, Callable[..., Any]] = field(default_factory=dict)
@@ -382,11 +384,11 @@ class SwarmCallback:
         training.has_trained = True
         self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
-        if round_fraction >= 1:
+        if round_fraction < 1:
+            self._set_progress(round_fraction)
+        elif not self.framework.defers_update:
             with self._stop_on_termination():
                 self._synchronize_model()
-        else:
-            self._set_progress(round_fraction)
 
     def _compute_round_fraction(self, training: _Training) -> float:
         """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""

@@ -15,7 +15,12 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.metric_schedule import MetricTrack, is_metric_scheduler, record_initial_rates
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members
-from swarmledger.torch.scheduler_counters import INITIAL_VALUES_ATTRIBUTE, SchedulerCounters, list_scheduler_parts
+from swarmledger.torch.scheduler_counters import (
+    INITIAL_VALUES_ATTRIBUTE,
+    SchedulerCounters,
+    list_scheduler_parts,
+    list_wrapped_schedulers,
+)
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -27,6 +32,8 @@ _MAX_SCHEDULE_LENGTH = 10**7
 _OWN_LENGTH_STEP_COUNT = 1000
 # The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
 _ORIGIN_KEY = "swarmledger_origin"
+# For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
+_SCRIPT_RATE_KEY = "swarmledger_script_rate"
 # The rate of a checkpoint whose plateau reductions were made without the ledger, until the next `advance`.
 _LOADED_RATE_KEY = "swarmledger_loaded_rate"
 # The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
@@ -85,6 +92,7 @@ class StudySchedule:
         self._tracks: list[_Track] = []
         self._scores: Sequence[tuple[float, Mapping[str, float]]] = []
         self._counted_score_count = 0
+        self._last_metrics: dict[str, float] | None = None
         self._last_rates: list[float] = []
         self._needs_replay = False
         self._last_arguments: tuple[float | None, float] | None = None
@@ -149,6 +157,7 @@ class StudySchedule:
                 for track, *positions in zip(self._tracks, targets, next_targets, strict=True)
             )
             if is_ahead or has_end != self._has_end or self._needs_replay:
+                self._discard_undone_rates()
                 self._restart_schedulers()
                 self._has_end, self._needs_replay = has_end, False
             self._count_new_scores(has_end)
@@ -157,6 +166,15 @@ class StudySchedule:
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
         self._last_rates = [] if self._tracks else self._get_rates()
+
+    def _discard_undone_rates(self) -> None:
+        """A rate that the script has set in a reverted round may contain the reductions of reverted rounds."""
+        for index, group in enumerate(self._get_groups()):
+            score_count, metrics, former_origin = group.get(_SCRIPT_RATE_KEY, (0, None, None))
+            if score_count and (score_count > len(self._scores) or self._scores[score_count - 1][1] != metrics):
+                logger.warning("a revert has undone the learning rates that the script has set in group %d", index)
+                del group[_SCRIPT_RATE_KEY], group[_ORIGIN_KEY]
+                group.update({} if former_origin is None else {_ORIGIN_KEY: former_origin})
 
     def _keep_loaded_reductions(self) -> None:
         """The ledger may lack the scores for which a plateau scheduler has reduced a checkpoint's rate."""
@@ -184,6 +202,7 @@ class StudySchedule:
             self._restore_added_rates()
             self._publish_rates()
         self._counted_score_count = len(self._scores)
+        self._last_metrics = dict(self._scores[-1][1]) if self._scores else None
 
     def _step_schedulers(self, targets: list[int], has_end: bool) -> None:
         # The order matters if one scheduler sets the rate and another multiplies it.
@@ -244,7 +263,8 @@ class StudySchedule:
         """The checkpoint may be from before the study, and lack the rates from which a replay starts."""
         for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
             _record_loaded_rate(group)
-            for key in replaced_group.keys() & {"initial_lr", _ORIGIN_KEY}:
+            keys = {"initial_lr"} if _ORIGIN_KEY in group else {"initial_lr", _ORIGIN_KEY, _SCRIPT_RATE_KEY}
+            for key in replaced_group.keys() & keys:
                 group.setdefault(key, replaced_group[key])
         self._last_rates = []
         self._replay_after_load()
@@ -264,10 +284,13 @@ class StudySchedule:
             # The options of an added group may have been copied into another one.
             if _ORIGIN_KEY in group and group[_ORIGIN_KEY][2] != index:
                 del group[_ORIGIN_KEY]
+                group.pop(_SCRIPT_RATE_KEY, None)
             if "initial_lr" not in group or (has_started and index >= self._group_count):
                 group.setdefault(_ORIGIN_KEY, (position, float(group["lr"]), index))
             if has_started and index < len(self._last_rates) and float(group["lr"]) != self._last_rates[index]:
                 self._last_rates[index] = float(group["lr"])
+                former_origin = group[_SCRIPT_RATE_KEY][2] if _SCRIPT_RATE_KEY in group else group.get(_ORIGIN_KEY)
+                group[_SCRIPT_RATE_KEY] = (self._counted_score_count, self._last_metrics, former_origin)
                 group[_ORIGIN_KEY] = (position, self._last_rates[index], index)
         self._group_count = len(groups)
 
@@ -353,18 +376,18 @@ class _Track:
         self.position = 0
 
 
-def _reset_position(scheduler: Any, sets_rate: bool) -> None:
+def _reset_position(scheduler: Any, sets_rate: bool, wrappers: Sequence[object] = ()) -> None:
     """Repeat what the constructor does. `SequentialLR` starts with the rate of its first scheduler alone."""
     is_sequential = isinstance(scheduler, SequentialLR)
     children = getattr(scheduler, "_schedulers", [])
     for index, child in enumerate(children):
-        _reset_position(child, sets_rate and (index == 0 or not is_sequential))
+        _reset_position(child, sets_rate and (index == 0 or not is_sequential), [*wrappers, scheduler])
     if is_sequential:
         scheduler.last_epoch = 0 if sets_rate else -1
     elif not children:
-        # The constructor of a wrapped scheduler has made its first step.
-        for part in list_scheduler_parts(scheduler)[1:]:
-            part.last_epoch = min(getattr(part, "last_epoch", 0), 0)
+        for part in list_wrapped_schedulers(scheduler):
+            if is_step_scheduler(part) and part not in (*wrappers, scheduler):
+                _reset_position(part, sets_rate, [*wrappers, scheduler])
         scheduler.last_epoch = -1
         if hasattr(scheduler, "T_0"):
             scheduler.T_i, scheduler.T_cur = scheduler.T_0, 0

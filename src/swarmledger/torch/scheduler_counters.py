@@ -57,11 +57,13 @@ def list_scheduler_parts(scheduler: Any) -> list[Any]:
     """Return `scheduler`, and then each scheduler that an attribute of a part holds, also in a list."""
     parts = [scheduler]
     for part in parts:
-        for value in vars(part).values():
-            for item in value if isinstance(value, list | tuple) else [value]:
-                if isinstance(item, LRScheduler) and item not in parts:
-                    parts.append(item)
+        parts += [item for item in list_wrapped_schedulers(part) if item not in parts]
     return parts
+
+
+def list_wrapped_schedulers(scheduler: Any) -> list[Any]:
+    values = [value if isinstance(value, list | tuple) else [value] for value in vars(scheduler).values()]
+    return list(dict.fromkeys(item for items in values for item in items if isinstance(item, LRScheduler)))
 
 
 def _get_numbers(scheduler: Any) -> dict[str, float]:

@@ -6,6 +6,7 @@ Only the later hooks show which it is, so the end of such a step is postponed. E
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import IntEnum
+from typing import Any
 
 import torch
 
@@ -16,6 +17,8 @@ from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.state import is_dense_tensor
 
 _SWAP_REMEDY = "swap other weights in during on_step_end, and restore them in on_evaluate"
+# A callback may invert its change by arithmetic. The weights are restored if this fraction of the change remains.
+_MAX_RESTORED_FRACTION = 0.1
 
 
 class _Extent(IntEnum):
@@ -44,6 +47,9 @@ class _WeightSample:
             return _Extent.NONE
         return _Extent.MOST if have_most_values_changed(self._sampled_parameters, self._sample) else _Extent.SOME
 
+    def measure_distance(self) -> float:
+        return float((self._read_values() - self._values).norm())
+
     def _read_values(self) -> torch.Tensor:
         sample = sample_parameters(self._sampled_parameters)
         with torch.no_grad():
@@ -59,10 +65,12 @@ class SwapTracker:
         self._end_step = end_step
         self._ranks = RankGroup()
         self._is_postponed = False
+        self._awaits_restoration = False
+        """Whether the postponed step may last beyond its evaluation."""
         self._perturbation = _Extent.NONE
         """What `on_step_begin` has changed, as with noise that `on_step_end` removes."""
         self._permanent_change = _Extent.NONE
-        """What the hooks of the previous step have changed and not restored."""
+        """The most that the hooks of any step have changed and not restored."""
         self._is_restored_at_step_begin = False
         self._backup: dict[torch.Tensor, torch.Tensor] = {}
         self.record_training_weights()
@@ -71,18 +79,23 @@ class SwapTracker:
         self._training_sample = _WeightSample(self._module)
 
     @contextmanager
-    def watch_step_end(self, is_action_due: Callable[[], bool]) -> Iterator[None]:
-        """`is_action_due` tells whether an evaluation or a checkpoint follows the block."""
+    def watch_step_end(self, control: Any, is_last_step: bool) -> Iterator[None]:
+        """`control` is the `TrainerControl`, in which the block requests an evaluation or a checkpoint."""
         self.record_training_weights()
-        if self._is_restored_at_step_begin:
-            # No `on_step_begin` follows the last step.
+        if self._is_restored_at_step_begin or is_last_step:
+            # No `on_step_begin` follows the last step, and an early stop makes any step the last.
             self._backup = {value: value.detach().clone() for value in self._module.parameters() if value.requires_grad}
         yield
         change = self._measure_change(self._training_sample)
-        may_be_swap = change == _Extent.MOST or (change == _Extent.SOME and is_action_due())
-        self._is_postponed = may_be_swap and not self._swarm.should_stop
+        is_unexplained = change > self._permanent_change or (bool(change) and self._is_restored_at_step_begin)
+        is_action_due = control.should_evaluate or control.should_save
+        may_be_swap = is_unexplained and (change == _Extent.MOST or is_action_due)
+        self._is_postponed = (may_be_swap or bool(change and control.should_evaluate)) and not self._swarm.should_stop
+        self._awaits_restoration = may_be_swap
         if not self._is_postponed:
             self._finish_step(change)
+        elif is_last_step and may_be_swap and change > self._perturbation:
+            self.finish_training()
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
@@ -103,12 +116,15 @@ class SwapTracker:
     def watch_actions(self) -> Iterator[None]:
         """The block evaluates and saves."""
         yield
-        if self._is_postponed and self._measure_change(self._training_sample) <= self._perturbation:
+        if self._is_postponed and (
+            not self._awaits_restoration or self._measure_change(self._training_sample) <= self._perturbation
+        ):
             self._finish_step(_Extent.NONE)
 
     @contextmanager
     def watch_step_begin(self) -> Iterator[None]:
         previous_sample = _WeightSample(self._module)
+        previous_distance = self._training_sample.measure_distance() if self._is_postponed else 0.0
         yield
         change = self._measure_change(previous_sample)
         if not change and not self._is_postponed:
@@ -118,13 +134,23 @@ class SwapTracker:
         self._perturbation = min(change, remaining_change)
         if not self._is_postponed:
             return
-        if self._perturbation == _Extent.MOST:
+        remaining_fraction = self._ranks.broadcast_number(
+            self._training_sample.measure_distance() / previous_distance if previous_distance else 1.0
+        )
+        if change <= remaining_change and remaining_fraction < _MAX_RESTORED_FRACTION:
+            self._perturbation = remaining_change = _Extent.NONE
+        if self._perturbation == _Extent.MOST and remaining_fraction < 1:
             raise SwarmLedgerError(
-                "callbacks have changed most parameters in on_step_end, and to other values again in on_step_begin, "
-                f"so it is unknown which are the training's; {_SWAP_REMEDY}"
+                "callbacks have changed most parameters in on_step_end, and have undone only part of that in "
+                f"on_step_begin, so it is unknown which are the training's; {_SWAP_REMEDY}"
             )
         self._is_restored_at_step_begin |= change > remaining_change
-        self._finish_step(remaining_change)
+        # Unless they have restored the weights, the hooks may have copied them for the step that now begins.
+        self._swarm.framework.defers_update = change <= remaining_change
+        try:
+            self._finish_step(remaining_change)
+        finally:
+            self._swarm.framework.defers_update = False
 
     def finish_training(self) -> None:
         if self._is_postponed:
@@ -133,7 +159,8 @@ class SwapTracker:
             self._finish_step(_Extent.NONE)
 
     def _finish_step(self, permanent_change: _Extent) -> None:
-        self._is_postponed, self._permanent_change, self._backup = False, permanent_change, {}
+        self._is_postponed, self._backup = False, {}
+        self._permanent_change = max(self._permanent_change, permanent_change)
         self._end_step()
         self.record_training_weights()
 
