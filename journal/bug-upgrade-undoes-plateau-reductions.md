@@ -4,7 +4,9 @@
 
 **Cause.** The replay starts from the configured rate, and the rounds before the upgrade lack the metric.
 
-**Fix.** If an optimizer has only plateau schedulers, and a checkpoint that never followed the ledger has a lower rate than the replay, that rate continues, with a warning. Later scores reduce it further.
+**Fix.** If an optimizer has only plateau schedulers, and a checkpoint that never followed the ledger has a lower rate than the replay, that rate continues, with a warning. Later scores reduce it further. A key of the group marks the checkpoints that did follow it; a first version relied on `initial_lr`, which the script's own warm-up sets too.
+
+**Not covered.** Beside an attached step scheduler, the replay's rate applies, as after a restart of 0.3.0.
 
 **Cost.** Sites whose rates differed under 0.3.0 keep that ratio.
 

@@ -440,8 +440,12 @@ class _CommittedValidation:
 
     @contextmanager
     def watch_start_hooks(self) -> Iterator[None]:
-        yield
-        self._names_changed_at_start = self._swarm.list_changed_shared_names()
+        """If the hooks run a forward pass, their changes count as those of a batch."""
+        layers: set[torch.nn.Module] = set()
+        with torch.nn.modules.module.register_module_forward_pre_hook(lambda layer, inputs: layers.add(layer)):
+            yield
+        has_run_forward = not layers.isdisjoint(self._module.modules())
+        self._names_changed_at_start = set() if has_run_forward else self._swarm.list_changed_shared_names()
 
     @contextmanager
     def watch_end_hooks(self) -> Iterator[None]:

@@ -347,11 +347,12 @@ def test_wrapped_scheduler_is_replayed_from_its_start(earlier_step_count):
 
 
 @pytest.mark.parametrize("uses_trainer", [False, True])
-def test_checkpoint_keeps_reductions_that_the_ledger_lacks(uses_trainer, caplog):
+@pytest.mark.parametrize("warm_up_options", [{}, {"initial_lr": 1.0}])
+def test_checkpoint_keeps_reductions_that_the_ledger_lacks(uses_trainer, warm_up_options, caplog):
     """As after an upgrade from 0.3.0, whose scheduler followed the site's own validation."""
     optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1.0)
     checkpoint = copy.deepcopy(optimizer.state_dict())
-    checkpoint["param_groups"][0]["lr"] = 0.125
+    checkpoint["param_groups"][0] |= {"lr": 0.125} | warm_up_options
     scheduler = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
     if uses_trainer:
         restore_configuration = save_configuration(scheduler)

@@ -563,3 +563,10 @@ def test_second_revert_restores_the_best_checkpoint(peer, create_trainer, tmp_pa
     trainer.fit(Module(), LOADER, LOADER)
     assert torch.load(checkpoint.best_model_path)["state_dict"]["weight"] == 12
     assert len(checkpoint.best_k_models) == 1
+
+
+def test_forward_pass_in_a_start_hook_may_clamp_a_parameter(peer, create_trainer, calibrated_module):
+    calibrated_module.forward = lambda: calibrated_module.temperature.data.clamp_(max=0.5)
+    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module())
+    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16

@@ -34,6 +34,8 @@ _OWN_LENGTH_STEP_COUNT = 1000
 _ORIGIN_KEY = "swarmledger_origin"
 # For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
 _SCRIPT_RATE_KEY = "swarmledger_script_rate"
+# Marks the groups of a checkpoint that has followed a `StudySchedule`.
+_SCHEDULED_KEY = "swarmledger_is_scheduled"
 # The rate of a checkpoint whose plateau reductions were made without the ledger, until the next `advance`.
 _LOADED_RATE_KEY = "swarmledger_loaded_rate"
 # The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
@@ -179,7 +181,7 @@ class StudySchedule:
     def _keep_loaded_reductions(self) -> None:
         """The ledger may lack the scores for which a plateau scheduler has reduced a checkpoint's rate."""
         for index, group in enumerate(self._get_groups()):
-            rate = group.pop(_LOADED_RATE_KEY, math.inf)
+            rate, group[_SCHEDULED_KEY] = group.pop(_LOADED_RATE_KEY, math.inf), True
             if not self._tracks and rate < float(group["lr"]):
                 logger.warning(
                     "group %d continues from its checkpoint's learning rate of %g, although the ledger's scores give "
@@ -397,8 +399,7 @@ def _reset_position(scheduler: Any, sets_rate: bool, wrappers: Sequence[object] 
 
 
 def _record_loaded_rate(group: dict[str, Any]) -> None:
-    """The checkpoint of a group that has followed a `StudySchedule` has one of these keys."""
-    if "initial_lr" not in group and _ORIGIN_KEY not in group:
+    if _SCHEDULED_KEY not in group and _ORIGIN_KEY not in group:
         group[_LOADED_RATE_KEY] = float(group["lr"])
 
 
