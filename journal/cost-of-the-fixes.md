@@ -26,4 +26,6 @@ The host was contended: the virtual CPUs waited 220 to 750 s per run, and the ti
 
 Each command that returned had every site's approval. The first site answered no request with an error, and the most frequent warnings in the logs named no oversized frame or entry. With 45f23dd, one entry applied all 50 joins and one all 50 removals; the latter came 35 s after its predecessor. Rounds went on during the approvals: each merged all founders' updates, except one with 499 of 500.
 
-The cause of the cost, by the code: a site's first approval after its start calls a majority and 32 more members three times, to read its reservation, to store a new one and to store the record (`peer/own_records.py`, `peer/record_quorum.py`). Later approvals need only the last call. Each member writes each record durably. That is linear for one site, but quadratic for a machine that runs them all, and the runs of 45f23dd used 26 and 29 of the 32 cores on average. One `study set` took under 1 s with 500 peers and 4 s with 950. Peers on separate machines were not measured.
+The likely cause, from the code and not from a profile: a site's first approval after its start calls a majority and 32 more members three times, to read its reservation, to store a new one and to store the record (`peer/own_records.py`, `peer/record_quorum.py`). Later approvals need only the last call. Each member writes each record durably. That is linear for one site, but quadratic for a machine that runs them all, and the cores were scarce: 45f23dd used 26 and 29 on average, and 68fd13f 18 and 27. One `study set` took under 1 s with 500 peers and 4 s with 950. Peers on separate machines were not measured.
+
+A second run of 45f23dd with 950 founders counted the approvers at the first site after each entry. They rose at every entry, to 150 after 276 s, while each round merged all 950 updates. At that rate, the majority of 476 takes about 15 minutes; no run went that far. The rate is also close to that of the command's 16 threads if every request lasts until its timeout of 30 s, so the command may report most sites as failed although their approvals count. This is not fixed, and joins and removals with 950 founders remain untested.
