@@ -13,6 +13,7 @@ import numpy as np
 
 from harness.reference_merge import Array
 from harness.reference_ring import Run, find_runs
+from harness.repeated_updates import Contributors, EarlierRound, Repeats, list_contributors
 
 MAX_DOMINANCE_RATIO = 50
 MAX_RELATIVE_ERROR = 0.045
@@ -21,11 +22,11 @@ _ROUNDING_MARGIN = 1.2
 
 
 class WithholdingLimits(NamedTuple):
-    """`min_count` is k. `is_base_repeated` says that an earlier round had the same base model."""
+    """`min_count` is k. `earlier_rounds` had the same base model."""
 
     min_count: int
     max_distance_ratio: float
-    is_base_repeated: bool
+    earlier_rounds: Sequence[EarlierRound] = ()
 
 
 class _Changes(NamedTuple):
@@ -52,6 +53,8 @@ def list_withholding_errors(
     changes = {name: _measure_changes(entry, name, base_model[name], updates) for name in float_names}
     matrix_names = {name for name in float_names if runs[name][0].segment is not None}
     merged_names = {name for name in float_names if changes[name].upper.any() and name not in withheld}
+    tensor_names = matrix_names, set(float_names) - matrix_names
+    repeats = [Repeats(entry, base_model, updates, earlier, tensor_names) for earlier in limits.earlier_rounds]
     for name in sorted(base_model.keys() | withheld.keys()):
         allowed: set[str] = set()
         required: set[str] = set()
@@ -59,7 +62,9 @@ def list_withholding_errors(
             allowed, required = (
                 _find_exposures(changes[name], limits, is_certain=is_certain) for is_certain in (False, True)
             )
-            allowed |= {"repeated_update"} if limits.is_base_repeated else set()
+            may_expose, must_expose = _check_differences(entry, name, base_model[name], updates, repeats, limits)
+            allowed |= {"repeated_update"} if may_expose else set()
+            required |= {"repeated_update"} if must_expose else set()
             allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()
         elif name in changes:
             if _is_vector_exposed(base_model[name], [update[name] for update in updates], changes[name], limits):
@@ -109,6 +114,47 @@ def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain:
         if np.any(weights * largest > MAX_DOMINANCE_RATIO * (weights @ others - weights * others)):
             reasons.add("dominant_site")
     return reasons
+
+
+def _check_differences(
+    entry: Mapping[str, Any],
+    name: str,
+    base: Array,
+    updates: Sequence[Mapping[str, Array]],
+    repeats: Sequence[Repeats],
+    limits: WithholdingLimits,
+) -> tuple[bool, bool]:
+    """Return whether repeated updates possibly, and whether they certainly, leave the matrix too few contributors."""
+
+    def list_sums(
+        fields: Mapping[str, Any], tensors: Sequence[Mapping[str, Array]], max_ratio: float
+    ) -> list[Contributors]:
+        lower, upper, *_ = _measure_changes({**fields, "merge": "mean"}, name, base, tensors)
+        return [item for item in list_contributors(fields, lower, upper, max_ratio) if item.possible]
+
+    if any(item.earlier.updates is None and not item.earlier.has_same_members for item in repeats):
+        return True, False
+    if not any(item.possible for item in repeats):
+        return False, False
+    plain_repeats = [item for item in repeats if not item.is_masked]
+    earlier_sums = [
+        (item, old)
+        for item in repeats
+        if item.is_masked and item.possible and name not in item.earlier.entry["ring_scale"].get("withheld_tensors", ())
+        for old in list_sums(item.earlier.entry, item.earlier.updates or (), item.earlier.max_distance_ratio)
+    ]
+    may_expose = must_expose = False
+    for certain, possible in list_sums(entry, updates, limits.max_distance_ratio):
+        new = Contributors(
+            certain.difference(*(item.possible for item in plain_repeats)),
+            possible.difference(*(item.certain for item in plain_repeats)),
+        )
+        may_expose |= len(new.certain) < limits.min_count
+        may_expose |= any(item.may_expose(new, old, limits.min_count) for item, old in earlier_sums)
+        if new.certain:
+            must_expose |= new.possible < possible and len(new.possible) < limits.min_count
+            must_expose |= any(item.must_expose(new, old, limits.min_count) for item, old in earlier_sums)
+    return may_expose, must_expose
 
 
 def _is_vector_exposed(base: Array, values: Sequence[Array], changes: _Changes, limits: WithholdingLimits) -> bool:

@@ -16,7 +16,7 @@
 
 **Visibility.** `log` showed a round that withheld everything as a merge. It now notes the tensors. Such a round counts toward `max_rounds`, like every round that merges nothing.
 
-**Checks.** The simulator and the history checker took the entry's list on trust. `harness/withholding.py` now derives it from the submitted tensors, within the rounding of the summaries. For `repeated_update` it checks only that the base model has recurred. The planted bug `needless_withholding` shows that it can fail.
+**Checks.** The simulator and the history checker took the entry's list on trust. `harness/withholding.py` now derives it from the submitted tensors, within the rounding of the summaries. `harness/repeated_updates.py` does so for `repeated_update`, which it also requires. The history checker's trainers never repeat, so it accepts that reason only after a change of members. The planted bug `needless_withholding` shows that it can fail.
 
 **Still open.** Embedding rows, and the dominance within a small group: see bug-open-limits-of-sums.md.
 

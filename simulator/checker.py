@@ -16,6 +16,7 @@ import msgspec
 import safetensors.numpy
 
 from harness.reference_ring import reproduce_model
+from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
 from simulator.contributions import ContributionChecker, Term, compute_required_counts
 from simulator.disk import SimulatedDisk
@@ -69,6 +70,8 @@ class Checker:
         self._chosen_hashes: dict[Position, bytes] = {}
         self._median_distance = 0.0
         self._contributions = ContributionChecker(self.counters)
+        self._earlier_rounds: dict[bytes, list[tuple[EarlierRound, dict[bytes, str]]]] = collections.defaultdict(list)
+        """By the hash of the base model, each with its members' names."""
         self._differences = DifferenceChecker(self.counters)
         self._unmasking = UnmaskingChecker(self.counters)
 
@@ -249,11 +252,19 @@ class Checker:
             if not math.isclose(update.distance, distance):
                 raise Violation("merge", f"entry {entry.round} records the wrong distance {update.distance}")
             updates.append(submission.tensors)
-        description = self._describe_merge(entry)
-        is_base_repeated = state.model_hash in self.history.model_hashes[: state.round]
-        limits = WithholdingLimits(
-            compute_required_counts(state)[1], state.settings.max_distance_ratio, is_base_repeated
-        )
+        description = self._describe_merge(entry, entry.updates)
+        names = {member.key: member.name for member in state.members}
+        earlier_rounds = [
+            earlier._replace(has_same_members=earlier_names == names)
+            for earlier, earlier_names in self._earlier_rounds[state.model_hash]
+        ]
+        max_ratio = state.settings.max_distance_ratio
+        limits = WithholdingLimits(compute_required_counts(state)[1], max_ratio, earlier_rounds)
+        listed = state.masked_list.updates if state.masked_list else ()
+        if revealed := listed if state.settings.secure_aggregation else (*entry.updates, *entry.excluded_updates):
+            tensors = [self.submissions[update.update_hash].tensors for update in revealed]
+            earlier = EarlierRound(self._describe_merge(entry, revealed), tensors, max_ratio, has_same_members=True)
+            self._earlier_rounds[state.model_hash].append((earlier, names))
         for error in list_withholding_errors(description, base, updates, limits):
             raise Violation("withholding", f"round {entry.round} {error}")
         model = reproduce_model(description, base, updates)
@@ -264,13 +275,13 @@ class Checker:
             raise Violation("merge", f"the model of round {entry.round} is not the merge of the listed updates")
         return model
 
-    def _describe_merge(self, entry: Entry) -> dict[str, object]:
+    def _describe_merge(self, entry: Entry, headers: tuple[UpdateHeader, ...]) -> dict[str, object]:
         """Return the fields of the HTTP API's entry that define the merge."""
         members, settings = self.state.members, self.state.settings
         updates = [
             {"member": members.get_member(update.signer).name, "group": members.get_group_index(update.signer)}
             | {"sample_count": update.sample_count, "distance": update.distance}
-            for update in entry.updates
+            for update in headers
         ]
         fields = {
             name: getattr(settings, name) for name in ("merge", "clip_distance", "compression", "secure_aggregation")

@@ -12,6 +12,7 @@ from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
 from harness.reference_ring import reproduce_model
+from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
 
 DEFECT_CODES = ("invalid_update", "too_large", "wrong_base_model")
@@ -19,6 +20,7 @@ MIN_MASKED_UPDATE_COUNT = 3
 DEFAULT_MAX_GROUP_SIZE = 64
 # After repeated updates, as in docs/secure-aggregation.md.
 MAX_WEIGHT_FACTOR = 12
+MAX_RETRIED_WEIGHT_FACTOR = 68
 
 
 def index_by_update_hash(timeline: Timeline, event_type: str) -> dict[str, Event]:
@@ -134,9 +136,31 @@ def get_min_group_updates(timeline: Timeline, entry: dict[str, Any]) -> int:
 
 
 def get_withholding_limits(timeline: Timeline, entry: dict[str, Any]) -> WithholdingLimits:
+    """The trainers never repeat an update, so only a new key can assume a repeat."""
     *earlier_hashes, base_hash = (timeline.entries[number]["model_hash"] for number in range(entry["round"]))
     max_distance_ratio = timeline.studies[entry["round"]].get("max_distance_ratio", 1000)
-    return WithholdingLimits(get_min_group_updates(timeline, entry), max_distance_ratio, base_hash in earlier_hashes)
+    members = timeline.members[entry["round"]]
+    earlier_rounds = [
+        EarlierRound(earlier, None, max_distance_ratio, timeline.members[number] == members)
+        for number, model_hash in enumerate(earlier_hashes, 1)
+        if model_hash == base_hash and has_revealed_updates(earlier := timeline.entries[number])
+    ]
+    return WithholdingLimits(get_min_group_updates(timeline, entry), max_distance_ratio, earlier_rounds)
+
+
+def has_revealed_updates(entry: dict[str, Any]) -> bool:
+    """Return whether the members may have seen a sum or a plain update of the round."""
+    is_unrecoverable = any(exclusion["reason"] == "sum_unrecoverable" for exclusion in entry["excluded"])
+    has_plain_updates = entry["excluded_updates"] and not entry.get("secure_aggregation")
+    return bool(entry["updates"] or is_unrecoverable or has_plain_updates)
+
+
+def get_max_weight_factor(previous_entry: dict[str, Any]) -> int:
+    """Return the largest factor of a sample count in the round after `previous_entry`."""
+    if all(exclusion["reason"] != "repeated_update" for exclusion in previous_entry["excluded"]):
+        return 1
+    was_reweighted = any("reported_sample_count" in update for update in previous_entry["excluded_updates"])
+    return MAX_RETRIED_WEIGHT_FACTOR if was_reweighted and not previous_entry["updates"] else MAX_WEIGHT_FACTOR
 
 
 def check_contributions(timeline: Timeline, report: Report) -> None:
@@ -181,8 +205,8 @@ def find_defect(
         return f"which was not trained from {base_hash}"
     if update.get("reported_sample_count", update["sample_count"]) != submission["sample_count"]:
         return f"whose sample_count was {submission['sample_count']}"
-    previous_reasons = {exclusion["reason"] for exclusion in timeline.entries[entry["round"] - 1]["excluded"]}
-    factors = range(1, MAX_WEIGHT_FACTOR + 1) if "repeated_update" in previous_reasons else [1]
+    max_factor = get_max_weight_factor(timeline.entries[entry["round"] - 1])
+    factors = range(2, max_factor + 1) if "reported_sample_count" in update else [1]
     if update["sample_count"] not in (factor * submission["sample_count"] for factor in factors):
         return f"whose weight is not justified by its sample_count {submission['sample_count']}"
     return None

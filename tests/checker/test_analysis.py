@@ -293,6 +293,21 @@ def test_update_is_reweighted_only_after_repeated_updates(history, factor, previ
     assert ("listed_update" not in history.get_failed_checks()) == is_valid
 
 
+@pytest.mark.parametrize(
+    ("factor", "was_reweighted", "is_valid"),
+    [(12, False, True), (16, False, False), (1, True, False), (16, True, True), (68, True, True), (69, True, False)],
+)
+def test_weight_factor_exceeds_12_only_after_a_failed_reweighting(factor, was_reweighted, is_valid):
+    history = History(is_merged=lambda round_number, site: round_number != 2)
+    refused = history.entries[2]
+    refused["excluded"] = [{"member": site, "reason": "repeated_update"} for site in SITES]
+    fields = {"sample_count": 5} | ({"reported_sample_count": 1} if was_reweighted else {})
+    refused["excluded_updates"] = [update | fields for update in history.entries[1]["updates"]]
+    update = history.entries[3]["updates"][0]
+    update |= {"reported_sample_count": update["sample_count"], "sample_count": factor * update["sample_count"]}
+    assert ("listed_update" not in history.get_failed_checks()) == is_valid
+
+
 def test_turning_secure_aggregation_off_needs_every_member(history):
     history.add_change(LAST_ROUND - 1, {"type": "set", "settings": {"secure_aggregation": True}})
     history.add_change(LAST_ROUND, {"type": "set", "settings": {"secure_aggregation": False}})

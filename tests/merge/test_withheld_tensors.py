@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.api.warnings.training import check_withheld_tensors
 from swarmledger.ledger.encoding import LedgerError
@@ -59,11 +60,15 @@ class SecureRound:
         self.check_scale(self.scale)
         assert self.list_errors(self.scale) == []
 
-    def list_errors(self, scale):
+    def describe_entry(self, scale):
         entry = self.arithmetic.describe_entry(scale)
         for fields in entry["updates"]:
             fields["group"] = self.arithmetic.groups[fields["member"]]
-        limits = WithholdingLimits(self.state.contribution_rule.min_group_updates, 1000, is_base_repeated=False)
+        return entry
+
+    def list_errors(self, scale, earlier_rounds=()):
+        entry = self.describe_entry(scale)
+        limits = WithholdingLimits(self.state.contribution_rule.min_group_updates, 1000, earlier_rounds)
         return list(list_withholding_errors(entry, BASE, [*self.arithmetic.updates.values()], limits))
 
     def check_scale(self, scale):
@@ -120,6 +125,34 @@ def test_independent_check_finds_a_merged_tensor_that_exposes_a_site(head_factor
     secure_round = SecureRound(create_study(3), updates, [100] * 3)
     errors = secure_round.list_errors(replace(secure_round.scale, withheld_tensors={}))
     assert [error.startswith("merges 'head.") for error in errors] == [True] * error_count
+
+
+@pytest.mark.parametrize(
+    ("earlier_count", "seeds", "sample_counts", "is_masked", "is_exposed"),
+    [
+        pytest.param(4, [0, 1, 2], [100] * 3, True, True, id="one site is absent"),
+        pytest.param(3, [0, 1, 2, 3], [100] * 4, True, True, id="one site is new"),
+        pytest.param(3, [0, 1, 9], [100] * 3, True, True, id="one site has another step"),
+        pytest.param(3, [0, 1, 2], [100, 100, 200], True, True, id="one site has another weight"),
+        pytest.param(3, [0, 8, 9], [100] * 3, False, True, id="one update was unmasked"),
+        pytest.param(4, [7, 8, 9], [100] * 3, True, False, id="no repeat"),
+        pytest.param(3, [0, 1, 2], [200] * 3, True, False, id="same sum"),
+        pytest.param(4, [0, 1, 2], [200, 300, 500], True, False, id="reweighted"),
+        pytest.param(6, [0, 1, 2], [100] * 3, True, False, id="three sites are absent"),
+        pytest.param(3, [0, 7, 8, 9], [100] * 4, False, False, id="three updates are hidden"),
+    ],
+)
+def test_independent_check_derives_repeated_update(earlier_count, seeds, sample_counts, is_masked, is_exposed):
+    study, earlier_updates = create_study(6), [*map(create_update, range(earlier_count))]
+    first = SecureRound(study, earlier_updates, [100] * earlier_count)
+    entry = first.describe_entry(first.scale) | {"secure_aggregation": is_masked}
+    earlier_rounds = [EarlierRound(entry, earlier_updates, 1000, has_same_members=True)]
+    second = SecureRound(study, [*map(create_update, seeds)], sample_counts)
+    withholding_scale = replace(second.scale, withheld_tensors=dict.fromkeys(BASE, "repeated_update"))
+    merge_errors, withholding_errors = (
+        second.list_errors(item, earlier_rounds) for item in (second.scale, withholding_scale)
+    )
+    assert (len(merge_errors), len(withholding_errors)) == ((2, 0) if is_exposed else (0, 2))
 
 
 def test_frozen_layer_is_not_reported():

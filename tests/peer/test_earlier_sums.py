@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from harness.repeated_updates import EarlierRound
+from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.client.http import HttpStatusError
 from tests.operations.sites import wait_for_warning
 from tests.peer.test_contributions import (
@@ -218,6 +220,11 @@ def test_difference_of_two_sums_does_not_reveal_one_matrix(create_cluster):
     entry = cluster[0].get_entry(3)
     assert entry["ring_scale"]["withheld_tensors"] == {"head": "repeated_update"}
     assert np.array_equal(load_model(cluster[0], 3)["head"], base["head"])
+    limits = WithholdingLimits(3, 1000, [EarlierRound(cluster[0].get_entry(1), updates, 1000, has_same_members=True)])
+    for withheld, error_count in (({"head": "repeated_update"}, 0), ({"weight": "repeated_update"}, 2)):
+        changed_entry = entry | {"ring_scale": entry["ring_scale"] | {"withheld_tensors": withheld}}
+        errors = list_withholding_errors(changed_entry, base, [updates[index] for index in (0, 1, 2, 4)], limits)
+        assert len(list(errors)) == error_count
     assert "withheld tensors: head" in run_command("log", cluster[0].path).stdout
     wait_for_warning(cluster[0], "withheld_tensors", "the tensors head")
 

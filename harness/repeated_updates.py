@@ -1,0 +1,141 @@
+"""Derives from the submitted tensors which matrices a difference of two sums exposes (docs/secure-aggregation.md).
+
+It imports nothing from swarmledger and reads no `earlier_sums`. The peers decide from rounded figures and sketches, so
+each count has a lower and an upper bound.
+"""
+
+import math
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from harness.reference_merge import Array
+
+# Relative distances of two steps, at which a peer always, possibly and never finds a repeat or a similar step.
+_CERTAIN_REPEAT_DISTANCE, _POSSIBLE_REPEAT_DISTANCE, _DISSIMILAR_DISTANCE = 5e-4, 5e-3, 0.15
+# Repeats cancel together if their weights changed by factors within 1.25 of each other.
+_CERTAIN_CANCELLING_RATIO, _POSSIBLE_CANCELLING_RATIO = 1.24, 1.26
+# A masked header rounds its distances up to 8 bits.
+_DISTANCE_TOLERANCE = 0.01
+
+
+class EarlierRound(NamedTuple):
+    """An earlier round from the same base model.
+
+    `entry` lists the masked updates, or all announced ones of a plain round. `updates` is None if their tensors are
+    unknown, but no trainer repeats them. `has_same_members` says that no name or key has changed since.
+    """
+
+    entry: Mapping[str, Any]
+    updates: Sequence[Mapping[str, Array]] | None
+    max_distance_ratio: float
+    has_same_members: bool
+
+
+class Contributors(NamedTuple):
+    """The names of the sites that certainly and possibly contribute to one matrix of a sum."""
+
+    certain: set[str]
+    possible: set[str]
+
+
+class Repeats:
+    """Compares each site's update in `entry` with its update in `earlier`."""
+
+    def __init__(
+        self,
+        entry: Mapping[str, Any],
+        base_model: Mapping[str, Array],
+        updates: Sequence[Mapping[str, Array]],
+        earlier: EarlierRound,
+        tensor_names: tuple[Collection[str], Collection[str]],
+    ) -> None:
+        """`tensor_names` has the matrices and the float vectors."""
+        self.earlier, self.is_masked = earlier, bool(earlier.entry.get("secure_aggregation"))
+        self._distances: dict[str, float] = {}
+        self._weight_ratios: dict[str, float] = {}
+        self.assumed: set[str] = set()
+        """The sites that may have a new key, and a distance of an earlier update."""
+        earlier_fields = earlier.entry["updates"]
+        earlier_updates = {
+            fields["member"]: (fields, update)
+            for fields, update in zip(earlier_fields, earlier.updates or (), strict=earlier.updates is not None)
+        }
+        for fields, update in zip(entry["updates"], updates, strict=True):
+            if (name := fields["member"]) in earlier_updates:
+                old_fields, old_update = earlier_updates[name]
+                distances = (_compare_steps(base_model, update, old_update, names) for names in tensor_names)
+                self._distances[name] = next((item for item in distances if not math.isnan(item)), math.inf)
+                self._weight_ratios[name] = _get_weight(entry, fields) / _get_weight(earlier.entry, old_fields)
+            if not earlier.has_same_members and any(_has_same_distance(fields, item) for item in earlier_fields):
+                self.assumed.add(name)
+        # A new key cannot read its old sketch, and a plain update has none.
+        has_sketches = self.is_masked and earlier.has_same_members
+        self.certain = self._select_sites(_CERTAIN_REPEAT_DISTANCE if has_sketches else 0)
+        self.possible = self._select_sites(_POSSIBLE_REPEAT_DISTANCE) | self.assumed
+
+    def may_expose(self, new: Contributors, old: Contributors, min_count: int) -> bool:
+        # An assumed repeat cancels its own term, and may be the term of another name.
+        assumed_count = len(self.assumed & (new.possible | old.possible))
+        is_exact = not assumed_count and new.possible | old.possible <= self._select_sites(0) & self.certain
+        if is_exact and new.certain == old.certain == new.possible | old.possible:
+            if len({self._weight_ratios[name] for name in new.certain}) == 1:
+                return False
+        cancelled_count = self._count_cancelled(
+            self.possible & (new.possible | old.possible), _POSSIBLE_CANCELLING_RATIO
+        )
+        return len(new.certain | old.certain) - cancelled_count - 2 * assumed_count < min_count
+
+    def must_expose(self, new: Contributors, old: Contributors, min_count: int) -> bool:
+        common = new.certain & old.certain
+        ratios = [self._weight_ratios[name] for name in common]
+        if not common & self.certain:
+            return False
+        has_remainder = bool(
+            new.certain - old.possible
+            or old.certain - new.possible
+            or common - self._select_sites(_DISSIMILAR_DISTANCE)
+            or max(ratios) > (1 + 2 * _DISTANCE_TOLERANCE) * min(ratios)
+        )
+        cancelled_count = self._count_cancelled(common & self.certain, _CERTAIN_CANCELLING_RATIO)
+        return has_remainder and len(new.possible | old.possible) - cancelled_count < min_count
+
+    def _select_sites(self, max_distance: float) -> set[str]:
+        return {name for name, distance in self._distances.items() if distance <= max_distance}
+
+    def _count_cancelled(self, names: set[str], max_ratio: float) -> int:
+        ratios = [self._weight_ratios[name] for name in names & self._weight_ratios.keys()]
+        return max((sum(low <= ratio <= low * max_ratio for ratio in ratios) for low in ratios), default=0)
+
+
+def list_contributors(entry: Mapping[str, Any], lower: Array, upper: Array, max_ratio: float) -> Iterator[Contributors]:
+    """Yield those of each group's sum and of the total, given the bounds of each update's norm in one matrix."""
+    names, groups = (np.array([fields[key] for fields in entry["updates"]]) for key in ("member", "group"))
+    for is_listed in (*(groups == group for group in set(groups)), np.ones(len(groups), bool)):
+        masks = (
+            is_listed & (norms > largest[is_listed].max(initial=0) / (max_ratio or np.inf))
+            for norms, largest in ((lower, upper), (upper, lower))
+        )
+        yield Contributors(*(set(names[mask].tolist()) for mask in masks))
+
+
+def _compare_steps(
+    base_model: Mapping[str, Array], new: Mapping[str, Array], old: Mapping[str, Array], names: Collection[str]
+) -> float:
+    """Return the relative distance of two steps in the tensors `names`, or NaN if neither changes them."""
+    distance, norm = (
+        math.hypot(*(np.linalg.norm(other[name].astype("f8") - old[name].astype("f8")) for name in names))
+        for other in (new, base_model)
+    )
+    return distance / norm if norm else math.inf if distance else math.nan
+
+
+def _has_same_distance(fields: Mapping[str, Any], other_fields: Mapping[str, Any]) -> bool:
+    distances = (math.inf if item["distance"] is None else item["distance"] for item in (fields, other_fields))
+    return math.isclose(*distances, rel_tol=_DISTANCE_TOLERANCE)
+
+
+def _get_weight(entry: Mapping[str, Any], fields: Mapping[str, Any]) -> float:
+    is_clipped = entry["merge"] == "clipped_mean" and (fields["distance"] or 0) > entry["clip_distance"]
+    return float(fields["sample_count"] * (entry["clip_distance"] / fields["distance"] if is_clipped else 1))
