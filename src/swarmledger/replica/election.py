@@ -192,6 +192,8 @@ class Election:
 
     def _find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot of this peer must name, or None if it cannot start one."""
+        if (own := self._detector.online.get(self._key)) is not None and own.status.has_disk_failed:
+            return None
         self._table.counter.set_report(self._key, self._voter.create_report())
         named_incarnations = self._table.counter.find_quorum_incarnations()
         return named_incarnations if self._voter.is_trusted or named_incarnations else None
