@@ -8,7 +8,7 @@
 
 **Fix.** A disk error starts a probe too, and a probe stays pending while it gets `EIO`, `EROFS`, `EPERM`, `EACCES` or `ESTALE`. The rule for hung disks then applies: the peers warn with `disk_stalled`, and the site is offline until a probe succeeds. A stalled site no longer reports `voting`.
 
-**A gap in the first fix.** A model acting as tester of the fix found that the site still counted if the quorum needed it, because such a member is never suspected. That suits a slow disk, which may yet vote. The status now tells a failed disk from a slow one, and the quorum leaves it out. The first fix also missed `EPERM`.
+**A gap in the first fix.** A model acting as tester of the fix found that the site still counted if the quorum needed it, because such a member is never suspected. That suits a slow disk, which may yet vote. The status now tells a failed disk from a slow one, and the quorum leaves it out. The first fix also missed `EPERM`. A further tester found that, with several groups, such a member counted itself whenever it campaigned, so it now starts no ballot.
 
 **Cost.** The members no longer count the models on such a disk as copies. `export` still reads them.
 

@@ -13,3 +13,5 @@
 **Cost.** The list shows both proposals until one is applied, and a site must be online to add its approval.
 
 **Tests.** `tests/simulator/test_upgraded_proposals.py`.
+
+**Still open.** A model acting as tester of this fix withdrew the marked ID after the unmarked one was applied, and got `superseded` instead of 422. `withdraw_approval` looks up only the given ID. No fix was tried yet. `test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused` is expected to fail.

@@ -82,3 +82,12 @@ def test_matrix_that_the_earlier_round_withheld_has_no_difference(create_cluster
     revert_to_initial_model(cluster, cluster.peers)
     entry = submit_steps(cluster, cluster.peers, 0, deviations=(0, 1, 1, 1), head_factors=(1, 1, 1, 0))
     assert len(entry["updates"]) == 4 and "withheld_tensors" not in entry["ring_scale"]
+
+
+@pytest.mark.xfail(strict=True, reason="deviations by rounding count as hiding one that is far larger")
+def test_rounding_noise_does_not_hide_the_deviation_of_one_site(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, cluster.peers, 0)
+    revert_to_initial_model(cluster, cluster.peers)
+    entry = submit_steps(cluster, cluster.peers, 0, deviations=(1e-5, 1e-5, 1e-5, 0.03))
+    assert not entry["updates"]

@@ -1,5 +1,6 @@
 """A member whose writes all fail, as on a file system that became read-only, is reported and delays few rounds."""
 
+import asyncio
 import errno
 import os
 
@@ -55,3 +56,20 @@ def test_quorum_that_needs_a_failing_disk_is_lost(error_code):
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 3, min_updates=1)
+
+
+def test_member_with_a_failed_disk_announces_no_quorum_to_several_groups():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        failing, *healthy_sites = study.sites[:4]
+        for site in study.sites[4:]:
+            site.stop_process(loses_power=False)
+        failing.disk.write_error_probability = 1.0
+        await asyncio.sleep(12 * TIMEOUT_SECONDS)
+        for _ in range(120):
+            assert not any(site.peer.replica.quorum.has_quorum for site in healthy_sites)
+            await asyncio.sleep(0.5)
+        failing.disk.write_error_probability = 0.0
+        await wait_for_more_rounds(study, 1)
+
+    assert_scenario_passes(run_scenario, 7, max_group_size=4)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import Proposal, compute_proposal_id
 from swarmledger.peer.approvals import withdraw_approval
@@ -72,5 +73,21 @@ def test_correction_is_renewed_after_the_other_proposal_of_its_mistake(is_mistak
         await wait_for_more_rounds(study, 3)
         assert study.checker.state.settings.training == {"rate": 10}
         assert list_states(await propose_at_sites(study, others[:1], set_rate(1))) == ["approved"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="a withdrawal looks up only its own ID among the applied proposals")
+def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused():
+    async def run_scenario(study):
+        await open_round(study)
+        first, second, _ = study.sites
+        (response,) = await propose_at_sites(study, [second], set_rate(1))
+        await approve_unmarked_proposal(study, first, set_rate(1))
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.training == {"rate": 1}
+        task = study.loop.start_task(second.process, withdraw_approval(second.peer, response["proposal_id"]))
+        (result,) = await asyncio.gather(task, return_exceptions=True)
+        assert isinstance(result, RequestError) and "was applied" in str(result), result
 
     assert_scenario_passes(run_scenario, 3)
