@@ -423,3 +423,25 @@ def test_changes_in_both_hooks_of_a_step_do_not_end_the_training(peer, run_train
 
     run_trainer(callbacks=[ShiftCallback()])
     assert list_committed_weights(peer) == pytest.approx([0, 4, 8, 12, 16], abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="a change of few weights in a plain step is taken for a permanent one")
+def test_swap_of_one_layer_without_an_evaluation_is_not_submitted(peer, tmp_path, serialize_model):
+    model = Counter()
+    model.others = torch.nn.ParameterList(torch.ones(8) for _ in range(20))
+    peer.models[0] = serialize_model(model)
+    swap_callback = create_swap_callback("on_step_end", "on_step_begin", True)
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), swap_callback]
+    arguments, dataset = create_trainer(tmp_path, []).args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+@pytest.mark.xfail(strict=True, reason="no later hook shows whether a change in the last step is a swap")
+def test_first_permanent_change_in_the_last_step_is_submitted(peer, run_trainer):
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 6)
+
+    run_trainer({"train_until_finished": False}, [ShiftCallback()], max_steps=6)
+    assert list_committed_weights(peer) == [0, 4, 16]
