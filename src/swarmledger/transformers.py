@@ -9,6 +9,7 @@ import inspect
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, Unpack
 
 try:
@@ -22,7 +23,13 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
-from swarmledger.torch.overrides import override_members, replace_class, skip_repeated_calls, wrap_method
+from swarmledger.torch.overrides import (
+    override_members,
+    replace_class,
+    skip_next_call,
+    skip_repeated_calls,
+    wrap_method,
+)
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
@@ -134,7 +141,9 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             state.stateful_callbacks[_STATE_KEY]["evaluated_rounds"][str(state.global_step)] = self.swarm.model_round
 
     def on_train_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
-        self._end_training()
+        trainer = _find_trainer()
+        callbacks = trainer.callback_handler.callbacks
+        self._end_training(trainer, callbacks[callbacks.index(self) :] if self in callbacks else [])
 
     def _connect_trainer(self, trainer: Any) -> None:
         adapter, swarm = self._adapter, self.swarm
@@ -145,7 +154,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
         adapter.add_override(wrap_method(trainer, "evaluate", lambda: _evaluate_committed_model(trainer, swarm)))
-        adapter.add_override(wrap_method(trainer, "_load_best_model", self._end_training_first))
+        adapter.add_override(wrap_method(trainer, "_load_best_model", lambda: self._end_training_first(trainer)))
         for name in ("evaluate", "predict", "save_model"):
             adapter.share_method(swarm, trainer, name)
         self._override_step_end(trainer)
@@ -166,7 +175,12 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         postponed step, the next step stops the Trainer, so that the last checkpoint has a new name.
         """
         handler, add_override = trainer.callback_handler, self._adapter.add_override
-        swaps = SwapTracker(trainer.model, self.swarm, lambda: self._end_step(trainer.state, trainer.control))
+        swaps = SwapTracker(
+            trainer.model,
+            self.swarm,
+            lambda: self._end_step(trainer.state, trainer.control),
+            lambda name: _run_hooks(trainer, name, [item for item in handler.callbacks if item is not self]),
+        )
         self._swaps, run_hooks = swaps, type(handler).on_step_end
 
         def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
@@ -180,8 +194,19 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         add_override(wrap_method(trainer, "_maybe_log_save_evaluate", swaps.watch_actions))
         add_override(wrap_method(handler, "on_step_begin", swaps.watch_step_begin))
 
-    def _end_training(self) -> None:
-        self._swaps.finish_training()
+    def _end_training(self, trainer: Any, pending_callbacks: list[Any]) -> None:
+        """`pending_callbacks` have not run `on_train_end`, in which one may undo what its `on_step_end` has changed."""
+
+        def run_end_hook(callback: Any) -> None:
+            _run_hooks(trainer, "on_train_end", [callback])
+            skip_next_call(callback, "on_train_end")
+
+        self._swaps.finish_training(
+            partial(run_end_hook, callback)
+            for callback in pending_callbacks
+            if callback is not self
+            and getattr(callback.on_step_end, "__func__", None) is not TrainerCallback.on_step_end
+        )
         self.swarm.on_train_end()
         self._adapter.overrides.close()
 
@@ -208,9 +233,9 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         state.stateful_callbacks[_STATE_KEY]["round"] = self.swarm.model_round
 
     @contextmanager
-    def _end_training_first(self) -> Iterator[None]:
+    def _end_training_first(self, trainer: Any) -> Iterator[None]:
         """With `load_best_model_at_end`, the last update is the local training, and the module keeps the best model."""
-        self._end_training()
+        self._end_training(trainer, trainer.callback_handler.callbacks)
         yield
 
     def _select_step_count(self, trainer: Any, script_step_count: int) -> int:
@@ -229,6 +254,13 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             self._adapter.follow_metric_scheduler(self.swarm, scheduler, metric_names)
         elif self._adapter.train_until_finished:
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
+
+
+def _run_hooks(trainer: Any, name: str, callbacks: list[Any]) -> None:
+    """Call the hook `name` of `callbacks`, without an effect on the Trainer's `control`."""
+    handler = copy.copy(trainer.callback_handler)
+    handler.callbacks = callbacks
+    handler.call_event(name, trainer.args, trainer.state, copy.copy(trainer.control))
 
 
 def _unwrap_scheduler(scheduler: Any) -> Any:

@@ -425,7 +425,6 @@ def test_changes_in_both_hooks_of_a_step_do_not_end_the_training(peer, run_train
     assert list_committed_weights(peer) == pytest.approx([0, 4, 8, 12, 16], abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="a change of few weights in a plain step is taken for a permanent one")
 def test_swap_of_one_layer_without_an_evaluation_is_not_submitted(peer, tmp_path, serialize_model):
     model = Counter()
     model.others = torch.nn.ParameterList(torch.ones(8) for _ in range(20))
@@ -437,7 +436,6 @@ def test_swap_of_one_layer_without_an_evaluation_is_not_submitted(peer, tmp_path
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
 
 
-@pytest.mark.xfail(strict=True, reason="no later hook shows whether a change in the last step is a swap")
 def test_first_permanent_change_in_the_last_step_is_submitted(peer, run_trainer):
     class ShiftCallback(TrainerCallback):
         def on_step_end(self, args, state, control, model, **context):
@@ -445,3 +443,52 @@ def test_first_permanent_change_in_the_last_step_is_submitted(peer, run_trainer)
 
     run_trainer({"train_until_finished": False}, [ShiftCallback()], max_steps=6)
     assert list_committed_weights(peer) == [0, 4, 16]
+
+
+@pytest.mark.parametrize("restore_hook", ["on_save", "on_epoch_end", "on_epoch_begin", "on_step_begin", "on_train_end"])
+@pytest.mark.parametrize("max_steps", [6, 12])
+def test_first_swap_before_any_stop_is_not_submitted(peer, run_trainer, restore_hook, max_steps):
+    class StopCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, **context):
+            control.should_training_stop = control.should_save = state.global_step == 6
+
+    callbacks = [StopCallback(), create_swap_callback("on_step_end", restore_hook)]
+    run_trainer({"train_until_finished": False}, callbacks, max_steps=max_steps)
+    assert list_committed_weights(peer) == [0, 4, 6]
+
+
+def test_hooks_after_the_last_step_do_not_change_its_update(peer, run_trainer):
+    end_steps = []
+
+    class ShiftCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            model.weight.data += 100 * (state.global_step == 6)
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 6)
+
+        def on_train_end(self, args, state, control, model, **context):
+            end_steps.append(state.global_step)
+            model.weight.data.fill_(-100)
+
+    run_trainer({"train_until_finished": False}, [ShiftCallback()], max_steps=6)
+    assert (list_committed_weights(peer), end_steps) == ([0, 4, 16], [6])
+
+
+@pytest.mark.parametrize(
+    "swaps_always",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the earlier changes were all permanent"))],
+)
+def test_swap_beside_a_permanent_change_is_not_submitted(peer, tmp_path, serialize_model, swaps_always):
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.others[0].data += 1000
+
+    model = Counter()
+    model.others = torch.nn.ParameterList(torch.zeros(8) for _ in range(20))
+    peer.models[0] = serialize_model(model)
+    swap_callback = create_swap_callback("on_step_end", "on_step_begin", swaps_always)
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), ShiftCallback(), swap_callback]
+    arguments, dataset = create_trainer(tmp_path, [], save_steps=4).args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+    assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 16000)

@@ -3,9 +3,10 @@
 Only the later hooks show which it is, so the end of such a step is postponed. Every method is collective.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from enum import IntEnum
+from functools import partial
 from typing import Any
 
 import torch
@@ -47,8 +48,8 @@ class _WeightSample:
             return _Extent.NONE
         return _Extent.MOST if have_most_values_changed(self._sampled_parameters, self._sample) else _Extent.SOME
 
-    def measure_distance(self) -> float:
-        return float((self._read_values() - self._values).norm())
+    def measure_differences(self) -> torch.Tensor:
+        return self._read_values() - self._values
 
     def _read_values(self) -> torch.Tensor:
         sample = sample_parameters(self._sampled_parameters)
@@ -57,12 +58,23 @@ class _WeightSample:
 
 
 class SwapTracker:
-    """Calls `end_step` once per step, while the module holds the training's weights."""
+    """Calls `end_step` once per step, while the module holds the training's weights.
 
-    def __init__(self, module: torch.nn.Module, swarm: SwarmCallback, end_step: Callable[[], None]) -> None:
+    `run_hooks(name)` calls that hook of all callbacks, although the Trainer takes no further step.
+    """
+
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        swarm: SwarmCallback,
+        end_step: Callable[[], None],
+        run_hooks: Callable[[str], object],
+    ) -> None:
         self._module = module
         self._swarm = swarm
         self._end_step = end_step
+        self._omitted_hooks = [partial(run_hooks, name) for name in ("on_step_begin", "on_epoch_begin")]
+        """The hooks that do not follow the last step, and may restore its weights."""
         self._ranks = RankGroup()
         self._is_postponed = False
         self._awaits_restoration = False
@@ -72,7 +84,7 @@ class SwapTracker:
         self._permanent_change = _Extent.NONE
         """The most that the hooks of any step have changed and not restored."""
         self._is_restored_at_step_begin = False
-        self._backup: dict[torch.Tensor, torch.Tensor] = {}
+        self._is_restored_by_actions = False
         self.record_training_weights()
 
     def record_training_weights(self) -> None:
@@ -82,20 +94,16 @@ class SwapTracker:
     def watch_step_end(self, control: Any, is_last_step: bool) -> Iterator[None]:
         """`control` is the `TrainerControl`, in which the block requests an evaluation or a checkpoint."""
         self.record_training_weights()
-        if self._is_restored_at_step_begin or is_last_step:
-            # No `on_step_begin` follows the last step, and an early stop makes any step the last.
-            self._backup = {value: value.detach().clone() for value in self._module.parameters() if value.requires_grad}
         yield
         change = self._measure_change(self._training_sample)
-        is_unexplained = change > self._permanent_change or (bool(change) and self._is_restored_at_step_begin)
-        is_action_due = control.should_evaluate or control.should_save
-        may_be_swap = is_unexplained and (change == _Extent.MOST or is_action_due)
+        may_be_swap = change > self._permanent_change or (bool(change) and self._is_restored_at_step_begin)
         self._is_postponed = (may_be_swap or bool(change and control.should_evaluate)) and not self._swarm.should_stop
         self._awaits_restoration = may_be_swap
         if not self._is_postponed:
             self._finish_step(change)
-        elif is_last_step and may_be_swap and change > self._perturbation:
-            self.finish_training()
+        elif is_last_step and may_be_swap and not self._is_restored_by_actions:
+            # The last evaluation and checkpoint then have the final model.
+            self._finish_if_restored([self._omitted_hooks.pop(0)])
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
@@ -119,12 +127,13 @@ class SwapTracker:
         if self._is_postponed and (
             not self._awaits_restoration or self._measure_change(self._training_sample) <= self._perturbation
         ):
+            self._is_restored_by_actions |= self._awaits_restoration
             self._finish_step(_Extent.NONE)
 
     @contextmanager
     def watch_step_begin(self) -> Iterator[None]:
         previous_sample = _WeightSample(self._module)
-        previous_distance = self._training_sample.measure_distance() if self._is_postponed else 0.0
+        previous_differences = self._training_sample.measure_differences() if self._is_postponed else None
         yield
         change = self._measure_change(previous_sample)
         if not change and not self._is_postponed:
@@ -132,11 +141,9 @@ class SwapTracker:
             return
         remaining_change = self._measure_change(self._training_sample)
         self._perturbation = min(change, remaining_change)
-        if not self._is_postponed:
+        if previous_differences is None:
             return
-        remaining_fraction = self._ranks.broadcast_number(
-            self._training_sample.measure_distance() / previous_distance if previous_distance else 1.0
-        )
+        remaining_fraction = self._measure_remaining_fraction(previous_differences)
         if change <= remaining_change and remaining_fraction < _MAX_RESTORED_FRACTION:
             self._perturbation = remaining_change = _Extent.NONE
         if self._perturbation == _Extent.MOST and remaining_fraction < 1:
@@ -152,14 +159,39 @@ class SwapTracker:
         finally:
             self._swarm.framework.defers_update = False
 
-    def finish_training(self) -> None:
+    def finish_training(self, end_hooks: Iterable[Callable[[], object]]) -> None:
+        """A change that neither the omitted hooks nor the pending `end_hooks` undo is permanent."""
         if self._is_postponed:
-            for parameter, value in self._backup.items():
-                parameter.data.copy_(value)
+            self._finish_if_restored([*self._omitted_hooks, *end_hooks])
+        if self._is_postponed:
             self._finish_step(_Extent.NONE)
 
+    def _finish_if_restored(self, hooks: Iterable[Callable[[], object]]) -> None:
+        if self._measure_change(self._training_sample) <= self._perturbation or any(map(self._probe_hook, hooks)):
+            self._finish_step(_Extent.NONE)
+
+    def _probe_hook(self, hook: Callable[[], object]) -> bool:
+        """Return whether `hook` has restored the training's weights. If not, undo its changes of the parameters."""
+        backup = {
+            value: value.detach().to("cpu", copy=True) for value in self._module.parameters() if value.requires_grad
+        }
+        previous_differences = self._training_sample.measure_differences()
+        hook()
+        if self._measure_remaining_fraction(previous_differences) < _MAX_RESTORED_FRACTION:
+            return True
+        for parameter, value in backup.items():
+            parameter.data.copy_(value)
+        return False
+
+    def _measure_remaining_fraction(self, previous_differences: torch.Tensor) -> float:
+        """Only the values that have changed since count. Another callback may have changed the others permanently."""
+        differences = self._training_sample.measure_differences()
+        is_changed = differences != previous_differences
+        distance, previous_distance = (float(item[is_changed].norm()) for item in (differences, previous_differences))
+        return self._ranks.broadcast_number(distance / previous_distance if previous_distance else 1.0)
+
     def _finish_step(self, permanent_change: _Extent) -> None:
-        self._is_postponed, self._backup = False, {}
+        self._is_postponed = False
         self._permanent_change = max(self._permanent_change, permanent_change)
         self._end_step()
         self.record_training_weights()
