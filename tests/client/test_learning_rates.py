@@ -384,3 +384,83 @@ def test_replay_repeats_the_first_step_of_a_wrapped_scheduler():
     for step, expected_rate in ((0, 0.25), (9, 1), (3, 0.5)):
         schedule.advance(step / 20)
         assert optimizer.param_groups[0]["lr"] == pytest.approx(expected_rate)
+
+
+def create_unscheduled_checkpoint(optimizer, scheduler, change_optimizer):
+    """Return the states after 8 steps without a `StudySchedule`, as 0.3.0 wrote them."""
+    optimizer.step()
+    for step in range(8):
+        if step == 5:
+            change_optimizer(optimizer)
+        scheduler.step()
+    return copy.deepcopy([optimizer.state_dict(), scheduler.state_dict()])
+
+
+def create_exponential_scheduler(gamma):
+    optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1.0)
+    return optimizer, lr_scheduler.ExponentialLR(optimizer, gamma)
+
+
+@pytest.mark.parametrize("load_time", ["before_attach", "after_attach", "after_begin"])
+def test_added_group_of_an_earlier_release_continues_from_the_position_of_its_scheduler(load_time):
+    def add_group(optimizer):
+        optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.25})
+
+    def load_checkpoint(current_time):
+        if current_time == load_time:
+            optimizer.load_state_dict(checkpoint[0])
+            scheduler.load_state_dict(checkpoint[1])
+
+    checkpoint = create_unscheduled_checkpoint(*create_exponential_scheduler(0.5), add_group)
+    optimizer, scheduler = create_exponential_scheduler(0.5)
+    add_group(optimizer)
+    load_checkpoint("before_attach")
+    schedule = StudySchedule(scheduler, 20)
+    load_checkpoint("after_attach")
+    schedule.advance(9 / 20)
+    load_checkpoint("after_begin")
+    for step in (10, 8):
+        schedule.advance(step / 20)
+        assert scheduler.get_last_lr() == [0.5**step, 0.25 * 0.5 ** (step - 5)]
+
+
+@pytest.mark.parametrize("uses_trainer", [False, True])
+@pytest.mark.parametrize(("gamma", "factor"), [(0.5, 0.125), (2, 0.125), (2, 1)])
+def test_checkpoint_keeps_reductions_beside_a_step_scheduler(uses_trainer, gamma, factor):
+    """With a `gamma` of 2, the checkpoint's rate is below the current one even without a reduction."""
+
+    def reduce_rate(optimizer):
+        optimizer.param_groups[0]["lr"] *= factor
+
+    def create_schedule():
+        schedule = StudySchedule(scheduler, 20)
+        schedule.add_scheduler(plateau_scheduler, None, ["loss"])
+        return schedule
+
+    checkpoint = create_unscheduled_checkpoint(*create_exponential_scheduler(gamma), reduce_rate)
+    optimizer, scheduler = create_exponential_scheduler(gamma)
+    plateau_scheduler = lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+    resets = [save_configuration(item) for item in (scheduler, plateau_scheduler) if uses_trainer]
+    schedule = None if uses_trainer else create_schedule()
+    optimizer.load_state_dict(checkpoint[0])
+    scheduler.load_state_dict(checkpoint[1])
+    for restore_configuration in resets:
+        restore_configuration()
+    schedule = schedule or create_schedule()
+    schedule.advance(10 / 20)
+    assert scheduler.get_last_lr() == [factor * gamma**10]
+    schedule.set_scores([(11 / 20, {"loss": 1.0}), (12 / 20, {"loss": 1.0})])
+    for step in (14, 13):
+        schedule.advance(step / 20)
+        assert scheduler.get_last_lr() == [0.5 * factor * gamma**step]
+
+
+def test_loaded_reduction_of_one_group_does_not_change_the_replay_of_the_next():
+    optimizer = torch.optim.SGD([{"params": [value]} for value in torch.nn.Linear(1, 1).parameters()], lr=1.0)
+    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
+    create_unscheduled_checkpoint(optimizer, scheduler, lambda optimizer: optimizer.param_groups[0].update(lr=0.5**6))
+    schedule = StudySchedule(scheduler, 20)
+    schedule.add_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), None, ["loss"])
+    for step in (10, 9):
+        schedule.advance(step / 20)
+        assert scheduler.get_last_lr() == [0.5 ** (step + 1), 0.5**step]

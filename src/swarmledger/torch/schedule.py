@@ -18,6 +18,7 @@ from swarmledger.torch.overrides import override_members
 from swarmledger.torch.scheduler_counters import (
     INITIAL_VALUES_ATTRIBUTE,
     SchedulerCounters,
+    get_position,
     list_scheduler_parts,
     list_wrapped_schedulers,
 )
@@ -34,10 +35,14 @@ _OWN_LENGTH_STEP_COUNT = 1000
 _ORIGIN_KEY = "swarmledger_origin"
 # For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
 _SCRIPT_RATE_KEY = "swarmledger_script_rate"
+# Marks a group that was not added, and has an origin only for a checkpoint's plateau reductions.
+_REDUCED_KEY = "swarmledger_is_reduced"
 # Marks the groups of a checkpoint that has followed a `StudySchedule`.
 _SCHEDULED_KEY = "swarmledger_is_scheduled"
-# The rate of a checkpoint whose plateau reductions were made without the ledger, until the next `advance`.
+# The rate of a checkpoint that has not followed a `StudySchedule`, until the next `advance`.
 _LOADED_RATE_KEY = "swarmledger_loaded_rate"
+# The position that a Trainer's checkpoint has loaded into a scheduler, until it is attached.
+_LOADED_POSITION_ATTRIBUTE = "_swarmledger_loaded_position"
 # The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
 _GROUP_LIST_NAMES = ("base_lrs", "lr_lambdas", "max_lrs", "base_momentums", "max_momentums")
 
@@ -72,6 +77,8 @@ def save_configuration(scheduler: Any) -> Callable[[], None]:
         if len(settings) == len(scheduler.optimizer.param_groups):
             for part in list_scheduler_parts(scheduler):
                 vars(part).pop(INITIAL_VALUES_ATTRIBUTE, None)
+            if is_step_scheduler(scheduler):
+                vars(scheduler)[_LOADED_POSITION_ATTRIBUTE] = get_position(scheduler)
             scheduler.load_state_dict(state)
             for group, values in zip(scheduler.optimizer.param_groups, settings, strict=True):
                 _record_loaded_rate(group)
@@ -129,6 +136,9 @@ class StudySchedule:
 
         def load_and_replay(*arguments: object, **options: object) -> None:
             load_state_dict(*arguments, **options)
+            for track in self._tracks:
+                if track.scheduler is scheduler:
+                    track.loaded_position = get_position(scheduler)
             self._replay_after_load()
 
         members = {"step": lambda *arguments, **options: None, "load_state_dict": load_and_replay}
@@ -146,6 +156,13 @@ class StudySchedule:
 
     def advance(self, progress: float | None, step_count: float = 0) -> None:
         """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
+        self._update_rates(progress, step_count)
+        for group in self._get_groups():
+            group.pop(_LOADED_RATE_KEY, None)
+        for track in self._tracks:
+            track.loaded_position = 0
+
+    def _update_rates(self, progress: float | None, step_count: float) -> None:
         has_end, self._last_arguments = progress is not None, (progress, step_count)
         targets = self._compute_positions(step_count if progress is None else progress, has_end)
         self._record_added_groups()
@@ -164,7 +181,10 @@ class StudySchedule:
                 self._has_end, self._needs_replay = has_end, False
             self._count_new_scores(has_end)
             self._step_schedulers(targets, has_end)
-        self._keep_loaded_reductions()
+        if all(self._is_holding and track.position < track.loaded_position for track in self._tracks):
+            self._keep_loaded_reductions()
+        for group in self._get_groups():
+            group[_SCHEDULED_KEY] = True
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
         self._last_rates = [] if self._tracks else self._get_rates()
@@ -179,17 +199,22 @@ class StudySchedule:
                 group.update({} if former_origin is None else {_ORIGIN_KEY: former_origin})
 
     def _keep_loaded_reductions(self) -> None:
-        """The ledger may lack the scores for which a plateau scheduler has reduced a checkpoint's rate."""
+        """Call at the checkpoint's position.
+
+        The replay may lack the scores for which a plateau scheduler has reduced a rate, and an added group's origin.
+        """
         for index, group in enumerate(self._get_groups()):
-            rate, group[_SCHEDULED_KEY] = group.pop(_LOADED_RATE_KEY, math.inf), True
-            if not self._tracks and rate < float(group["lr"]):
+            if (rate := group.pop(_LOADED_RATE_KEY, None)) is None or math.isclose(rate, group["lr"]):
+                continue
+            if (self._tracks and _ORIGIN_KEY in group) or (self.metric_tracks and rate < float(group["lr"])):
                 logger.warning(
-                    "group %d continues from its checkpoint's learning rate of %g, although the ledger's scores give "
+                    "group %d continues from its checkpoint's learning rate of %g, although the ledger gives "
                     "%g; the sites' rates are equal only if their checkpoints' rates are",
                     index,
                     rate,
                     group["lr"],
                 )
+                group.setdefault(_REDUCED_KEY, _ORIGIN_KEY not in group)
                 group[_ORIGIN_KEY] = (self._get_total_position(), rate, index)
                 self._restore_added_rates()
 
@@ -219,6 +244,8 @@ class StudySchedule:
             self._restore_added_rates()
             if not has_end and any(new < old for new, old in zip(self._get_rates(), rates, strict=True)):
                 self._hold_rates(rates)
+            if all(track.position == track.loaded_position for track in self._tracks):
+                self._keep_loaded_reductions()
 
     def _list_steps(self, index: int, target: int, has_end: bool) -> Iterator[tuple[float, int]]:
         """Return the time in the study of each step that a track lacks, with `index`."""
@@ -265,7 +292,9 @@ class StudySchedule:
         """The checkpoint may be from before the study, and lack the rates from which a replay starts."""
         for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
             _record_loaded_rate(group)
-            keys = {"initial_lr"} if _ORIGIN_KEY in group else {"initial_lr", _ORIGIN_KEY, _SCRIPT_RATE_KEY}
+            keys = (
+                {"initial_lr"} if _ORIGIN_KEY in group else {"initial_lr", _ORIGIN_KEY, _SCRIPT_RATE_KEY, _REDUCED_KEY}
+            )
             for key in replaced_group.keys() & keys:
                 group.setdefault(key, replaced_group[key])
         self._last_rates = []
@@ -275,7 +304,7 @@ class StudySchedule:
         """Correct the rates for the next step. The next `advance` repeats this in the framework's scope."""
         if self._last_arguments is not None:
             self._needs_replay = True
-            self.advance(*self._last_arguments)
+            self._update_rates(*self._last_arguments)
             self._needs_replay = True
 
     def _record_added_groups(self) -> None:
@@ -300,7 +329,11 @@ class StudySchedule:
     def _hide_later_groups(self, position: int) -> Iterator[None]:
         """A phase of the schedule that has ended before a group was added may lack the settings for it."""
         groups, removed_items = self._get_groups(), []
-        indexes = [index for index, group in enumerate(groups) if group.get(_ORIGIN_KEY, (0,))[0] > position]
+        indexes = [
+            index
+            for index, group in enumerate(groups)
+            if group.get(_ORIGIN_KEY, (0,))[0] > position and not group.get(_REDUCED_KEY)
+        ]
         try:
             if indexes:
                 parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
@@ -356,6 +389,12 @@ class _Track:
         self._scheduler_class = type(scheduler)
         self._total_steps = total_steps
         self.counters = SchedulerCounters(scheduler)
+        self.loaded_position: int = vars(scheduler).pop(_LOADED_POSITION_ATTRIBUTE, get_position(scheduler))
+        """The position of the last loaded checkpoint, until the next `advance`."""
+        for group, rate in zip(scheduler.optimizer.param_groups, getattr(scheduler, "_last_lr", ()), strict=False):
+            # The script has loaded the optimizer from the same checkpoint.
+            if self.loaded_position > 0 and group["lr"] == rate:
+                _record_loaded_rate(group)
 
     def get_scale(self, has_end: bool) -> float:
         """Return the scheduler's steps in the whole study, or without an end, in one step of the study."""

@@ -22,7 +22,7 @@ class SchedulerCounters:
         self._unknown_parts: list[Any] = []
         for part in list_scheduler_parts(scheduler):
             initial_values = vars(part).get(INITIAL_VALUES_ATTRIBUTE)
-            if initial_values is not None or _get_position(scheduler) <= 0:
+            if initial_values is not None or get_position(scheduler) <= 0:
                 self._initial_numbers.append((part, _get_numbers(part) | (initial_values or {})))
             else:
                 self._unknown_parts.append(part)
@@ -70,8 +70,8 @@ def _get_numbers(scheduler: Any) -> dict[str, float]:
     return {name: value for name, value in vars(scheduler).items() if isinstance(value, int | float)}
 
 
-def _get_position(scheduler: Any) -> int:
+def get_position(scheduler: Any) -> int:
     """`ChainedScheduler` has no position of its own."""
     if hasattr(scheduler, "last_epoch"):
         return int(scheduler.last_epoch)
-    return max(map(_get_position, getattr(scheduler, "_schedulers", [])), default=0)
+    return max(map(get_position, getattr(scheduler, "_schedulers", [])), default=0)
