@@ -4,8 +4,10 @@
 
 **Cause.** The tolerance for names that a lossy encoding rounds separately applied to every study.
 
-**Fix.** Above 5% of the norm, the callback needs a lossy round in the ledger, and `load_model` a `genesis_path` with a lossy encoding. The warning gives the distance.
+**Fix.** For any difference, the callback needs a lossy round in the ledger, or a successor that was founded with a lossy encoding. `load_model` needs a `genesis_path` with a lossy encoding, because an exported file does not name its own. A first version accepted a distance below 5% anywhere, which is what separate fine-tuning leaves.
 
-**Not covered.** An exported file does not name its encoding, so a distance below 5% is accepted with the warning. In a lossy study, a distance cannot tell rounding from separate training.
+**No fix is possible** after a lossy round: rounding and separate training can leave the same two matrices, and the ledger does not record which sites tie them. A refusal stopped every tied module in such a study. The warning gives the distance.
 
-**Test.** `tests/client/test_torch_side_effects.py::test_distant_values_of_tied_tensors_need_a_lossy_study`.
+**Cost.** A tied module refuses a `lossless` successor of a lossy study that has both names. Such a successor must be founded with the lossy encoding, and can change it afterward.
+
+**Tests.** `test_distant_values_of_tied_tensors_need_a_lossy_study` and the one after it in `tests/client/test_torch_side_effects.py`.

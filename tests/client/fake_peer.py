@@ -36,6 +36,7 @@ class FakePeer:
         self.models = [remove_metadata(initial_model, header)]
         self.format_version = 3
         self.predecessor = None
+        self.encoding = "lossless"
         self.auto_commit = auto_commit
         self.max_rounds = self.initial_max_rounds = max_rounds
         self.state = "ready"
@@ -81,6 +82,7 @@ class FakePeer:
             for sample_count, metrics in self.scores.get(round_number, [])
         ]
         entry = {"round": round_number, "model_hash": hash_bytes(self.models[round_number]), "updates": updates}
+        entry |= {"compression": self.encoding, "secure_aggregation": False}
         return entry | {"changes": self.changes.get(round_number, [])}
 
     def get_status(self):
@@ -129,7 +131,7 @@ class _Handler(BaseHTTPRequestHandler):
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
-                history |= {"predecessor": peer.predecessor, "former_keys": []}
+                history |= {"predecessor": peer.predecessor, "former_keys": [], "initial_encoding": peer.encoding}
                 reverts = {
                     number: change.get("round", 0)
                     for number, changes in sorted(peer.changes.items())

@@ -404,6 +404,7 @@ def test_tied_tensors_that_were_rounded_separately_get_one_value(start_fake_peer
     model = nn.Sequential(nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False))
     model[1].weight, weight = model[0].weight, torch.ones(4, 4)
     peer = start_fake_peer(safetensors.torch.save({"0.weight": weight, "1.weight": weight + 0.01}), auto_commit=True)
+    peer.predecessor, peer.encoding = {"study_id": "0" * 64, "round": 1}, "int8"
     callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)
     callback.on_train_begin()
     callback.on_batch_end()
@@ -507,11 +508,12 @@ def test_repeated_round_accepts_a_copy_that_the_merged_model_hook_refreshes(star
 
 
 @pytest.mark.parametrize("compression", ["lossless", "int2"])
-def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path, compression):
+@pytest.mark.parametrize("value", [1.5, 1.001])
+def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path, compression, value):
     def create_model(is_tied):
         model = nn.Sequential(nn.Linear(16, 16, bias=False), nn.Linear(16, 16, bias=False))
         model[0].weight = nn.Parameter(torch.ones(16, 16))
-        model[1].weight = model[0].weight if is_tied else nn.Parameter(torch.full((16, 16), 1.5))
+        model[1].weight = model[0].weight if is_tied else nn.Parameter(torch.full((16, 16), value))
         return model
 
     save_model(create_model(False), tmp_path / "initial")
@@ -527,3 +529,24 @@ def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path
         refusal = pytest.raises(SwarmLedgerError, match="tied in the module but differ")
         with refusal if compression == "lossless" else contextlib.nullcontext():
             load_tied_model()
+
+
+@pytest.mark.parametrize(
+    ("encoding", "predecessor", "round_count"),
+    [
+        ("int8", None, 0),
+        ("lossless", {"study_id": "0" * 64, "round": 1}, 0),
+        ("lossless", None, 1),
+        pytest.param("int8", None, 1, marks=pytest.mark.xfail(strict=True, reason="rounding leaves the same values")),
+    ],
+)
+def test_tied_module_refuses_close_values_that_were_trained_separately(
+    start_fake_peer, encoding, predecessor, round_count
+):
+    model = nn.Sequential(nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False))
+    model[1].weight, weight = model[0].weight, torch.ones(4, 4)
+    peer = start_fake_peer(safetensors.torch.save({"0.weight": weight, "1.weight": weight + 0.01}))
+    peer.predecessor, peer.encoding = predecessor, encoding
+    peer.models *= round_count + 1
+    with pytest.raises(SwarmLedgerError, match="tied in the module but differ"):
+        SwarmCallback(model, peer.site_directory, sample_count=1).on_train_begin()

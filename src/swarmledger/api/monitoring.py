@@ -115,6 +115,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "study_id": history.state.study_id.hex(),
             "member_key": key.hex(),
             "format_version": history.genesis.format_version,
+            "initial_encoding": history.genesis.settings.merged_encoding,
             "has_contributed": _has_contributed(history, key),
             "last_merged_round": _find_last_merged_round(history, key),
             "tensor_catalog": history.genesis.tensor_catalog,

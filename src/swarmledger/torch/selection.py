@@ -42,8 +42,6 @@ _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 _FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
 _FILE_RECORD_ATTRIBUTE = "_swarmledger_file_record"
-# Tied tensors within this fraction of their norm need no evidence of a lossy encoding.
-_MAX_CLOSE_DISTANCE = 0.05
 
 
 class FileMatch(NamedTuple):
@@ -58,7 +56,7 @@ class FileMatch(NamedTuple):
     backbone_values: Tensors = {}  # noqa: RUF012
     """The constants that are loaded, under their names in the module."""
     distant_tied_names: Sequence[str] = ()
-    """Tied tensors whose values differ so much that only a study with a lossy encoding can have trained them as one."""
+    """Tied tensors whose values differ, so that only a study with a lossy encoding can have trained them as one."""
 
 
 class TensorSelection:
@@ -220,7 +218,7 @@ class TensorSelection:
     def _check_tied_values(self, names: list[str], values: Tensors) -> list[str]:
         """A lossy encoding rounds each name of a tied tensor separately. All sites then use the first name's value.
 
-        Returns `names` if their values are not close.
+        Returns `names` if their values are not equal.
         """
         first, is_distant = values[names[0]], False
         for other in [values[name] for name in names[1:] if not torch.equal(first, values[name])]:
@@ -229,7 +227,7 @@ class TensorSelection:
             distance = float((first.float() - other.float()).norm())
             if not first.is_floating_point() or not distance < norm:
                 raise SchemaError(f"tensors {names} are tied in the module but differ in the model file")
-            is_distant |= distance > _MAX_CLOSE_DISTANCE * norm
+            is_distant = True
             if not self._has_reported_ties:
                 self._has_reported_ties = True
                 logger.warning(

@@ -101,7 +101,13 @@ class StudySession:
         return history.list_scores()
 
     def has_lossy_round(self) -> bool:
-        """Return whether a round up to the committed model's had a lossy encoding."""
+        """Return whether a round up to the committed model's had a lossy encoding.
+
+        The peer lacks the rounds of a predecessor, so the successor's initial encoding counts for them.
+        """
+        study = self.fetch_site_history()
+        if study["predecessor"] and study["initial_encoding"] != "lossless":
+            return True
         entries = map(self.fetch_entry, range(self.model_round, 0, -1))
         return any(entry["compression"] != "lossless" or entry["secure_aggregation"] for entry in entries)
 
