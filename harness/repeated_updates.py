@@ -16,6 +16,8 @@ from harness.reference_merge import Array
 _CERTAIN_REPEAT_DISTANCE, _POSSIBLE_REPEAT_DISTANCE, _DISSIMILAR_DISTANCE = 5e-4, 5e-3, 0.15
 # Repeats cancel together if their weights changed by factors within 1.25 of each other.
 _CERTAIN_CANCELLING_RATIO, _POSSIBLE_CANCELLING_RATIO = 1.24, 1.26
+# A deviation certainly does not count beside one that is this many times as large as both it and rounding noise.
+_CERTAIN_DEVIATION_RATIO, _ROUNDING_DISTANCE = 256, 2.0**-17
 # A masked header rounds its distances up to 8 bits.
 _DISTANCE_TOLERANCE = 0.01
 
@@ -92,10 +94,13 @@ class Repeats:
         ratios = [self._weight_ratios[name] for name in common]
         if not common & self.certain:
             return False
+        negligible_distance = max(self._distances[name] for name in common) / _CERTAIN_DEVIATION_RATIO
+        deviating_count = len((new.possible | old.possible) - self._select_sites(negligible_distance))
         has_remainder = bool(
             new.certain - old.possible
             or old.certain - new.possible
             or common - self._select_sites(_DISSIMILAR_DISTANCE)
+            or (negligible_distance > _ROUNDING_DISTANCE and deviating_count < min_count)
             or max(ratios) > (1 + 2 * _DISTANCE_TOLERANCE) * min(ratios)
         )
         cancelled_count = self._count_cancelled(common & self.certain, _CERTAIN_CANCELLING_RATIO)

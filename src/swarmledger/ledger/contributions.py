@@ -28,6 +28,8 @@ from swarmledger.ledger.signing import Key
 
 CANCELLING_WEIGHT_RATIO = 1.25
 """Repeated updates whose weights changed by factors this close to each other nearly cancel in one difference."""
+_MAX_DEVIATION_LEVEL_GAP = 5
+"""A deviation counts beside one that is up to 32 times as large, and never beside one that is 64 times as large."""
 
 
 class Shortfall(NamedTuple):
@@ -201,7 +203,10 @@ def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, 
 def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> bool:
     """The difference of a sum and its near repeat is the sum of the inexact sites' deviations."""
     inexact = [record for record in records if not record.is_exact]
-    return not inexact or sum(record.was_contributor for record in inexact) >= required_count
+    if not inexact:
+        return True
+    min_level = max(record.deviation_level for record in inexact) - _MAX_DEVIATION_LEVEL_GAP
+    return sum(record.was_contributor and record.deviation_level >= min_level for record in inexact) >= required_count
 
 
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:

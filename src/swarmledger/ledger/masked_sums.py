@@ -25,6 +25,7 @@ class EarlierSum(Record, frozen=True):
     `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
     `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.
+    `deviation_level` is 0 for rounding noise, and rises by 1 with each doubling of the two steps' relative distance.
     """
 
     round: int
@@ -39,6 +40,7 @@ class EarlierSum(Record, frozen=True):
     matrix_counts: tuple[int, ...] = ()
     is_exact: bool = True
     is_similar: bool = False
+    deviation_level: int = 0
 
 
 def check_masking_members(members: MemberSet) -> None:

@@ -27,6 +27,7 @@ from swarmledger.masking.sketches import (
     MAX_REPEAT_DISTANCE,
     MAX_SIMILAR_DISTANCE,
     apply_sketch_pad,
+    compute_deviation_level,
     estimate_relative_distance,
 )
 from swarmledger.merge.layout import ModelLayout
@@ -157,8 +158,11 @@ def list_earlier_sums(
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
     if is_near and weight_ratio is not None:
-        is_similar = distance >= MAX_REPEAT_DISTANCE
-        records = [replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar) for item in records]
+        is_similar, level = distance >= MAX_REPEAT_DISTANCE, compute_deviation_level(distance)
+        records = [
+            replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar, deviation_level=level)
+            for item in records
+        ]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio

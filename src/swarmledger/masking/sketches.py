@@ -24,6 +24,8 @@ from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 MAX_REPEAT_DISTANCE = 2e-3
 # The error bound of a secure merge.
 MAX_SIMILAR_DISTANCE = 0.05
+# About the rounding error of a step of 0.001 in float32 weights of 0.1.
+_MAX_ROUNDING_DISTANCE = 2.0**-17
 _SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
 _SIGNS = np.frombuffer(create_signs(b"sketch", MAX_CHUNK_COUNT + _MAX_RUN_SAMPLE_COUNT), np.int8)
@@ -63,6 +65,11 @@ def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
         sums, earlier_sums = (np.frombuffer(data, "<f4").astype(np.float64) for data in (sketch, earlier_sketch))
         distance = float(np.linalg.norm(sums - earlier_sums) / np.linalg.norm(earlier_sums))
     return math.inf if math.isnan(distance) else distance
+
+
+def compute_deviation_level(relative_distance: float) -> int:
+    """Return the `deviation_level` of an `EarlierSum`, for a finite `relative_distance`."""
+    return math.ceil(math.log2(max(1, relative_distance / _MAX_ROUNDING_DISTANCE)))
 
 
 def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:
