@@ -100,3 +100,12 @@ def test_three_sites_merge_although_their_rounding_noise_differs_widely(create_c
     revert_to_initial_model(cluster, cluster.peers)
     entry = submit_steps(cluster, cluster.peers, 0, deviations=(1e-8, 1e-7, 1e-4))
     assert len(entry["updates"]) == 3 and "withheld_tensors" not in entry["ring_scale"]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="replayed steps that drift apart differ as widely, and must be merged")
+def test_deviation_that_is_20_times_the_others_is_refused(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, cluster.peers, 0)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert not submit_steps(cluster, cluster.peers, 0, deviations=(1e-3, 1e-3, 1e-3, 0.02))["updates"]
