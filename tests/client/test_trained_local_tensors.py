@@ -504,3 +504,33 @@ def test_temporary_files_of_killed_writes_are_deleted(peer):
     os.utime(abandoned_path, (0, 0))
     train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
     assert list(peer.site_directory.glob(".swarmledger-*")) == [current_path]
+
+
+class OffsetLayer(nn.Linear):
+    offset = 0
+
+    def get_extra_state(self):
+        return {"offset": self.offset}
+
+    def set_extra_state(self, state):
+        self.offset = state["offset"]
+
+    def compute_loss(self):
+        self.offset += 1
+        return self(torch.ones(1)).sum()
+
+
+@pytest.mark.parametrize("patterns", [["_extra_state"], ["_extra_state", "bias"]])
+def test_load_model_restores_the_extra_state_that_was_scored(found_study, tmp_path, patterns):
+    save_model(OffsetLayer(1, 1), tmp_path / "initial", patterns)
+    site, model = found_study(tmp_path / "initial")[0].path, OffsetLayer(1, 1)
+    train_model(OffsetLayer(1, 1), site, OffsetLayer.compute_loss, patterns)
+    for round_number in (2, 1):
+        run_command("export", site, "--round", round_number, "--output", path := tmp_path / f"round-{round_number}")
+        load_model(model, path, patterns, genesis_path=site / "genesis.json")
+        assert model.offset == 2 * round_number
+    next(site.glob("local-tensor-history/*/*-1.safetensors")).unlink()
+    with pytest.raises(SwarmLedgerError, match="lacks the trained local tensors _extra_state"):
+        load_model(model, path, patterns, genesis_path=site / "genesis.json")
+    load_model(model, tmp_path / "round-2", patterns, genesis_path=site / "genesis.json", keep_local_tensors=True)
+    assert model.offset == 2

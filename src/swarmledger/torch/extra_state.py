@@ -36,6 +36,10 @@ class ExtraState:
         self._initial_values = {name: text for name, text in self._initial_values.items() if name not in values}
         return {_METADATA_PREFIX + name: text for name, text in values.items()}
 
+    def create_full_metadata(self) -> dict[str, str]:
+        """Return all values, because one that has not changed yet may do so in a later round."""
+        return {_METADATA_PREFIX + name: text for name, text in self._encode_values().items()}
+
     def load_metadata(self, metadata: dict[str, str]) -> None:
         owners = map_modules_by_prefix(self._module)
         for name in sorted(self._names):
@@ -58,6 +62,13 @@ class ExtraState:
                 byte_count += buffer.tell()
                 values[name] = base64.b64encode(buffer.getvalue()).decode()
         return values
+
+
+def select_extra_state(metadata: dict[str, str]) -> dict[str, str]:
+    """Return the encoded values in a file's `metadata`, by their names in the module's state."""
+    return {
+        key.removeprefix(_METADATA_PREFIX): text for key, text in metadata.items() if key.startswith(_METADATA_PREFIX)
+    }
 
 
 def _decode_value(content: bytes) -> object:

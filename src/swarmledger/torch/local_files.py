@@ -108,20 +108,31 @@ class LocalFiles:
         return None
 
     def record_score(
-        self, model_hash: str, round_number: int, tensors: Tensors, metrics: dict[str, float], digests: dict[str, str]
+        self,
+        model_hash: str,
+        round_number: int,
+        tensors: Tensors,
+        metrics: dict[str, float],
+        digests: dict[str, str],
+        extra_state: dict[str, str],
     ) -> dict[str, float]:
         """Add `tensors` to the history, and return the metrics of the tensors that it then has for that model.
 
         The first ones stay. After a restart, a revert or a round without a merge, a model meets later local tensors.
-        `digests` are the hashes of local tensors that were not trained yet.
+        `digests` are the hashes of local tensors that were not trained yet. `extra_state` is further metadata.
         """
         if (record := self.read_history(model_hash)) is not None:
             recorded_tensors, metadata = record
             is_same = tensors.keys() == recorded_tensors.keys() and all(
                 are_identical(value, recorded_tensors[name]) for name, value in tensors.items()
             )
-            return metrics if is_same else dict(json.loads(metadata["metrics"]))
-        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * sum(value.nbytes for value in tensors.values())
+            return (
+                metrics
+                if is_same and extra_state.items() <= metadata.items()
+                else dict(json.loads(metadata["metrics"]))
+            )
+        byte_count = sum(value.nbytes for value in tensors.values()) + sum(map(len, extra_state.values()))
+        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * byte_count
         if shutil.disk_usage(self.path.parent).free < required_bytes:
             logger.warning(
                 "%s has less than %d free bytes, so the local tensors of round %d are not kept for load_model",
@@ -132,7 +143,9 @@ class LocalFiles:
             return metrics
         self.history_directory.mkdir(parents=True, exist_ok=True)
         path = self.history_directory / f"{model_hash}-{round_number}.safetensors"
-        write_tensor_file(path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)})
+        write_tensor_file(
+            path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)} | extra_state
+        )
         return metrics
 
     def remove_abandoned_files(self) -> None:

@@ -167,7 +167,7 @@ class LocalTensorKeeper:
             )
             return {}
         names = self._stored_names & local_state.snapshot.keys()
-        if self._files is None or self._dry_run or not names:
+        if self._files is None or self._dry_run or not (names or self._extra_state.create_metadata()):
             return metrics
         if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
             return {}
@@ -175,11 +175,12 @@ class LocalTensorKeeper:
         hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256}
         other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
         digests = hash_tensors(local_state.snapshot, other_names)
-        return self._files.record_score(model_hash, round_number, tensors, metrics, digests)
+        extra_state = self._extra_state.create_full_metadata()
+        return self._files.record_score(model_hash, round_number, tensors, metrics, digests, extra_state)
 
     @property
     def has_history(self) -> bool:
-        return bool(self._stored_names) and not self._dry_run
+        return bool(self._stored_names or self._extra_state.create_metadata()) and not self._dry_run
 
     def prune_history(self, study: dict[str, Any]) -> None:
         if self._files is None:

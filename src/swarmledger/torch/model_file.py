@@ -25,6 +25,7 @@ from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
 from swarmledger.site.model_file import ModelFile
 from swarmledger.text import format_list
 from swarmledger.torch.evaluation import use_mode
+from swarmledger.torch.extra_state import ExtraState, select_extra_state
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
     compare_with_catalog,
@@ -131,11 +132,12 @@ def load_model(
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:
             last_tensors, metadata = read_tensor_file(files.path, "delete it")
-            missing_names = set(last_tensors)
+            missing_names = {*last_tensors, *select_extra_state(metadata)}
             advice = (
                 f"{files.history_directory} has no file for this model, as for one that the site's trainer never "
                 f"loaded. To use the site's latest ones, first load {files.path} with load_state_dict(strict=False)"
             )
+        record = None
         if files and genesis and not keep_local_tensors and not missing_names <= trained_tensors.keys():
             model_hash = ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex()
             record = files.read_history(model_hash, metadata)
@@ -168,6 +170,8 @@ def load_model(
             )
         selection.load_file(match, trained_tensors)
         load_tensors(module, trained_tensors, allow_resize=True)
+        if record is not None:
+            ExtraState(module, selection).load_metadata(record[1])
 
 
 def _check_untrained_tensors(
