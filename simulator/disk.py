@@ -147,7 +147,7 @@ class SimulatedDisk:
         self.files: dict[str, Inode] = {}
         self.synced_files: dict[str, Inode] = {}
         self.database = self.synced_database = b""
-        self.marker = b""
+        self.marker = self.site_marker = b""
         """In the machine's memory, so a power loss erases it."""
         self.identities = [next(_IDENTITIES).to_bytes(16) for _ in range(2)]
         """A snapshot and a restore of only the database preserve them, and a file-level copy does not."""
@@ -216,6 +216,12 @@ class SimulatedDisk:
     def write_marker(self, content: bytes) -> None:
         self.marker = content
         self.on_operation()
+
+    def read_site_marker(self) -> bytes:
+        return self.site_marker
+
+    def write_site_marker(self, content: bytes) -> None:
+        self.site_marker = content
 
     def get_used_bytes(self) -> int:
         return len(self.database) + sum(inode.size for inode in self.files.values())
@@ -293,7 +299,7 @@ class SimulatedDisk:
             self.synced_database = self.database
         if not self.is_database_file_synced:
             self.synced_database, self.is_database_file_synced = b"", True
-        self.database, self.marker = self.synced_database, b""
+        self.database, self.marker, self.site_marker = self.synced_database, b"", b""
 
     def _get_inode(self, name: str) -> Inode:
         if name not in self.files:

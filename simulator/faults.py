@@ -274,6 +274,7 @@ class FaultInjector:
             ):
                 # A snapshot with every revealed vote undoes an earlier rollback after which the peer has not started.
                 self._study.checker.forgotten_positions.pop(site, None)
+            snapshot.site_marker = site.disk.site_marker
             snapshot.marker, snapshot.capacity_bytes, site.disk = site.disk.marker, site.disk.capacity_bytes, snapshot
         return self._stop_sites([site], loses_power=False)
 

@@ -138,6 +138,7 @@ def plant_wiped_voter_trusted() -> None:
 
 def plant_rolled_back_disk_trusted() -> None:
     """A disk is trusted although its marker is ahead of it."""
+    _wrap_function(data_directory, "check_unknown_markers")(lambda *arguments: None)
 
     @_wrap_function(data_directory, "check_marker")
     def ignore_sequence(check_marker: Any, voter_state: Any, marker: Any) -> Any:

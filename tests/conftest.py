@@ -5,7 +5,7 @@ import pytest
 # As in a peer. Idle BLAS threads spin, and would take the cores from the parallel tests.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-from swarmledger.storage.marker import remove_markers, remove_orphaned_markers
+from swarmledger.storage.marker import remove_markers
 from tests.support.cluster import Cluster
 
 
@@ -13,7 +13,6 @@ from tests.support.cluster import Cluster
 def clean_shared_memory(tmp_path_factory):
     yield
     remove_markers(tmp_path_factory.getbasetemp())
-    remove_orphaned_markers()
 
 
 @pytest.fixture

@@ -14,7 +14,7 @@ from swarmledger.storage.database import Database
 BLOCKING_METHODS = {
     SimulatedFile: "read write resize start_writeback finish_writeback sync",
     SimulatedDisk: "open_file rename_file remove_file list_files sync_directory sync_stored_files renew_identity "
-    "read_identities read_marker write_marker get_free_bytes",
+    "read_identities read_marker write_marker read_site_marker write_site_marker get_free_bytes",
     Database: "_query check_integrity read_value read_values write refill_reserve get_reserve_bytes",
 }
 

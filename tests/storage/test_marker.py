@@ -11,13 +11,6 @@ from swarmledger.storage import marker
 from swarmledger.storage.disk import LocalDisk
 
 
-@pytest.fixture(autouse=True)
-def marker_directory(tmp_path, monkeypatch):
-    monkeypatch.setattr(marker, "MARKER_DIRECTORY", tmp_path / "shm")
-    marker.MARKER_DIRECTORY.mkdir()
-    return marker.MARKER_DIRECTORY
-
-
 def open_disk(path, *, read_only=False):
     disk = LocalDisk(path, read_only=read_only)
     disk.open_marker(b"key")
@@ -104,11 +97,3 @@ def test_marker_of_another_user_is_ignored(tmp_path, monkeypatch):
     open_disk(tmp_path / "data").write_marker(b"content")
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     assert open_disk(tmp_path / "data").read_marker() == b""
-
-
-def test_only_markers_of_deleted_directories_are_orphans(tmp_path, marker_directory):
-    for name in ("kept", "deleted"):
-        open_disk(tmp_path / name).write_marker(b"content")
-    shutil.rmtree(tmp_path / "deleted")
-    marker.remove_orphaned_markers()
-    assert list(marker_directory.iterdir()) == [marker.get_marker_path(tmp_path / "kept", b"key")]

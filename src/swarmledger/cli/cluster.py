@@ -19,7 +19,6 @@ from swarmledger.site.config import LOOPBACK_HOST
 from swarmledger.site.founding import create_genesis
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.study_file import read_study_settings
-from swarmledger.storage.marker import remove_orphaned_markers
 
 _APPROVAL_THREAD_COUNT = 16
 
@@ -56,7 +55,6 @@ def initialize_cluster(
     check_complete_checkpoint(model_path)
     layout, digest = hash_model_file(model_path)
     genesis = create_genesis(settings, [new_site.member for new_site in new_sites], layout, digest)
-    remove_orphaned_markers()
     with show_progress("Creating sites", peer_count) as advance:
         write_cluster(directory, new_sites, genesis, ModelFile(model_path), advance)
     print_study(genesis, layout, as_json, base_port=base_port)

@@ -28,7 +28,14 @@ from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
 from swarmledger.storage.scratch import clear_scratch
-from swarmledger.storage.votes import find_identity_index, read_marker, read_voter, write_voter
+from swarmledger.storage.votes import (
+    build_known_sequences,
+    check_unknown_markers,
+    find_identity_index,
+    read_marker,
+    read_voter,
+    write_voter,
+)
 
 WITNESSES_NAME = "witnesses"
 RECOVERED_INCARNATION_NAME = "records_incarnation"
@@ -70,7 +77,7 @@ def is_directory_current(disk: Disk, database: Database) -> bool:
     owner, voter = database.read_value(_OWNER_NAME, tuple[bytes, Key]), read_voter(database)
     disk.open_marker(_read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
     marker, voter = read_marker(disk), read_voter(database)
-    return voter is not None and check_marker(voter, marker) is None
+    return voter is not None and check_marker(voter, marker) is None and check_unknown_markers(disk, database) is None
 
 
 def check_study(database: Database, genesis: Genesis) -> None:
@@ -96,7 +103,7 @@ def open_data_directory(
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
     state = stored.history.state
-    values: dict[str, object] = {}
+    values = build_known_sequences(disk, stored.database)
     if stored.distrust_cause is not None:
         incarnation = create_token(INCARNATION_SIZE)
         if _has_confirmable_records(stored) and not stored.distrust_cause.shows_lost_state:
@@ -160,6 +167,8 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))
+        if cause in (None, DistrustCause.UNCONFIRMED):
+            cause = check_unknown_markers(disk, database) or cause
         if cause is DistrustCause.UNCONFIRMED and find_identity_index(disk, database) is None:
             cause = DistrustCause.COPIED
         stored = StoredState(

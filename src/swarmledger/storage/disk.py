@@ -91,7 +91,11 @@ class Disk(Protocol):
     def is_marker_displaced(self) -> bool:
         """Return whether the marker was written while the directory was mounted from another device."""
 
+    def read_site_marker(self) -> bytes:
+        """Return the volatile marker that all of the site's directories on this machine share, or b""."""
+
     def write_marker(self, content: bytes) -> None: ...
+    def write_site_marker(self, content: bytes) -> None: ...
     def get_free_bytes(self) -> int:
         """Return the space for new files, which is 0 without a free inode. A quota may allow less."""
 
@@ -243,6 +247,12 @@ class LocalDisk:
 
     def write_marker(self, content: bytes) -> None:
         self._marker.write_content(content)
+
+    def read_site_marker(self) -> bytes:
+        return self._marker.read_site_content()
+
+    def write_site_marker(self, content: bytes) -> None:
+        self._marker.write_site_content(content)
 
     def get_free_bytes(self) -> int:
         status = os.statvfs(self._root)

@@ -5,7 +5,8 @@ the marker. Its name identifies the boot, the site's key, the study, and the dat
 directory shares its marker only with its block-level copies in the same study, on whichever device and path, and no
 other directory overwrites it.
 
-A missing marker never makes a directory trusted, so anybody may delete one at any time.
+The *site marker* has the last vote of any directory with that key in that study. It only ever counts against a
+directory, so a deleted or replaced one cannot hide later votes. Deleting both markers has the effect of a reboot.
 """
 
 import contextlib
@@ -49,6 +50,7 @@ class VolatileMarker:
     ) -> None:
         self._descriptor: int | None = None
         self._legacy_descriptor: int | None = None
+        self._site_descriptor: int | None = None
         self._device = b""
         try:
             self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
@@ -63,6 +65,8 @@ class VolatileMarker:
         except OSError as error:
             if not read_only and self._legacy_descriptor is None:
                 logger.warning("cannot keep a marker in shared memory, so each restart counts as a reboot: %s", error)
+        if study_id:
+            self._open_site_marker(data_path, key + study_id, read_only)
 
     def read_content(self) -> bytes:
         """Return the last content written since the boot, or b""."""
@@ -74,10 +78,31 @@ class VolatileMarker:
         return bool(_decode_content(header)) and header[_CONTENT_BYTES:] != self._device
 
     def write_content(self, content: bytes) -> None:
+        self._write_header(content, self._legacy_descriptor, self._descriptor)
+
+    def read_site_content(self) -> bytes:
+        return (
+            b""
+            if self._site_descriptor is None
+            else _decode_content(os.pread(self._site_descriptor, _CONTENT_BYTES, 0))
+        )
+
+    def write_site_content(self, content: bytes) -> None:
+        self._write_header(content, self._site_descriptor)
+
+    def _open_site_marker(self, data_path: Path, owner: bytes, read_only: bool) -> None:
+        try:
+            path = _build_marker_path(f"{owner.hex()} user {os.geteuid()}")
+            self._site_descriptor = self._open_file(path, data_path, read_only)
+        except OSError as error:
+            if not read_only and self._descriptor is not None:
+                logger.warning("cannot keep the site marker, so votes of other data directories are missed: %s", error)
+
+    def _write_header(self, content: bytes, *descriptors: int | None) -> None:
         if len(content) >= _CONTENT_BYTES:
             raise ValueError(f"a marker holds {_CONTENT_BYTES - 1} bytes, got {len(content)}")
         header = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0") + self._device
-        for descriptor in (self._legacy_descriptor, self._descriptor):
+        for descriptor in descriptors:
             if descriptor is not None:
                 os.pwrite(descriptor, header, 0)
 
@@ -106,13 +131,6 @@ def remove_markers(root: Path) -> None:
     """Remove the markers of the data directories under `root`, whose next start then counts as a reboot."""
     for path, data_path in _list_markers():
         if data_path.is_relative_to(root.absolute()):
-            path.unlink(missing_ok=True)
-
-
-def remove_orphaned_markers() -> None:
-    """Remove the markers whose data directory no longer exists."""
-    for path, data_path in _list_markers():
-        if not os.path.lexists(data_path):
             path.unlink(missing_ok=True)
 
 

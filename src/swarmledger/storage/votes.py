@@ -2,6 +2,12 @@
 
 Each write reaches the disk, then the marker, and is revealed only after both. So a disk that is not behind its marker
 holds every revealed promise and vote.
+
+Sequences alone cannot show that, because a lost database restarts at 0. So the database also keeps the last sequence of
+each incarnation that it has had, and of each marker that a start has evaluated. Any other marker is *unknown*.
+
+Invariant: a directory that lacks the site's last vote in this boot of this machine is a copy or has lost state, until
+the members record it or the operator confirms it. A directory that with all of the site's votes is never rolled back.
 """
 
 from collections.abc import Mapping, Sequence
@@ -9,7 +15,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from swarmledger.consensus.acceptor import VoterState
-from swarmledger.consensus.recovery import VoteWitness
+from swarmledger.consensus.recovery import DistrustCause, VoteWitness
 from swarmledger.ledger.encoding import Record, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.database import Database
@@ -33,10 +39,23 @@ def read_voter(database: Database) -> VoterState | None:
 
 def read_marker(disk: Disk) -> VoteWitness | None:
     """A marker from another device can show a rollback, but names no incarnation, so it makes no disk trusted."""
-    if not (content := disk.read_marker()):
-        return None
-    witness = msgspec.msgpack.decode(content, type=VoteWitness)
-    return VoteWitness(b"", witness.sequence) if disk.is_marker_displaced() else witness
+    witness = _decode_witness(disk.read_marker())
+    return VoteWitness(b"", witness.sequence) if witness and disk.is_marker_displaced() else witness
+
+
+def check_unknown_markers(disk: Disk, database: Database) -> DistrustCause | None:
+    """One unknown marker can be from the trial of a backup. Two show that this very directory lacks a later vote."""
+    return (None, DistrustCause.COPIED, DistrustCause.ROLLED_BACK)[len(_list_unknown_markers(disk, database))]
+
+
+def build_known_sequences(disk: Disk, database: Database) -> dict[str, object]:
+    """Return the values that make the stored voter and the current markers known to later starts."""
+    voter = read_voter(database)
+    witnesses = _list_unknown_markers(disk, database) + (
+        [VoteWitness(voter.incarnation, voter.sequence)] if voter else []
+    )
+    witnesses.sort(key=lambda witness: witness.sequence)
+    return {_get_sequence_name(witness.incarnation): witness.sequence for witness in witnesses}
 
 
 def find_identity_index(disk: Disk, database: Database) -> int | None:
@@ -57,7 +76,7 @@ def write_voter(
     is_start: bool = False,
 ) -> None:
     """A start and a vote that changes the members renew the identity, so that every earlier backup is a copy."""
-    values = {_VALUE_NAME: StoredVoter(voter), **other_values}
+    values = {_VALUE_NAME: StoredVoter(voter), **other_values, _get_sequence_name(voter.incarnation): voter.sequence}
     if is_start or (voter.accepted_entry is not None and voter.accepted_entry.changes_members):
         index = find_identity_index(disk, database) or 0
         disk.renew_identity(1 - index)
@@ -65,4 +84,30 @@ def write_voter(
         disk.renew_identity(index)
     else:
         database.write(values, entries)
-    disk.write_marker(encode_value(VoteWitness(voter.incarnation, voter.sequence)))
+    content, marker = encode_value(VoteWitness(voter.incarnation, voter.sequence)), _decode_witness(disk.read_marker())
+    # The site marker is written first, so that a start after a crash between the two writes completes both.
+    if marker is not None and marker.incarnation == voter.incarnation and marker.sequence < voter.sequence:
+        disk.write_site_marker(content)
+    disk.write_marker(content)
+
+
+def _list_unknown_markers(disk: Disk, database: Database) -> list[VoteWitness]:
+    """The markers are read before the database, so that a vote of a running peer is known."""
+    markers = _decode_witness(disk.read_marker()), _decode_witness(disk.read_site_marker())
+    return [marker for marker in markers if marker and marker.sequence > _read_sequence(database, marker.incarnation)]
+
+
+def _read_sequence(database: Database, incarnation: bytes) -> int:
+    """Return the last known sequence of `incarnation`, or -1. Release 0.3.0 stored only the voter."""
+    if (voter := read_voter(database)) is not None and voter.incarnation == incarnation:
+        return voter.sequence
+    sequence = database.read_value(_get_sequence_name(incarnation), int)
+    return -1 if sequence is None else sequence
+
+
+def _get_sequence_name(incarnation: bytes) -> str:
+    return f"sequence/{incarnation.hex()}"
+
+
+def _decode_witness(content: bytes) -> VoteWitness | None:
+    return msgspec.msgpack.decode(content, type=VoteWitness) if content else None
