@@ -1,5 +1,6 @@
 """SIGTERM ends a wait for the peer, and the script's own handler still runs."""
 
+import multiprocessing
 import signal
 import threading
 
@@ -74,3 +75,20 @@ def test_wait_for_the_first_round_exits(start_fake_peer, serialize_model, receiv
     with pytest.raises(SystemExit, match="143"):
         SwarmCallback(model, peer.site_directory, sample_count=1).on_train_begin()
     assert received_signals == [signal.SIGTERM]
+
+
+def test_child_of_a_hook_runs_the_handler_of_the_script(start_fake_peer, serialize_model, received_signals):
+    def exit_with_signal_count():
+        signal.raise_signal(signal.SIGTERM)
+        raise SystemExit(len(received_signals))
+
+    def evaluate_model(module):
+        (child := multiprocessing.get_context("fork").Process(target=exit_with_signal_count)).start()
+        child.join()
+        return {"signal_count": child.exitcode}
+
+    peer = start_fake_peer(serialize_model(model := torch.nn.Linear(2, 1)))
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, evaluate_model=evaluate_model)
+    callback.on_train_begin()
+    callback.close()
+    assert callback.base_model_metrics == {"signal_count": 1}

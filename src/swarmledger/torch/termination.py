@@ -4,6 +4,7 @@ The handlers of Lightning, Hugging Face and many scripts only set a flag, which 
 step. A paused study or a lost quorum can delay that step for longer than a job scheduler waits before SIGKILL.
 """
 
+import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -56,7 +57,13 @@ class TerminationGuard:
             yield
             return
         is_watching = handler is self._recorder
-        signal.signal(signal.SIGTERM, self._handle_signal)
+        process_id = os.getpid()
+
+        def handle_signal(signal_number: int, frame: FrameType | None) -> None:
+            """A child that is forked in the block, such as a worker of a pool, never leaves it."""
+            (self._handle_signal if os.getpid() == process_id else handler)(signal_number, frame)
+
+        signal.signal(signal.SIGTERM, handle_signal)
         try:
             yield
         finally:
