@@ -325,6 +325,7 @@ def test_frozen_local_backbone_keeps_its_statistics_until_the_training_ends(
 ):
     model = MixedModel()
     model.norm = torch.nn.BatchNorm1d(4, affine=is_affine).requires_grad_(not is_frozen)
+    model.norm.num_batches_tracked += 1
     model.scale.requires_grad_(not is_frozen)
     peer = start_fake_peer(serialize_model(model, patterns), auto_commit=True, max_rounds=3)
     wrapper = torch.compile(model, backend="eager", fullgraph=True) if is_compiled else model
@@ -338,3 +339,23 @@ def test_frozen_local_backbone_keeps_its_statistics_until_the_training_ends(
     callback.on_train_end()
     train_batch(model.train(), optimizer)
     assert model.norm.running_mean.any()
+
+
+def test_new_local_normalization_beside_a_frozen_backbone_is_trained(start_fake_peer, serialize_model):
+    def create_model():
+        model = MixedModel()
+        model.norm = torch.nn.BatchNorm1d(4, affine=False)
+        model.scale.requires_grad_(False).fill_(1)
+        return model
+
+    patterns = ["norm.*", "scale"]
+    peer = start_fake_peer(serialize_model(create_model(), patterns), auto_commit=True)
+    for round_count in (2, 4):
+        model, peer.state, peer.max_rounds = create_model(), "ready", round_count
+        callback = SwarmCallback(model, peer.site_directory, sample_count=8, sync_frequency=1, local_tensors=patterns)
+        callback.on_train_begin()
+        while not callback.should_stop:
+            train_batch(model, torch.optim.SGD(model.parameters(), lr=0.01))
+            callback.on_batch_end()
+        callback.on_train_end()
+        assert model.norm.num_batches_tracked == round_count

@@ -47,6 +47,7 @@ class Replica:
         self._check_local_parameter_names()
         self._match = FileMatch({}, {}, {})
         self._frozen_layers: dict[torch.nn.Module, _FrozenLayer] = {}
+        self._site_statistics_names: set[str] = set()
         self._is_holding = False
         self._conflicting_names: set[str] = set()
 
@@ -60,6 +61,7 @@ class Replica:
             self._warn_about_overwritten_buffers(match)
             self.selection.load_file(match, restored_names)
             self.local_state = LocalState(self._module, match.values, restored_names)
+            self._site_statistics_names = {*restored_names, *_list_unused_means(self.local_state.snapshot)}
         self._match = match
         unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
         self._freeze_normalization_layers(self.selection.parameter_names - unfrozen_names)
@@ -202,9 +204,13 @@ class Replica:
         local_parameter_names = local_names & self.selection.parameter_names
         for path, layer in self._module.named_modules():
             prefix = normalize_name(f"{path}.")
-            # A layer without parameters is frozen if all local parameters are.
-            names = {f"{prefix}{name}" for name, _ in layer.named_parameters(recurse=False)} or local_parameter_names
-            if f"{prefix}running_mean" in local_names and names and names <= local_names and names <= frozen_names:
+            if f"{prefix}running_mean" not in local_names:
+                continue
+            names = {f"{prefix}{name}" for name, _ in layer.named_parameters(recurse=False)}
+            # A layer without parameters is frozen if all local parameters are, and it has pretrained statistics.
+            if not names and f"{prefix}running_mean" not in self._site_statistics_names:
+                names = local_parameter_names
+            if names and names <= local_names and names <= frozen_names:
                 layers.add(layer)
         self._set_frozen_layers(layers)
 
@@ -240,6 +246,17 @@ class Replica:
                 len(names),
                 ", ".join(names[:10]),
             )
+
+
+def _list_unused_means(tensors: Tensors) -> list[str]:
+    """Return the `running_mean` of each normalization layer that has seen no batch."""
+    return [
+        name
+        for name, value in tensors.items()
+        if name.endswith("running_mean")
+        and not value.any()
+        and not tensors.get(name.removesuffix("running_mean") + "num_batches_tracked", value).any()
+    ]
 
 
 class _FrozenLayer:
