@@ -4,7 +4,7 @@
 
 **Cause.** The check raised only if most sampled values had changed, because a forward pass may clamp or mask a parameter in place.
 
-**Fix.** The shared tensors are also compared after the start hooks and before the end hooks. A parameter that differs at the end, and that the batches did not change, raises with its name. Frozen weights of a layer with its own `train` are exempt, since folding an adapter leaves a rounding error. So are changes in start hooks that run a forward pass, for which a model acting as tester showed a false error.
+**Fix.** The shared tensors are also compared after the start hooks and before the end hooks. A parameter that differs at the end, and that the batches did not change, raises with its name. Frozen weights of a layer with its own `train` are exempt, since folding an adapter leaves a rounding error. So is what a forward pass in a start hook changes, for which a model acting as tester showed a false error. A first version exempted that whole hook, and another such tester showed that this hid a calibration. The first pass of each outermost layer now costs two comparisons.
 
 **Rejected.** Keeping the change: it is computed from the committed model, so it could undo the round's training, and the final model must stay the ledger's. A first attempt only warned.
 

@@ -440,12 +440,27 @@ class _CommittedValidation:
 
     @contextmanager
     def watch_start_hooks(self) -> Iterator[None]:
-        """If the hooks run a forward pass, their changes count as those of a batch."""
-        layers: set[torch.nn.Module] = set()
-        with torch.nn.modules.module.register_module_forward_pre_hook(lambda layer, inputs: layers.add(layer)):
+        """What a forward pass of the hooks changes counts as a batch's. Only a layer's first pass is compared."""
+        own_layers, compared_layers = set(self._module.modules()), set()
+        forward_names: set[str] = set()
+        entry_names: list[set[str] | None] = []
+
+        def enter_forward(layer: torch.nn.Module, inputs: object) -> None:
+            if layer in own_layers:
+                is_compared = not entry_names and layer not in compared_layers
+                entry_names.append(self._swarm.list_changed_shared_names() if is_compared else None)
+
+        def exit_forward(layer: torch.nn.Module, inputs: object, output: object) -> None:
+            if layer in own_layers and (names := entry_names.pop()) is not None:
+                compared_layers.add(layer)
+                forward_names.update(self._swarm.list_changed_shared_names() - names)
+
+        with (
+            torch.nn.modules.module.register_module_forward_pre_hook(enter_forward),
+            torch.nn.modules.module.register_module_forward_hook(exit_forward, always_call=True),
+        ):
             yield
-        has_run_forward = not layers.isdisjoint(self._module.modules())
-        self._names_changed_at_start = set() if has_run_forward else self._swarm.list_changed_shared_names()
+        self._names_changed_at_start = self._swarm.list_changed_shared_names() - forward_names
 
     @contextmanager
     def watch_end_hooks(self) -> Iterator[None]:

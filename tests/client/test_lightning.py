@@ -570,3 +570,12 @@ def test_forward_pass_in_a_start_hook_may_clamp_a_parameter(peer, create_trainer
     predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module())
     create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
     assert list_committed_weights(peer)[-1] == 16
+
+
+def test_calibration_after_a_forward_pass_in_a_start_hook_raises(create_trainer, calibrated_module):
+    calibrated_module.forward = lambda: 3
+    calibrate = LambdaCallback(
+        on_validation_epoch_start=lambda trainer, module: module.temperature.data.fill_(module())
+    )
+    with pytest.raises(SwarmLedgerError, match="has changed the model's parameters temperature and"):
+        create_trainer([calibrate], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
