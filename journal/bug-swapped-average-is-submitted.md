@@ -10,6 +10,10 @@
 
 A first version postponed a plain step only if most weights had changed, so it submitted a swap of one layer. That threshold is gone. The distance now covers only the values that the later hook has changed, because another callback's permanent change of other layers hid the restoration.
 
-**Cost.** Five reads per step of a sample with one value of each trainable parameter, and two broadcasts under DDP. Not measured. A callback that changes weights permanently makes that step's evaluation score the previous model. Its first change may show local weights to `on_save`, and add a step to its round. Beside such a callback, a swap must be restored in `on_evaluate`.
+A model acting as tester of the clients showed that one permanent change made another callback's later swaps count as permanent. Changes are now recorded per callback.
+
+**Cost.** Five reads per step, and two per callback of the script, of a sample with one value of each trainable parameter, and two broadcasts under DDP. Not measured. A callback that changes weights permanently makes that step's evaluation score the previous model. Its first change may show local weights to `on_save`, and add a step to its round.
+
+**Open.** If the same callback makes a permanent change and later a swap, only `on_evaluate` may restore the weights. Waiting for each `on_step_begin` was tried, and caused the first regression above.
 
 **Tests.** Those of swaps, noise and `on_save` in `tests/client/test_transformers.py`.

@@ -8,7 +8,7 @@ import copy
 import inspect
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import Any, Unpack
 
@@ -181,11 +181,14 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             lambda: self._end_step(trainer.state, trainer.control),
             lambda name: _run_hooks(trainer, name, [item for item in handler.callbacks if item is not self]),
         )
-        self._swaps, run_hooks = swaps, type(handler).on_step_end
+        self._swaps = swaps
 
         def end_step(handler: Any, args: Any, state: Any, control: Any, *arguments: Any, **options: Any) -> Any:
             with swaps.watch_step_end(control, is_last_step=state.global_step >= state.max_steps):
-                control = trainer.control = run_hooks(handler, args, state, control, *arguments, **options)
+                for callback in handler.callbacks:
+                    with swaps.watch_callback(callback) if _has_own_step_end(callback) else nullcontext():
+                        run_hook = _copy_handler(handler, [callback]).on_step_end
+                        control = trainer.control = run_hook(args, state, control, *arguments, **options)
             self._stop_if_finished(args, state, control)
             return control
 
@@ -202,10 +205,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             skip_next_call(callback, "on_train_end")
 
         self._swaps.finish_training(
-            partial(run_end_hook, callback)
-            for callback in pending_callbacks
-            if callback is not self
-            and getattr(callback.on_step_end, "__func__", None) is not TrainerCallback.on_step_end
+            partial(run_end_hook, callback) for callback in pending_callbacks if _has_own_step_end(callback)
         )
         self.swarm.on_train_end()
         self._adapter.overrides.close()
@@ -256,10 +256,21 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
             self._adapter.attach_scheduler(self.swarm, scheduler, self._inferred_schedule_length)
 
 
+def _has_own_step_end(callback: Any) -> bool:
+    """No `on_step_end` of Transformers itself changes weights."""
+    return not getattr(callback.on_step_end, "__module__", "").startswith("transformers.")
+
+
+def _copy_handler(handler: Any, callbacks: list[Any]) -> Any:
+    """Return a handler for `callbacks`. A copy has no overridden methods."""
+    handler = copy.copy(handler)
+    handler.callbacks = callbacks
+    return handler
+
+
 def _run_hooks(trainer: Any, name: str, callbacks: list[Any]) -> None:
     """Call the hook `name` of `callbacks`, without an effect on the Trainer's `control`."""
-    handler = copy.copy(trainer.callback_handler)
-    handler.callbacks = callbacks
+    handler = _copy_handler(trainer.callback_handler, callbacks)
     handler.call_event(name, trainer.args, trainer.state, copy.copy(trainer.control))
 
 

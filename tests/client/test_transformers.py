@@ -475,10 +475,7 @@ def test_hooks_after_the_last_step_do_not_change_its_update(peer, run_trainer):
     assert (list_committed_weights(peer), end_steps) == ([0, 4, 16], [6])
 
 
-@pytest.mark.parametrize(
-    "swaps_always",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the earlier changes were all permanent"))],
-)
+@pytest.mark.parametrize("swaps_always", [True, False])
 def test_swap_beside_a_permanent_change_is_not_submitted(peer, tmp_path, serialize_model, swaps_always):
     class ShiftCallback(TrainerCallback):
         def on_step_end(self, args, state, control, model, **context):
@@ -492,3 +489,30 @@ def test_swap_beside_a_permanent_change_is_not_submitted(peer, tmp_path, seriali
     arguments, dataset = create_trainer(tmp_path, [], save_steps=4).args, transformers_trainer.DATASET
     transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
     assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 16000)
+
+
+@pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_save", "on_step_begin"])
+@pytest.mark.parametrize("shift_steps", [[2], range(1, 17)])
+def test_swap_of_weights_that_another_callback_has_changed_is_not_submitted(
+    peer, run_trainer, restore_hook, shift_steps
+):
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 1000 * (state.global_step in shift_steps)
+
+    callbacks = [ShiftCallback(), create_swap_callback("on_step_end", restore_hook)]
+    run_trainer(callbacks=callbacks, save_steps=4, eval_strategy="steps", eval_steps=4)
+    expected_weights = [count + 1000 * sum(step <= count for step in shift_steps) for count in range(0, 17, 4)]
+    assert list_committed_weights(peer) == expected_weights
+
+
+def test_scaling_in_the_last_step_is_inverted_once(peer, run_trainer):
+    class ScaleCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data /= 2 if control.should_evaluate else 1
+
+        def on_evaluate(self, args, state, control, model, **context):
+            model.weight.data *= 2
+
+    run_trainer({"train_until_finished": False}, [ScaleCallback()], max_steps=6, eval_strategy="steps", eval_steps=6)
+    assert list_committed_weights(peer) == [0, 4, 6]

@@ -1,6 +1,6 @@
 """Tells a callback's permanent change of the weights at the end of a step from a temporary swap, as for an EMA.
 
-Only the later hooks show which it is, so the end of such a step is postponed. Every method is collective.
+Only the later hooks show which it is, so the end of such a step is postponed. The methods are collective.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -81,8 +81,10 @@ class SwapTracker:
         """Whether the postponed step may last beyond its evaluation."""
         self._perturbation = _Extent.NONE
         """What `on_step_begin` has changed, as with noise that `on_step_end` removes."""
-        self._permanent_change = _Extent.NONE
-        """The most that the hooks of any step have changed and not restored."""
+        self._permanent_changes: dict[int, _Extent] = {}
+        """The most that each callback, by its `id`, has changed in any step without a restoration."""
+        self._new_changes: dict[int, _Extent] = {}
+        """The changes of this step that exceed those."""
         self._is_restored_at_step_begin = False
         self._is_restored_by_actions = False
         self.record_training_weights()
@@ -94,9 +96,12 @@ class SwapTracker:
     def watch_step_end(self, control: Any, is_last_step: bool) -> Iterator[None]:
         """`control` is the `TrainerControl`, in which the block requests an evaluation or a checkpoint."""
         self.record_training_weights()
+        step_sample, self._new_changes = self._training_sample, {}
         yield
-        change = self._measure_change(self._training_sample)
-        may_be_swap = change > self._permanent_change or (bool(change) and self._is_restored_at_step_begin)
+        change = self._measure_change(step_sample)
+        may_be_swap = bool(
+            change and (self._ranks.broadcast_number(len(self._new_changes)) or self._is_restored_at_step_begin)
+        )
         self._is_postponed = (may_be_swap or bool(change and control.should_evaluate)) and not self._swarm.should_stop
         self._awaits_restoration = may_be_swap
         if not self._is_postponed:
@@ -106,9 +111,22 @@ class SwapTracker:
             self._finish_if_restored([self._omitted_hooks.pop(0)])
 
     @contextmanager
+    def watch_callback(self, callback: object) -> Iterator[None]:
+        """The block is one `on_step_end`. Not collective, because the ranks may have different callbacks."""
+        sample = _WeightSample(self._module)
+        yield
+        if (change := sample.measure_change()) > self._permanent_changes.get(id(callback), _Extent.NONE):
+            if not self._new_changes:
+                self._training_sample = sample
+            self._new_changes[id(callback)] = change
+
+    @contextmanager
     def watch_save(self) -> Iterator[None]:
         """`on_save` sees the committed model, unless it may have to restore the training's weights."""
-        if self._measure_change(self._training_sample) > max(self._permanent_change, self._perturbation):
+        known_changes = [] if self._is_postponed and self._awaits_restoration else self._permanent_changes.values()
+        if self._ranks.broadcast_number(
+            self._training_sample.measure_change() > max([self._perturbation, *known_changes])
+        ):
             yield
             return
         with self._swarm.use_committed_model():
@@ -192,7 +210,8 @@ class SwapTracker:
 
     def _finish_step(self, permanent_change: _Extent) -> None:
         self._is_postponed = False
-        self._permanent_change = max(self._permanent_change, permanent_change)
+        if permanent_change:
+            self._permanent_changes |= self._new_changes
         self._end_step()
         self.record_training_weights()
 
