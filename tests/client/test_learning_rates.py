@@ -464,3 +464,46 @@ def test_loaded_reduction_of_one_group_does_not_change_the_replay_of_the_next():
     for step in (10, 9):
         schedule.advance(step / 20)
         assert scheduler.get_last_lr() == [0.5 ** (step + 1), 0.5**step]
+
+
+@pytest.mark.parametrize("is_attached_later", [False, True])
+def test_unattached_warm_up_is_refused_at_its_first_step(peer, is_attached_later):
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters(), lr=1.0)
+    warm_up = lr_scheduler.LinearLR(optimizer, 0.25)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.attach_scheduler(lr_scheduler.CosineAnnealingLR(optimizer, 40))
+    callback.on_train_begin()
+    optimizer.step()
+    if is_attached_later:
+        callback.attach_scheduler(warm_up, 40)
+        warm_up.step()
+        assert optimizer.param_groups[0]["lr"] == 0.25
+    else:
+        with pytest.raises(SwarmLedgerError, match="LinearLR shares its optimizer"):
+            warm_up.step()
+
+
+def test_attribute_of_another_scheduler_is_not_taken_for_its_length():
+    scheduler = lr_scheduler.LambdaLR(create_optimizer(), lambda step: 1)
+    scheduler.total_steps = scheduler.T_max = 40
+    with pytest.raises(SwarmLedgerError, match="pass total_steps"):
+        StudySchedule(scheduler, None)
+
+
+@pytest.mark.parametrize(("is_set_by_hook", "expected_rate"), [(False, 1), (True, 64)])
+def test_revert_discards_the_rate_of_its_first_undone_round(peer, is_set_by_hook, expected_rate):
+    def set_rate(module, round_number):
+        if round_number == 2:
+            optimizer.param_groups[0]["lr"] = 64.0
+
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters(), lr=1.0)
+    options = {"evaluate_model": lambda module: {"loss": 1}, "on_merged_model": set_rate if is_set_by_hook else None}
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, **options)
+    callback.attach_scheduler(scheduler := lr_scheduler.ReduceLROnPlateau(optimizer), monitor="loss")
+    callback.on_train_begin()
+    collect_rates(callback, optimizer, scheduler, 2)
+    set_rate(model, 2)
+    collect_rates(callback, optimizer, scheduler, 1)
+    peer.changes[4] = [{"type": "revert", "round": 2}]
+    peer.models.append(peer.models[2])
+    assert collect_rates(callback, optimizer, scheduler, 2) == [64, expected_rate]

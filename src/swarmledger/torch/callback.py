@@ -32,7 +32,7 @@ from swarmledger.torch.evaluation import (
 )
 from swarmledger.torch.local_files import retry_while_disk_is_full
 from swarmledger.torch.local_tensors import LocalTensorKeeper
-from swarmledger.torch.metric_schedule import MetricTrack, RoundScore, check_unattached_schedulers
+from swarmledger.torch.metric_schedule import MetricTrack, RoundScore
 from swarmledger.torch.optimization import (
     ProximalTerm,
     has_state_before_revert,
@@ -413,8 +413,8 @@ class SwarmCallback:
     def _check_schedulers(self) -> None:
         """Search the process once, at the start or at the first step that has a schedule."""
         if self._schedules and not self._are_schedulers_checked:
-            optimizers = [schedule.optimizer for schedule in self._schedules]
-            check_unattached_schedulers(optimizers, [track.scheduler for track in self._list_metric_tracks()])
+            for schedule in self._schedules:
+                schedule.refuse_unattached_schedulers()
             self._are_schedulers_checked = True
 
     def _fetch_scores(self) -> list[RoundScore]:
@@ -600,6 +600,8 @@ class SwarmCallback:
         # A round is trained again after an interrupted wait, or if the peer has lost the update.
         if plan.model_round not in (0, self._loaded_round):
             self._run_script_hook(self._on_merged_model, plan.model_round)
+            for schedule in self._schedules:
+                schedule.record_hook_rates()
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
         round_number = self.model_round

@@ -8,7 +8,7 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.optimization import flatten_optimizers
@@ -29,15 +29,27 @@ def is_metric_scheduler(scheduler: object) -> bool:
     return bool(get_class_names(scheduler) & _METRIC_SCHEDULERS)
 
 
-def check_unattached_schedulers(optimizers: Collection[object], attached_schedulers: Collection[object]) -> None:
-    """Raise if the script steps a plateau scheduler of `optimizers`, whose reductions a replay would undo."""
-    scheduled_optimizers = flatten_optimizers(optimizers)
-    for scheduler in [value for value in gc.get_objects() if ReduceLROnPlateau in type(value).__mro__]:
-        if scheduler not in attached_schedulers and getattr(scheduler, "optimizer", None) in scheduled_optimizers:
-            raise SwarmLedgerError(
-                f"{type(scheduler).__name__} shares its optimizer with an attached scheduler, so a restart would undo "
-                "its changes of the rate; attach it too, with attach_scheduler(scheduler, monitor=NAME)"
-            )
+def check_unattached_schedulers(optimizer: object, attached_schedulers: Collection[object]) -> list[Any]:
+    """Return the other schedulers of `optimizer`. Raise for a plateau one, whose reductions a replay would undo."""
+    optimizers = flatten_optimizers([optimizer])
+    schedulers = [
+        value
+        for value in gc.get_objects()
+        if LRScheduler in type(value).__mro__
+        and value not in attached_schedulers
+        and getattr(value, "optimizer", None) in optimizers
+    ]
+    for scheduler in schedulers:
+        if isinstance(scheduler, ReduceLROnPlateau):
+            raise create_unattached_error(scheduler, "monitor=NAME")
+    return schedulers
+
+
+def create_unattached_error(scheduler: object, argument: str) -> SwarmLedgerError:
+    return SwarmLedgerError(
+        f"{type(scheduler).__name__} shares its optimizer with an attached scheduler, so a restart would undo "
+        f"its changes of the rate; attach it too, with attach_scheduler(scheduler, {argument})"
+    )
 
 
 class ScoreHistory:

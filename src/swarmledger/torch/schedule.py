@@ -7,14 +7,28 @@ import math
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import Any
 
-from torch.optim.lr_scheduler import LRScheduler, PolynomialLR, ReduceLROnPlateau, SequentialLR
+from torch.optim.lr_scheduler import (
+    CosineAnnealingLR,
+    LRScheduler,
+    OneCycleLR,
+    PolynomialLR,
+    ReduceLROnPlateau,
+    SequentialLR,
+)
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.metric_schedule import MetricTrack, is_metric_scheduler, record_initial_rates
+from swarmledger.torch.metric_schedule import (
+    MetricTrack,
+    check_unattached_schedulers,
+    create_unattached_error,
+    is_metric_scheduler,
+    record_initial_rates,
+)
 from swarmledger.torch.optimization import flatten_optimizers
-from swarmledger.torch.overrides import override_members
+from swarmledger.torch.overrides import override_members, wrap_method
 from swarmledger.torch.scheduler_counters import (
     INITIAL_VALUES_ATTRIBUTE,
     SchedulerCounters,
@@ -35,6 +49,8 @@ _OWN_LENGTH_STEP_COUNT = 1000
 _ORIGIN_KEY = "swarmledger_origin"
 # For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
 _SCRIPT_RATE_KEY = "swarmledger_script_rate"
+# Whether that rate was set in the open round, whose score must then count among those before it.
+_AWAITS_SCORE_KEY = "swarmledger_awaits_score"
 # Marks a group that was not added, and has an origin only for a checkpoint's plateau reductions.
 _REDUCED_KEY = "swarmledger_is_reduced"
 # Marks the groups of a checkpoint that has followed a `StudySchedule`.
@@ -56,8 +72,9 @@ def get_schedule_length(scheduler: LRScheduler) -> int | None:
     """Return the number of steps that `OneCycleLR`, `CosineAnnealingLR` or `PolynomialLR` was configured for."""
     if isinstance(scheduler, PolynomialLR):
         return int(scheduler.total_iters)
-    length: int | None = getattr(scheduler, "total_steps", getattr(scheduler, "T_max", None))
-    return length
+    if isinstance(scheduler, CosineAnnealingLR):
+        return scheduler.T_max
+    return scheduler.total_steps if isinstance(scheduler, OneCycleLR) else None
 
 
 def save_configuration(scheduler: Any) -> Callable[[], None]:
@@ -109,6 +126,7 @@ class StudySchedule:
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
         self._is_holding = False
+        self._is_updating = False
         self._group_count = 0
         self._overrides = ExitStack()
         self.add_scheduler(scheduler, total_steps, metric_names)
@@ -145,6 +163,26 @@ class StudySchedule:
         self._overrides.enter_context(override_members(scheduler, **members))
         self._has_end = None
 
+    def refuse_unattached_schedulers(self) -> None:
+        """A step scheduler raises only once it changes a rate, because the script may have finished with it."""
+
+        @contextmanager
+        def check_step(scheduler: object) -> Iterator[None]:
+            rates = self._get_rates()
+            yield
+            if self._get_rates() != rates and not self._is_updating:
+                raise create_unattached_error(scheduler, "total_steps=N")
+
+        parts = [part for track in self._list_all_tracks() for part in list_scheduler_parts(track.scheduler)]
+        attached_schedulers = [*filter(is_step_scheduler, parts), *(track.scheduler for track in self.metric_tracks)]
+        for scheduler in check_unattached_schedulers(self.optimizer, attached_schedulers):
+            self._overrides.enter_context(wrap_method(scheduler, "step", partial(check_step, scheduler)))
+
+    def record_hook_rates(self) -> None:
+        """A rate that `on_merged_model` has set belongs to the committed round, and not to the open one."""
+        if self._has_end is not None:
+            self._record_added_groups(is_in_round=False)
+
     def release(self) -> None:
         self._overrides.close()
 
@@ -166,6 +204,7 @@ class StudySchedule:
         has_end, self._last_arguments = progress is not None, (progress, step_count)
         targets = self._compute_positions(step_count if progress is None else progress, has_end)
         self._record_added_groups()
+        self._is_updating = True
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
@@ -180,7 +219,9 @@ class StudySchedule:
                 self._restart_schedulers()
                 self._has_end, self._needs_replay = has_end, False
             self._count_new_scores(has_end)
+            self._assign_script_rates_to_scores()
             self._step_schedulers(targets, has_end)
+        self._is_updating = False
         if all(self._is_holding and track.position < track.loaded_position for track in self._tracks):
             self._keep_loaded_reductions()
         for group in self._get_groups():
@@ -197,6 +238,14 @@ class StudySchedule:
                 logger.warning("a revert has undone the learning rates that the script has set in group %d", index)
                 del group[_SCRIPT_RATE_KEY], group[_ORIGIN_KEY]
                 group.update({} if former_origin is None else {_ORIGIN_KEY: former_origin})
+
+    def _assign_script_rates_to_scores(self) -> None:
+        for group in self._get_groups():
+            if group.get(_AWAITS_SCORE_KEY) and _SCRIPT_RATE_KEY in group:
+                score_count, _, former_origin = group[_SCRIPT_RATE_KEY]
+                if score_count < len(self._scores):
+                    group[_SCRIPT_RATE_KEY] = (score_count + 1, dict(self._scores[score_count][1]), former_origin)
+                    group[_AWAITS_SCORE_KEY] = False
 
     def _keep_loaded_reductions(self) -> None:
         """Call at the checkpoint's position.
@@ -307,7 +356,7 @@ class StudySchedule:
             self._update_rates(*self._last_arguments)
             self._needs_replay = True
 
-    def _record_added_groups(self) -> None:
+    def _record_added_groups(self, is_in_round: bool = True) -> None:
         """A scheduler's constructor sets `initial_lr`, which tells its own groups before the first `advance`."""
         groups, has_started = self._get_groups(), self._has_end is not None
         position = self._get_total_position() if has_started else 0
@@ -322,6 +371,7 @@ class StudySchedule:
                 self._last_rates[index] = float(group["lr"])
                 former_origin = group[_SCRIPT_RATE_KEY][2] if _SCRIPT_RATE_KEY in group else group.get(_ORIGIN_KEY)
                 group[_SCRIPT_RATE_KEY] = (self._counted_score_count, self._last_metrics, former_origin)
+                group[_AWAITS_SCORE_KEY] = is_in_round
                 group[_ORIGIN_KEY] = (position, self._last_rates[index], index)
         self._group_count = len(groups)
 
