@@ -516,3 +516,14 @@ def test_scaling_in_the_last_step_is_inverted_once(peer, run_trainer):
 
     run_trainer({"train_until_finished": False}, [ScaleCallback()], max_steps=6, eval_strategy="steps", eval_steps=6)
     assert list_committed_weights(peer) == [0, 4, 6]
+
+
+@pytest.mark.xfail(strict=True, reason="the same callback's earlier change was permanent")
+def test_swap_after_a_permanent_change_of_the_same_callback_is_not_submitted(peer, run_trainer):
+    class ShiftCallback(type(create_swap_callback("on_step_end", "on_step_begin"))):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 2)
+            super().on_step_end(args, state, control, model, **context)
+
+    run_trainer(callbacks=[ShiftCallback()], save_steps=4)
+    assert list_committed_weights(peer) == [0, 14, 18, 22, 26]
