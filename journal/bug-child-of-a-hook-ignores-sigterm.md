@@ -1,6 +1,6 @@
-# A process pool in `evaluate_model` hung a trainer that handles SIGTERM
+# A child that `evaluate_model` forked ignored SIGTERM
 
-**Found by** a model acting as tester of the clients: the trainers blocked in `Pool.terminate`.
+**Found by** a model acting as tester of the clients, as a lead. The test reproduces it. `Pool.terminate` would wait for such a child, but the tester's script for that also stalled without the callback.
 
 **Cause.** The script's handler is deferred until the synchronization ends. A child that is forked meanwhile inherits that, and never reaches the end.
 
