@@ -8,7 +8,7 @@ from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.model_server import ModelServer
-from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.ledger.governance import ReplaceMember, SetLifecycle, SetSettings
 from swarmledger.peer.view import create_view
 from swarmledger.storage.models import get_model_name
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
@@ -64,6 +64,30 @@ def test_full_peer_votes_for_a_retention_policy_without_the_newest_model():
         await wait_for_more_rounds(study, 2)
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+@pytest.mark.parametrize("change_type", ["members", "lifecycle", "settings"])
+def test_change_that_a_full_disk_cannot_vote_for_does_not_block_a_retention_policy(change_type):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        full_site, stopped_site, _, joiner = study.sites
+        full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+        await wait_for_more_rounds(study, 3)
+        stopped_site.stop_process(loses_power=False)
+        study.is_healed = True
+        study.start_site(joiner)
+        changes = {
+            "members": ReplaceMember(stopped_site.name, stopped_site.key, joiner.member),
+            "lifecycle": SetLifecycle("pause"),
+            "settings": SetSettings({"round_interval_seconds": 5.0}),
+        }
+        earlier_change = asyncio.ensure_future(apply_change(study, changes[change_type]))
+        await asyncio.sleep(30)
+        assert full_site.peer.gossip.pending.approved
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, lambda: change.done() and earlier_change.done(), "both changes")
+
+    assert_scenario_passes(run_scenario, 3, 1, parameter_count=150_000)
 
 
 def test_retention_policy_in_round_1_waits_until_a_majority_has_the_initial_model():

@@ -16,7 +16,7 @@ from swarmledger.protocol.changes import (
     select_claims,
     select_revert,
 )
-from swarmledger.protocol.messages import ModelId
+from swarmledger.protocol.messages import ModelId, Status
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.proposals import has_read_quorum
 from swarmledger.protocol.status_table import StatusTable
@@ -82,10 +82,8 @@ class EntryBuilder:
 
     def is_model_available(self, model_hash: bytes) -> bool:
         """Return whether an online member holds the model, and a majority holds it or has space for it."""
-        members = self._history.state.members
-        statuses = [seen.status for key, seen in self._detector.online.items() if key in members]
-        capable_count = sum(model_hash in status.model_hashes or status.can_store_model for status in statuses)
-        return capable_count >= members.majority and any(model_hash in status.model_hashes for status in statuses)
+        is_held = any(model_hash in status.model_hashes for status in self._list_member_statuses())
+        return is_held and self._can_majority_store(model_hash)
 
     def choose_successor(self) -> Key:
         """With several groups, only the leader knows which members can vote. Those on its host may fail with it."""
@@ -105,6 +103,14 @@ class EntryBuilder:
             lambda key: get_host(key) != own_host and is_dialable_voter(key),
             is_dialable_voter,
         )
+
+    def _list_member_statuses(self) -> list[Status]:
+        return [seen.status for key, seen in self._detector.online.items() if key in self._history.state.members]
+
+    def _can_majority_store(self, model_hash: bytes) -> bool:
+        statuses = self._list_member_statuses()
+        capable_count = sum(model_hash in status.model_hashes or status.can_store_model for status in statuses)
+        return capable_count >= self._history.state.members.majority
 
     def _compare_approvals(self) -> None:
         """A heartbeat with a promise has a digest from after that promise. Equal digests need no pull."""
@@ -193,6 +199,11 @@ class EntryBuilder:
             return None
         state, pending, online = self._history.state, self._environment.get_pending(), self._detector.online
         statuses = {key: seen.status for key, seen in online.items()}
+        if revert is None and not self.planner.plan.updates and not self._can_majority_store(model.model_hash):
+            # One vote for an entry that cannot commit would bind every later ballot, and so block `retention`.
+            changes = select_changes(self._history, pending, statuses, allows_membership=False)
+            entry = self._create_entry(model, changes, is_revert=False)
+            return None if entry.needs_stored_model else entry
         changes = select_changes(self._history, pending, statuses, revert=revert)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
