@@ -12,6 +12,10 @@ A model acting as tester of the core saw the first symptom under partial partiti
 
 **A gap in the first fix.** A model acting as tester of the fix stalled a study of two hubs, each with two sites that only it can reach: only half of a leader's members heard the other side. A stalled leader now resigns if any online member hears the missing one.
 
-**Cost.** One byte per member in a heartbeat's report. In a partial partition, each resignation takes one failure timeout.
+**Endless resignations.** If no member reaches `min_updates` sites, the leaders resign in turn until the partition ends: 20 ballots in 200 s in a simulated ring of six. That stays, because it is the search for a leader that does. There, a lower `min_updates`, a removal and a revert each committed within 1.5 s, and the round within 0.5 s of the partition's end.
+
+**A gap in the second fix.** A successor that had restarted during the extension counted it from its own start, so an extension of 20 s took 31 to 32 s. Heartbeats now carry the extension and its age, and a new leader takes the earliest.
+
+**Cost.** One byte per member in a heartbeat's report, and the awaited keys in each heartbeat of an extended round. In a partial partition, each resignation takes one failure timeout.
 
 **Tests.** `tests/simulator/test_partial_partitions.py`, `tests/transport/test_dialer.py`

@@ -104,3 +104,25 @@ def test_next_leader_continues_and_records_a_deadline_extension(is_recovering_at
         assert (19 if is_recovering_at_the_failure else 10) < study.loop.now - extended_at < 21
 
     assert_scenario_passes(run_scenario, 5, round_interval_seconds=20.0)
+
+
+@pytest.mark.parametrize("uptime_seconds", [0, 3])
+def test_restarted_successor_does_not_extend_the_deadline_again(uptime_seconds):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        report_endless_catch_up(recovering_site := study.sites[study.sites.index(leader) - 1])
+        election = leader.peer.replica.election
+        await wait_until(study, lambda: election.directive and election.directive.awaited_keys, "the extension")
+        extended_at = study.loop.now
+        await asyncio.sleep(10)
+        successor = next(site for site in study.sites if site.key == election.directive.successor)
+        successor.stop_process(loses_power=False)
+        study.start_site(successor)
+        await asyncio.sleep(uptime_seconds)
+        leader.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 1)
+        assert get_latest_entry(study).awaited_keys == (recovering_site.key,)
+        assert 19 < study.loop.now - extended_at < 21
+
+    assert_scenario_passes(run_scenario, 5, round_interval_seconds=20.0)

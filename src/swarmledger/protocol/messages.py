@@ -211,6 +211,11 @@ class Progress(DataProgress, frozen=True, kw_only=True):
     """One byte for each member of the sender's group: 1 if the sender hears it."""
 
 
+class DeadlineExtension(Record, frozen=True):
+    awaited_keys: tuple[Key, ...]
+    elapsed_seconds: float
+
+
 class Heartbeat(Record, frozen=True, tag=0):
     """`status` and `progress` are the sender's *report*. They are None if it has sent report `report_id` before."""
 
@@ -225,6 +230,8 @@ class Heartbeat(Record, frozen=True, tag=0):
     report_id: int = 0
     status: Status | None = None
     progress: Progress | None = None
+    extension: DeadlineExtension | None = None
+    """That of the open round, for a leader that has restarted since it began."""
 
 
 class ReportRequest(Record, frozen=True, tag=4):

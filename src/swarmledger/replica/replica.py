@@ -277,6 +277,7 @@ class Replica:
             wall_time_seconds=int(self.environment.get_wall_time()),
             link_delay_seconds=self.detector.link_delay_seconds,
             was_deadline_postponed=self.clock.was_postponed,
+            extension=self.clock.describe_extension(now),
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
@@ -374,7 +375,8 @@ class Replica:
         planner = Planner(history, policy, self.detector, has_address)
         if self.election.directive is not None:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
-            planner.adopt_extension(self.election.directive.awaited_keys, self.clock.extended_at or now)
+        self.clock.copy_extension()
+        planner.adopt_extension(self.clock.awaited_keys, self.clock.extended_at)
         builder = EntryBuilder(history, self.table, planner, environment, now)
         return Leader(prepare, history, self.detector, builder, self.is_participant, self._actions)
 

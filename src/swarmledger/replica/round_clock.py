@@ -9,6 +9,7 @@ from typing import NamedTuple
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import DeadlineExtension
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.election import Election
 from swarmledger.replica.quorum import Quorum
@@ -32,8 +33,9 @@ class RoundClock:
         """Omits the rounds without a merge, and those that this peer only learned of afterwards."""
         self.was_postponed = False
         """Whether a stall has postponed the deadline. That happens once, or short outages would stop the round."""
-        self.extended_at: float | None = None
-        """When a directive first showed that the deadline is extended for a recovering peer."""
+        self.awaited_keys: tuple[Key, ...] = ()
+        """The recovering peers for which the deadline was extended, at `extended_at`."""
+        self.extended_at = math.inf
         self._history = history
         self._table = table
         self._quorum_gained_at: float | None = None
@@ -53,12 +55,12 @@ class RoundClock:
         overrun_seconds = now - self.deadline if entry.updates and not settings.close_early else 0
         self.deadline = now + interval_seconds - min(max(overrun_seconds, 0), interval_seconds / 2)
         self.opened_at, self._collection_ended_at = now, None
-        self.was_postponed, self.extended_at = False, None
+        self.was_postponed, self.awaited_keys, self.extended_at = False, (), math.inf
 
     def update_deadline(self, quorum: Quorum, election: Election, now: float) -> None:
         reporters = self._table.reporters
-        if self.extended_at is None and election.directive and election.directive.awaited_keys:
-            self.extended_at = now
+        if not self.awaited_keys and election.directive and election.directive.awaited_keys:
+            self.awaited_keys, self.extended_at = election.directive.awaited_keys, now
         if quorum.has_quorum and quorum.gained_at != self._quorum_gained_at:
             self._postpone_deadline(now)
             self._quorum_gained_at = quorum.gained_at
@@ -71,6 +73,16 @@ class RoundClock:
             keys = [election.leader] if election.leader and has_leader else reporters
             self._copy_deadline(keys)
         self._is_catching_up = not quorum.is_current
+
+    def describe_extension(self, now: float) -> DeadlineExtension | None:
+        return DeadlineExtension(self.awaited_keys, now - self.extended_at) if self.awaited_keys else None
+
+    def copy_extension(self) -> None:
+        """Take the earliest extension that a peer in the open round reports."""
+        for seen in map(self._table.detector.online.__getitem__, self._table.current):
+            if extension := seen.heartbeat.extension:
+                if (extended_at := seen.received_at - extension.elapsed_seconds) < self.extended_at:
+                    self.awaited_keys, self.extended_at = extension.awaited_keys, extended_at
 
     def record_collection_end(self, is_sealed: bool, now: float) -> None:
         """Collection ends with the seal, or at the deadline if this peer knows of `min_updates` updates by then."""
