@@ -7,3 +7,13 @@
 A later attempt read the waits of the scatter, the reduce and the gather again, and found none without an end. The message then appeared in none of 602 new schedules, from seed 720000 on.
 
 **Cost.** None, because no code changed. There is no test, because neither stall reproduced.
+
+## Six silent failures at the seal
+
+The cases `[6-True-1.5]` of `tests/simulator/test_simultaneous_failures.py` failed in 16 of 80 runs with seeds 1 to 40, by a second new list or by exceeding 3.75 s. Six of those were traced, and all reached the right list within 5.8 s, at an interval of 40 s.
+
+- In two, only about half of a failed member's neighbors pinged it, so its silence took two heartbeats. A peer pings once it has the sealed list, which the failure probably kept from the others.
+- In three, the leader sealed a list just before it learned of the last failures, and that list was then frozen for over a second.
+- In one, the list was right after 2.2 s, and the merge's delay was not explained.
+
+That is a delay and no stall, so no code changed. The test's bound holds for its seed only.
