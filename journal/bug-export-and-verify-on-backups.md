@@ -12,7 +12,7 @@ Found by models acting as testers of the operator's tools and of leads.
 | With a database that lacked its last page, the commands found no entry. | SQLite refuses a file that is shorter than its header says. | After that error, the reader opens it with `writable_schema`, and uses the intact prefix. |
 | Beside a running peer, `verify` listed models as missing that had just been pruned. | It compared an earlier ledger with later files. | It drops the rounds that the newest ledger no longer retains. |
 
-`export --round` still refuses that round, so the tester's script, which expects it to work, still fails. A vote does not show that the round committed with this model, and exporting it under the round's number could be a wrong answer.
+`export --round` still refuses that round, so the tester's script, which expects it to work, still fails. A vote does not show that the round committed with this model, and exporting it under the round's number could be a wrong answer. No fix is possible: the backup has the same bytes if a majority then votes for this entry, and if the others never see the vote and commit another merge in a later ballot. `export` reads only the backup, so any model that it returns is wrong in one of the two executions.
 
 **Cost.** No output may be named `local-tensors-*` or lie in a `local-tensor-history/`, and `verify` fails at a site whose peer has never run. If models are missing, it opens the ledger a second time. Not measured.
 

@@ -67,6 +67,14 @@ def test_sites_are_spread_over_hosts_with_separate_models(cli):
     assert "never overwritten" in cli.get_error("cluster", "init", "trial", "--peers", 5, *INPUTS)
 
 
+def test_cluster_init_keeps_the_marker_of_an_unmounted_site(cli):
+    cli.get_output("cluster", "init", "first", "--peers", 1, *INPUTS)
+    Path("first").rename("unmounted")
+    cli.get_output("cluster", "init", "second", "--peers", 1, *INPUTS)
+    Path("unmounted").rename("first")
+    assert cli.get_json("inspect", "first/site-0000")["data_directory"] == "original"
+
+
 def test_refused_cluster_leaves_no_directory(cli):
     assert "need the ports" in cli.get_error("cluster", "init", "trial", "--peers", 5, *INPUTS, "--base-port", 65530)
     Path("study.toml").write_text('name = "trial"\nmerge = "median"')

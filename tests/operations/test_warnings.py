@@ -1,3 +1,4 @@
+import errno
 import json
 import socket
 import threading
@@ -73,6 +74,19 @@ def test_hung_disk_is_reported_at_every_site_and_logged(cluster):
     wait_until(lambda: "WARNING the disk completes no writes at c," in hung.log_path.read_text(encoding="utf-8"))
     flag_path.unlink()
     wait_until_healthy(cluster)
+
+
+def test_no_quorum_names_a_member_whose_disk_has_failed(cluster):
+    found_study(cluster)
+    flag_path = cluster.directory / "failed"
+    patch = HUNG_DISK_PATCH.replace("time.sleep(0.05)", f"raise OSError({errno.EROFS}, 'Read-only file system')")
+    cluster.start(cluster[:2])
+    cluster[2].start(command=create_patched_command(patch.format(path=str(flag_path))))
+    cluster.start_trainers()
+    cluster.wait_for_round(2)
+    cluster[1].kill()
+    flag_path.touch()
+    wait_for_warning(cluster[0], "no_quorum", "not voting: b, c)")
 
 
 def test_lost_members_thin_the_quorum_and_then_end_it(cluster):

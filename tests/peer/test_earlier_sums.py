@@ -1,5 +1,7 @@
 """Sums from one base model stay private across a change of `secure_aggregation` or of a site's key."""
 
+import json
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -7,7 +9,7 @@ import safetensors.numpy
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.client.http import HttpStatusError
-from tests.operations.sites import wait_for_warning
+from tests.operations.sites import create_patched_command, wait_for_warning
 from tests.peer.test_contributions import (
     SETTINGS,
     WEIGHTS,
@@ -192,6 +194,22 @@ def test_round_that_withheld_every_tensor_is_no_earlier_sum(create_cluster):
     assert len(submit_sign_steps(cluster, cluster.peers, range(3), [400, 100, 100])["updates"]) == 3
 
 
+def test_audit_credits_no_site_for_a_round_that_withheld_every_tensor(create_cluster, tmp_path):
+    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    assert submit_sign_steps(cluster, cluster.peers, range(4), [100, 100, 100, 40_000])["ring_scale"][
+        "withheld_tensors"
+    ]
+    cluster[3].request("POST", "/v1/trainer/end")
+    submit_sign_steps(cluster, cluster[:3], range(3), [100] * 3)
+    load_model(cluster[0], 2)
+    model_path = tmp_path / "model.safetensors"
+    wait_until(lambda: run_command("export", cluster[0].path, "--output", model_path, check=False).returncode == 0)
+    result = run_command(
+        "audit", cluster[0].path, "--model", model_path, "--output", tmp_path / "bundle.json", "--json"
+    )
+    assert [item["update_count"] for item in json.loads(result.stdout)["contributors"]] == [1, 1, 1]
+
+
 def test_plain_repeats_are_not_merged_alone_in_a_secure_round(create_cluster):
     """Their model would nearly equal the plain round's, and so hide the next round's repeats."""
     cluster = create_cluster(3, weights=WEIGHTS, min_updates=3, **SETTINGS)
@@ -262,6 +280,25 @@ def submit_near_repeats(cluster, peers, updates, inexact_count):
 def test_nearly_repeated_updates_without_one_site_are_reweighted(create_cluster):
     cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
     _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[3].kill()
+    assert list_reasons(submit_near_repeats(cluster, cluster[:3], updates, 3)) == [*["repeated_update"] * 3, "offline"]
+    reweighted = submit_near_repeats(cluster, cluster[:3], updates, 3)
+    assert sorted(update["sample_count"] for update in reweighted["updates"]) == [300, 500, 800]
+
+
+def test_near_repeats_of_a_round_without_sketches_are_reweighted(create_cluster):
+    """Release 0.3.0 wrote no sketches."""
+    cluster = create_cluster(4, start=False, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    patch = "import swarmledger.round.secure.update as update\nupdate.encode_sketch = lambda _: b''"
+    for peer in cluster:
+        peer.start(command=create_patched_command(patch))
+    cluster.wait_for_all_voters()
+    _, updates = run_round(cluster, cluster.peers)
+    for peer in cluster:
+        peer.kill()
+    cluster.start()
+    cluster.wait_for_all_voters()
     revert_to_initial_model(cluster, cluster.peers)
     cluster[3].kill()
     assert list_reasons(submit_near_repeats(cluster, cluster[:3], updates, 3)) == [*["repeated_update"] * 3, "offline"]

@@ -162,6 +162,17 @@ def test_key_that_is_restored_into_a_new_site_has_lost_state(study, tmp_path, ha
     assert (stored.distrust_cause, stored.voter.has_lost_state) == (DistrustCause.EMPTY, True)
 
 
+def test_unstarted_directory_of_an_earlier_release_has_lost_state_unless_it_is_recorded(study, tmp_path):
+    """Its key may be that of a joiner, whose member record has this incarnation, or a restored one."""
+    disk = LocalDisk(tmp_path / "joiner")
+    initialize_data_directory(disk, study.keys[9], study.records[9].incarnation)
+    with contextlib.closing(disk.connect_database()) as connection:
+        assert connection.execute("DELETE FROM named_values WHERE name = 'initial_key'").rowcount == 1
+    stored = open_data_directory(disk, study.genesis, study.keys[9], secrets.token_bytes)
+    stored.database.close()
+    assert (stored.voter.incarnation, stored.voter.has_lost_state) == (study.records[9].incarnation, True)
+
+
 def test_model_file_that_cannot_be_opened_does_not_prevent_the_start(study, tmp_path):
     (tmp_path / "data" / "models" / "loop.safetensors").symlink_to("loop.safetensors")
     assert load_state(tmp_path / "data", study).distrust_cause is None

@@ -150,8 +150,11 @@ def list_earlier_sums(
     # Only its signer can check a blinded hash.
     is_assumed = listed.signer != signer.key and listed in similar
     distance = math.inf
-    if listed.signer == signer.key:
+    if listed.signer == signer.key and listed.sketch:
         distance = estimate_relative_distance(header.sketch, apply_sketch_pad(signer, listed))
+    elif listed.signer == signer.key and _has_repeat_distances(listed, distances):
+        # Release 0.3.0 wrote no sketches, so a step of nearly the same length counts as a near repeat.
+        distance = 0.0
     is_near = not is_repeated and distance < MAX_SIMILAR_DISTANCE
     weight_ratio = None
     if (is_repeated or is_assumed or is_near) and (listed_weight := _compute_weight(listed, settings)):
@@ -167,6 +170,12 @@ def list_earlier_sums(
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
     return [add_matrix_counts(record, *arguments) for record in records]
+
+
+def _has_repeat_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:
+    """Return whether a step within `MAX_REPEAT_DISTANCE` of `distances` can have the rounded distances of `update`."""
+    factor, pairs = 1 + MAX_REPEAT_DISTANCE, zip((update.distance, update.matrix_distance), distances, strict=True)
+    return all(value / factor <= rounded <= round_up_distance(value * factor) for rounded, value in pairs)
 
 
 def _has_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:

@@ -15,7 +15,7 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import DECODE_ERRORS, LEDGER_FORMAT_VERSION, encode_value
-from swarmledger.ledger.entry import Evaluation, UpdateHeader
+from swarmledger.ledger.entry import Evaluation, UpdateHeader, find_masked_list
 from swarmledger.ledger.format_1 import ENTRY_VIEW_FIELDS
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
 from swarmledger.ledger.governance import find_revert
@@ -157,7 +157,9 @@ def _summarize_entries(
             later_names |= {member.key: member.name for member in apply_entry(state, entry).members}
         if revert := find_revert(entry.proposals):
             reverts[entry.round] = revert.round
-        for update in () if any(entry.round in rounds for rounds in undone_ranges) else entry.updates:
+        # A secure round that has withheld every changed tensor lists updates, but keeps the model.
+        is_withheld = format_version >= 4 and entry.model_hash == state.model_hash and find_masked_list(entry.decisions)
+        for update in () if is_withheld or any(entry.round in rounds for rounds in undone_ranges) else entry.updates:
             # A worker refuses the update of a non-member, but may not have yet.
             if update.signer not in contributors and update.signer in state.members:
                 contributors[update.signer] = {

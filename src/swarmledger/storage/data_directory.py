@@ -167,6 +167,9 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))
+            if _read_stored_key(database) is None and key not in history.state.members:
+                # The key may have been restored. For a joiner, the admission of this incarnation ends the distrust.
+                voter = msgspec.structs.replace(voter, has_lost_state=True)
         if cause in (None, DistrustCause.UNCONFIRMED):
             cause = check_unknown_markers(disk, database) or cause
         if cause is DistrustCause.UNCONFIRMED and find_identity_index(disk, database) is None:

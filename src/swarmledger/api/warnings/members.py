@@ -29,7 +29,8 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     members, margin = view.state.members, view.quorum_margin
     online = view.get_online_members()
     lost = [key for key, observation in online.items() if observation.status.voter.has_lost_state]
-    absent_names = view.list_names([*unreachable, *_find_untrusted(view)])
+    stalled_keys = [key for key in _find_stalled(view) if key in members]
+    absent_names = view.list_names(dict.fromkeys([*unreachable, *_find_untrusted(view), *stalled_keys]))
     scope = "" if members.group_count == 1 else " among this site's neighbors"
     absent_text = f" (offline or not voting{scope}: {format_list(absent_names)})" if absent_names else ""
     thin_seconds = -1.0 if view.thin_quorum_since is None else view.now - view.thin_quorum_since
@@ -61,8 +62,7 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
 
 def check_stalled_disks(view: PeerView) -> Iterator[Alert]:
     """This site is included. The others count a stalled member as offline, but still get its heartbeats."""
-    keys = [key for key, seen in view.observations.items() if seen.status.is_disk_stalled]
-    if names := view.list_names(keys):
+    if names := view.list_names(_find_stalled(view)):
         yield Alert(
             "disk_stalled",
             f"the disk completes no writes at {format_list(names)}, so rounds exclude or await the site; check "
@@ -153,6 +153,10 @@ def check_clocks(view: PeerView) -> Iterator[Alert]:
 
 def _find_untrusted(view: PeerView) -> list[Key]:
     return [key for key in view.get_online_members() if view.can_vote(key) is False]
+
+
+def _find_stalled(view: PeerView) -> list[Key]:
+    return [key for key, seen in view.observations.items() if seen.status.is_disk_stalled]
 
 
 def _find_refusal(view: PeerView, key: Key) -> str | None:
