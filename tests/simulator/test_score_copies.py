@@ -1,6 +1,7 @@
 """An acknowledged score is on a majority of all members, and stays there while disks are lost and replaced."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -16,6 +17,8 @@ from swarmledger.peer.evaluations import create_scoreboard, submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol import proposals
 from swarmledger.protocol.messages import ProposalRecords, ProposalSyncRequest
+from swarmledger.storage.data_directory import RECOVERED_INCARNATION_NAME
+from swarmledger.storage.database import Database
 from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_evaluations import report_score
@@ -163,6 +166,24 @@ def test_replaced_disk_of_a_finished_study_can_be_confirmed_after_a_reboot():
         await asyncio.sleep(5)
         assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "recovering"}
         assert await send_request(study, site, confirm_disk) is None
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 did not store that a new disk has read all records")
+def test_replaced_disk_of_a_finished_study_reports_with_a_bare_majority_after_the_upgrade():
+    async def run_scenario(study):
+        await stop_rounds(study, "finish")
+        site, _, offline_site = study.sites
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        for item in (offline_site, site):
+            item.stop_process(loses_power=False)
+        with contextlib.closing(Database(site.disk)) as database:
+            database.write({RECOVERED_INCARNATION_NAME: None})
+        study.start_site(site)
+        await asyncio.sleep(5)
         assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
 
     assert_scenario_passes(run_scenario, 3)
