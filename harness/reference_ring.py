@@ -61,11 +61,13 @@ def compute_codes(
     entry: Mapping[str, Any], member_name: str, base_model: Mapping[str, Array], update: Mapping[str, Array]
 ) -> dict[str, Array]:
     """Return the integers that `member_name` masked and sent, given the previous model and its submitted tensors."""
-    codes = {}
+    codes, zeroed_names = {}, set(entry["ring_scale"].get("withheld_tensors", ()))
+    if any("index_digest" in fields for fields in entry["updates"]) and not entry["ring_scale"].get("index_sites"):
+        zeroed_names.update(select_index_tensors(base_model))
     for name, runs in find_runs(entry, base_model).items():
         parts = _split_runs(runs, base_model[name], update[name])
         codes[name] = np.concatenate([compute_run_codes(entry, member_name, *part) for part in parts])
-        if name in entry["ring_scale"].get("withheld_tensors", ()):
+        if name in zeroed_names:
             codes[name][:] = 0
     return codes
 

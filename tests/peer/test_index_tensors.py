@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from harness.reference_ring import reproduce_model
 from swarmledger.ledger.entry import compute_merge_id
 from swarmledger.masking.seeds import Keyring
-from swarmledger.merge.ring.vectors import encode_integers, has_index_conflict
+from swarmledger.merge.ring.vectors import compute_index_codes, encode_integers, has_index_conflict
 from tests.ledger.builders import Study
 from tests.operations.sites import wait_for_warning
 from tests.peer.test_contributions import SETTINGS, WEIGHTS, load_model, submit_weights
@@ -98,5 +98,6 @@ def test_index_codes_cancel_only_for_equal_digests(dtype):
     for value in (np.iinfo(dtype).min, 1, np.iinfo(dtype).max):
         lane = int(encode_integers(np.array([value], dtype), np.ones(1, dtype), is_counter=False)[0])
         for digests in ([b"a", b"a", b"a"], [b"a", b"a", b"b"]):
-            codes = map(Keyring.compute_index_code, keyrings, [study.keys[:3]] * 3, digests)
+            masks = map(Keyring.list_index_masks, keyrings, [study.keys[:3]] * 3, digests)
+            codes = (compute_index_codes(item, 0, slice(0, 1)).item() for item in masks)
             assert has_index_conflict(3 * lane + sum(codes), 3) == (b"b" in digests)

@@ -22,7 +22,6 @@ from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState
 from swarmledger.masking.secret_sharing import SECRET_SIZE, SHARE_SIZE, combine_shares, split_secret
-from swarmledger.merge.ring.lanes import LANE_BITS
 from swarmledger.merge.schema import Buffer
 
 ShareVector = Sequence[bytes]
@@ -67,6 +66,7 @@ class Keyring:
         self.group = state.members.get_group(state.members.get_group_index(signer.key))
         self._signer = signer
         self._own_index = self.group.index(signer.key)
+        self._round = state.round + 1
         self._parent_hash = state.entry_hash
         self._threshold = get_share_threshold(len(self.group))
         self._create_token = create_token
@@ -79,16 +79,20 @@ class Keyring:
             if index != self._own_index
         ]
 
-    def compute_index_code(self, sites: Collection[Key], index_digest: bytes) -> int:
-        """Return a lane that cancels with those of the other `sites` if all have the same `index_digest`.
+    def list_index_masks(self, sites: Collection[Key], index_digest: bytes) -> list[Mask]:
+        """Return masks that cancel with those of the other `sites` if all have the same `index_digest`.
 
         The term of two sites with different digests is random to all others, so the sum confirms no guess.
         """
-        own_key, code = self._signer.key, 0
+        own_key, masks = self._signer.key, []
         for key in set(sites) - {own_key}:
             pair_key = self._derive_key("index code", key, sorted((key, own_key)))
-            code += int.from_bytes(hmac.digest(pair_key, index_digest, "sha256")) * (1 if own_key < key else -1)
-        return code % (1 << LANE_BITS)
+            masks.append(Mask(hmac.digest(pair_key, index_digest, "sha256"), own_key < key))
+        return masks
+
+    def derive_flag_seed(self) -> bytes:
+        """Return the seed of this round's row flags. Unlike a self seed, it is never released."""
+        return self._signer.blind_hash(self._round, b"row flags " + self._parent_hash)
 
     def share_seeds(self, self_seed: bytes) -> list[ShareVector]:
         """Return the share vector of each member of the group. This site's own is the seeds themselves."""

@@ -59,6 +59,19 @@ class UpdateProfile(NamedTuple):
     amplitudes: bytes
 
 
+class LaneSecrets(NamedTuple):
+    """What hides one site's row flags (rows.py) and index tensors (vectors.py) in an unmasked sum.
+
+    `index_masks` is None for a site outside the scale's `index_sites`, which sends 0 for the index tensors.
+    """
+
+    flag_seed: bytes
+    index_masks: Sequence[tuple[bytes, bool]] | None
+
+
+_NO_SECRETS = LaneSecrets(b"", ())
+
+
 class MeasuredChunk(NamedTuple):
     """`squared_distance` is the chunk's share of the update's. `payload` is None if no scale was given."""
 
@@ -101,12 +114,12 @@ class RingCodec:
         sample_count: int,
         scale: RingScale | None = None,
         distance: float = 0.0,
-        index_code: int = 0,
+        secrets: LaneSecrets = _NO_SECRETS,
     ) -> dict[int, MeasuredChunk]:
         """Validate and measure `chunks`, by their indices. Each step is one native call for all of them.
 
         The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
-        at `distance` from the base model. `index_code` is 0 unless the site is in the scale's `index_sites`.
+        at `distance` from the base model. A payload that leaves the site needs `secrets`.
         """
         runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
         inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
@@ -142,8 +155,9 @@ class RingCodec:
             ]
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks, roundings)
             if scale:
-                wide_codes = self._encode_wide_lanes(index, *pair, differences, run_flags[index], weight, scale)
-                wide_codes[self._list_index_lanes(index)] += index_code
+                wide_codes = self._encode_wide_lanes(
+                    index, *pair, differences, run_flags[index], weight, scale, secrets
+                )
                 self._clear_withheld_codes(index, codes[index], wide_codes, scale)
                 all_codes[index] = codes[index], wide_codes
         payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
@@ -247,9 +261,6 @@ class RingCodec:
         """The view is empty if the round has none."""
         return wide_codes[self._ring_layout.count_wide_lanes(index) : -1 - len(self._ring_layout.matrix_runs[index])]
 
-    def _list_index_lanes(self, index: int) -> list[int]:
-        return [run.lane_range.start for run in self._ring_layout.vector_runs[index] if run.is_index]
-
     def _allocate_codes(self, index: int) -> NDArray[np.int32]:
         """Return an array for the codes of whole lanes. Only its padding is initialized."""
         codes = np.empty(self._count_packed_lanes(index) * lanes.LANE_BITS // self.code_bits, np.int32)
@@ -338,15 +349,21 @@ class RingCodec:
         run_flags: Sequence[int],
         weight: float,
         scale: RingScale,
+        secrets: LaneSecrets,
     ) -> NDArray[np.int64]:
         wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
         wide_codes[-1 - len(run_flags) : -1] = run_flags
         row_flags = self._view_row_flags(index, wide_codes)
         for matrix_run in self._ring_layout.matrix_runs[index] if self._has_row_flags else ():
-            row_flags[matrix_run.row_range] = rows.encode_row_flags(matrix_run, _view_run(matrix_run, chunk, base))
+            values = _view_run(matrix_run, chunk, base)
+            row_flags[matrix_run.row_range] = rows.encode_row_flags(matrix_run, values, secrets.flag_seed)
         for run in self._ring_layout.vector_runs[index]:
+            if run.is_index:
+                if secrets.index_masks is None:
+                    continue
+                wide_codes[run.lane_range] = vectors.compute_index_codes(secrets.index_masks, index, run.lane_range)
             if run.vector is None:
-                wide_codes[run.lane_range] = vectors.encode_integers(
+                wide_codes[run.lane_range] += vectors.encode_integers(
                     _view_vector(run, chunk), _view_vector(run, base), is_counter=run.is_counter
                 )
             else:
@@ -362,8 +379,7 @@ def _merge_index_run(
         logger.warning("%s is not merged: the sites changed the index tensors differently", describe_tensor(run.name))
         return base
     # The index codes of several groups cancel only modulo the size of a lane.
-    sums[0] %= 2**lanes.LANE_BITS
-    return vectors.merge_integers(sums, base, update_count)
+    return vectors.merge_integers(lanes.wrap_lanes(sums), base, update_count)
 
 
 def _is_non_negative(run: RunInput, *, is_clipped: bool) -> bool:

@@ -68,7 +68,12 @@ def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> N
     for _ in range(LANE_BITS // code_bits):
         fields.append(_extend_sign(packed, code_bits))
         packed = (packed - fields[-1]) >> code_bits
-    return np.concatenate([*fields, _extend_sign(lanes[packed_lane_count:], LANE_BITS)])
+    return np.concatenate([*fields, wrap_lanes(lanes[packed_lane_count:])])
+
+
+def wrap_lanes(values: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return `values` modulo 2^48, in a lane's signed range."""
+    return _extend_sign(values, LANE_BITS)
 
 
 def _pack_fields(fields: NDArray[np.int32], wide_codes: NDArray[np.int64]) -> bytearray:

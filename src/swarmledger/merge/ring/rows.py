@@ -2,6 +2,7 @@
 
 A run has one wide lane for each row that it overlaps. A site sends 0 for an unchanged row, and otherwise a value that
 is random to all others. So the sum shows whether any site changed the row, and not how many.
+The values depend on a secret of the site and the round, so that those of a repeated update do not cancel in two sums.
 """
 
 import hashlib
@@ -19,7 +20,7 @@ from swarmledger.merge.schema import NUMPY_DTYPES
 _LANE_MASK = (1 << LANE_BITS) - 1
 
 
-def encode_row_flags(run: MatrixRun, values: RunInput) -> NDArray[np.int64]:
+def encode_row_flags(run: MatrixRun, values: RunInput, flag_seed: bytes) -> NDArray[np.int64]:
     """Another sign of a zero is no change. NumPy compares 16-bit floats slowly, so their bits are compared."""
     dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
     data, base = (np.frombuffer(item, np.uint16 if dtype.itemsize == 2 else dtype) for item in values[:2])
@@ -27,7 +28,7 @@ def encode_row_flags(run: MatrixRun, values: RunInput) -> NDArray[np.int64]:
     if dtype.itemsize == 2:
         is_changed &= (data | base) << 1 != 0
     is_row_changed = np.logical_or.reduceat(is_changed, _find_row_starts(run))
-    random_bytes = hashlib.shake_128(hash_chunk(values.data)).digest(8 * len(is_row_changed))
+    random_bytes = hashlib.shake_128(flag_seed + hash_chunk(values.data)).digest(8 * len(is_row_changed))
     return np.where(is_row_changed, np.frombuffer(random_bytes, "<i8") & _LANE_MASK, 0)
 
 

@@ -4,11 +4,12 @@ A float's code is its dithered, weighted difference in fixed point, truncated to
 of a value, so a variance that is non-negative at every site stays so. Integers and booleans follow the vote of
 `rules/integers.py`. A sum does not reveal a maximum, so they take the mean of the changed values, rounded up.
 
-The sites that change the index tensors add their *index codes* to the first lane of each run of these tensors. The
-codes cancel if all have the same values in all runs. Otherwise the lane is random, so every owner sees the conflict.
+The sites that change the index tensors add their *index codes* to every lane of these tensors. The codes cancel if all
+have the same values in all runs. Otherwise the lanes are random, so every owner sees the conflict and no value.
 """
 
 import hashlib
+from collections.abc import Iterable
 from typing import Any
 
 import ml_dtypes
@@ -94,6 +95,15 @@ def encode_integers(values: NDArray[Any], base: NDArray[Any], *, is_counter: boo
         return np.asarray(votes * (values.astype(np.int64) + _VOTE_UNIT))
     parts = [values >> 32, values & 0xFFFFFFFF] if values.itemsize == 8 else [values]
     return np.concatenate([votes, *(votes * part.astype(np.int64) for part in parts)])
+
+
+def compute_index_codes(masks: Iterable[tuple[bytes, bool]], chunk_index: int, lane_range: slice) -> NDArray[np.int64]:
+    """Return the codes of one run, modulo 2^64. Each of `masks` is a seed, and whether its keystream is added."""
+    codes = np.zeros(lane_range.stop - lane_range.start, np.int64)
+    for seed, is_added in masks:
+        keystream = hashlib.shake_128(b"%b %d %d" % (seed, chunk_index, lane_range.start)).digest(codes.nbytes)
+        codes += np.frombuffer(keystream, "<i8") * (1 if is_added else -1)
+    return codes
 
 
 def has_index_conflict(first_lane_sum: int, site_count: int) -> bool:

@@ -18,7 +18,7 @@ from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
 from swarmledger.masking.sketches import compute_chunk_sketch, encode_sketch
 from swarmledger.merge.manifest import hash_chunks
-from swarmledger.merge.ring.codec import MeasuredChunk
+from swarmledger.merge.ring.codec import LaneSecrets, MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import FloatArray, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
@@ -37,12 +37,12 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 
 
 class MaskedUpdate:
-    """A staged update at one scale, `distance` and `index_code`, under one self seed. They determine its codes."""
+    """A staged update at one scale, `distance` and `secrets`, under one self seed. They determine its codes."""
 
     def __init__(
-        self, scale: RingScale, distance: float, index_code: int, self_seed: bytes, pair_masks: PairMasks
+        self, scale: RingScale, distance: float, secrets: LaneSecrets, self_seed: bytes, pair_masks: PairMasks
     ) -> None:
-        self.index_code = index_code
+        self.secrets = secrets
         self.scale = scale
         self.distance = distance
         self.chunks = ChunkSet(pair_masks.scratch)
@@ -131,7 +131,7 @@ class StagedSubmission(Submission):
         self, masked: MaskedUpdate, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
     ) -> dict[int, MeasuredChunk]:
         results = self._codec.measure_chunks(
-            chunks, base_chunks, self.sample_count, masked.scale, masked.distance, masked.index_code
+            chunks, base_chunks, self.sample_count, masked.scale, masked.distance, masked.secrets
         )
         # A new scale or another submission releases the masked chunks, but this submission continues.
         with contextlib.suppress(ScratchReleasedError):
@@ -198,13 +198,13 @@ class UpdatePublisher:
         masked = submission.masked
         assert masked is not None
         if not self._is_served:
-            index_code = 0
+            index_masks = None
             if masked.scale.index_sites and self._key in (keys := self._ring.list_index_keys(masked.scale)):
                 if submission.index_digest is None:
                     return
-                index_code = self._keyring.compute_index_code(keys, submission.index_digest)
-            if index_code or submission.distance > self._ring.clip_distance >= masked.distance:
-                masked = self._replace_masked_update(submission, masked.scale, index_code)
+                index_masks = self._keyring.list_index_masks(keys, submission.index_digest)
+            if index_masks is not None or submission.distance > self._ring.clip_distance >= masked.distance:
+                masked = self._replace_masked_update(submission, masked.scale, index_masks)
             self._inputs.add_object(self._object_id, masked.chunks)
             self._is_served = True
         if self._job.is_idle and not masked.chunks.has_chunks(range(self._ring.chunk_count)):
@@ -218,12 +218,13 @@ class UpdatePublisher:
         self._submission = None
 
     def _replace_masked_update(
-        self, submission: StagedSubmission, scale: RingScale, index_code: int = 0
+        self, submission: StagedSubmission, scale: RingScale, index_masks: list[Mask] | None = None
     ) -> MaskedUpdate:
         """While the distance is unknown, the codes are those of an unclipped update."""
         self.close()
         self_seed = self._self_seeds[self._object_id]
-        masked = MaskedUpdate(scale, submission.distance or 0.0, index_code, self_seed, self._pair_masks)
+        secrets = LaneSecrets(self._keyring.derive_flag_seed(), index_masks)
+        masked = MaskedUpdate(scale, submission.distance or 0.0, secrets, self_seed, self._pair_masks)
         # The submission's threads store chunks in both sets, and then notify only this signal.
         masked.chunks.changed = submission.chunks.changed
         submission.masked = masked
