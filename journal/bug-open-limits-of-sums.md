@@ -22,10 +22,6 @@ Repeats within 0.1% are recognized (bug-nearly-repeated-updates.md). One epoch i
 
 After a revert, deterministic trainers halved their learning rate, and two models gave an absent site's update to within 3.7%. Scaled to equal length, the two steps of 20 SGD updates were 0.1%, 1% and 5% apart at the rates 0.001, 0.01 and 0.05, so these are similar updates as above. Each site would also estimate another factor, so that no such sum would pass as a repeat of the whole, and *k* sites would stall. The warnings no longer advise another learning rate.
 
-## Row flags and integer lanes
-
-These are from reading the code. Row flags are unweighted, so those of repeated updates cancel in a difference, which shows an absent site's changed rows. Flags that differ with the round would hide that, but the two models still differ in the rows that only it changed, as below. An owner also unmasks an integer lane that one site changed. Withholding it needs the count before the upload, as for rows.
-
 ## Embedding rows: withholding them would stop their training
 
 With Zipf frequencies over 30,000 tokens, 97% of the changed rows have fewer than *k* sites in a study of 100, 1,000 and 9,400 samples, and 91% in the consortium of 40 with *k* = 22; with *k* = 3 it is 0.7%. The sites would also have to learn the counts before they upload, which takes a second masked sum, and tells a site that holds a rare token that it is alone.

@@ -49,8 +49,8 @@ def test_row_flags_of_repeated_updates_do_not_cancel(create_cluster, collect_lan
     revert_to_initial_model(cluster, cluster.peers)
     cluster[3].kill()
     assert collect_lanes(cluster, [{}] * 3) is None
-    difference = first - collect_lanes(cluster, [{}] * 3)
-    assert np.flatnonzero(difference[ROW_LANES]).tolist() == list(range(16))
+    difference = first[ROW_LANES] - collect_lanes(cluster, [{}] * 3)[ROW_LANES]
+    assert np.flatnonzero(difference).tolist() == list(range(16))
 
 
 @pytest.mark.parametrize("site_count", [1, 2])
