@@ -14,4 +14,4 @@
 
 **Tests.** `tests/simulator/test_upgraded_proposals.py`.
 
-**Still open.** A model acting as tester of this fix withdrew the marked ID after the unmarked one was applied, and got `superseded` instead of 422. `withdraw_approval` looks up only the given ID. No fix was tried yet. `test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused` is expected to fail.
+**A remainder.** A model acting as tester of this fix withdrew the marked ID after the unmarked one was applied, and got `superseded` instead of 422. The answers looked up only the given ID among the applied proposals. They now resolve it to the applied one, for approvals too. `test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused` shows it.

@@ -7,7 +7,7 @@ import pytest
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import Proposal, compute_proposal_id
-from swarmledger.peer.approvals import withdraw_approval
+from swarmledger.peer.approvals import approve_proposal, withdraw_approval
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_corrections import list_approved_changes
 from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
@@ -77,7 +77,6 @@ def test_correction_is_renewed_after_the_other_proposal_of_its_mistake(is_mistak
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="a withdrawal looks up only its own ID among the applied proposals")
 def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused():
     async def run_scenario(study):
         await open_round(study)
@@ -86,8 +85,12 @@ def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused()
         await approve_unmarked_proposal(study, first, set_rate(1))
         await wait_for_more_rounds(study, 3)
         assert study.checker.state.settings.training == {"rate": 1}
-        task = study.loop.start_task(second.process, withdraw_approval(second.peer, response["proposal_id"]))
-        (result,) = await asyncio.gather(task, return_exceptions=True)
-        assert isinstance(result, RequestError) and "was applied" in str(result), result
+
+        async def assert_withdrawal_is_refused():
+            with pytest.raises(RequestError, match="was applied"):
+                await withdraw_approval(second.peer, response["proposal_id"])
+
+        await study.loop.start_task(second.process, assert_withdrawal_is_refused())
+        assert (await send_request(study, second, approve_proposal, response["proposal_id"]))["state"] == "applied"
 
     assert_scenario_passes(run_scenario, 3)

@@ -89,7 +89,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
         if _needs_proposal(peer, proposal_id, proposal):
             replaced |= await _approve_if_compatible(peer, proposal)
-            if proposal_id in history.applied_proposal_rounds:
+            if _is_applied(peer, proposal_id):
                 return _describe_state(peer, proposal_id, replaced)
             if not _has_ended(peer, proposal):
                 _check_target(peer, change)
@@ -115,7 +115,7 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
         if proposal_id not in peer.gossip.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
         replaced = await _approve_if_compatible(peer, proposal)
-    if proposal_id not in peer.history.applied_proposal_rounds:
+    if not _is_applied(peer, proposal_id):
         _check_unfinished(peer)
         if _has_ended(peer, proposal):
             raise RequestError(
@@ -135,7 +135,7 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     proposals = {} if history.state.is_finished else dict(pending.proposals)
     if _select_compatible_proposals(peer, proposals):
         await _change_approvals(peer, lambda: _select_compatible_proposals(peer, proposals))
-    approved_ids = pending.select_approved_by(peer.key).keys() | history.applied_proposal_rounds.keys()
+    approved_ids = pending.select_approved_by(peer.key).keys() | {key for key in proposals if _is_applied(peer, key)}
     return {
         "proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id in approved_ids],
         "skipped_proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id not in approved_ids],
@@ -154,7 +154,7 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if proposal_id not in history.applied_proposal_rounds:
         _check_may_approve(peer)
         await _change_approvals(peer, withdraw=[proposal_id])
-    if round_number := history.applied_proposal_rounds.get(proposal_id):
+    if round_number := history.applied_proposal_rounds.get(_resolve_id(peer, proposal_id)):
         raise RequestError("invalid_proposal", f"proposal {proposal_id.hex()} was applied in round {round_number}")
     return _describe_state(peer, proposal_id)
 
@@ -371,6 +371,18 @@ def _find_applied_id(peer: Peer, change: Change) -> bytes | None:
     return next((item for item in ids if item in history.applied_proposal_rounds), ids[0])
 
 
+def _resolve_id(peer: Peer, proposal_id: bytes) -> bytes:
+    """Return the ID under which the proposal was applied, or else `proposal_id`. An upgrade can give it two."""
+    history, pending = peer.history, peer.gossip.pending
+    proposal = pending.ended.get(proposal_id)
+    ids = () if proposal is None else list_proposal_ids(history, proposal)
+    return next((item for item in ids if item in history.applied_proposal_rounds), proposal_id)
+
+
+def _is_applied(peer: Peer, proposal_id: bytes) -> bool:
+    return _resolve_id(peer, proposal_id) in peer.history.applied_proposal_rounds
+
+
 def _check_may_approve(peer: Peer) -> None:
     require_membership(peer)
     require_recovery(peer)
@@ -389,12 +401,12 @@ async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:
         raise RequestError(
             "not_found", f"{len(matches)} proposals have an ID that starts with {id_prefix!r}; expected 1"
         )
-    return matches[0]
+    return _resolve_id(peer, matches[0])
 
 
 def _describe_state(peer: Peer, proposal_id: bytes, replaced_ids: Collection[bytes] = ()) -> dict[str, Any]:
-    pending, applied_rounds = peer.gossip.pending, peer.history.applied_proposal_rounds
-    if proposal_id in applied_rounds:
+    pending = peer.gossip.pending
+    if _is_applied(peer, proposal_id):
         state = "applied"
     elif proposal_id in pending.approved:
         state = "approved"
@@ -402,6 +414,6 @@ def _describe_state(peer: Peer, proposal_id: bytes, replaced_ids: Collection[byt
         state = "superseded"
     else:
         state = "pending" if proposal_id in pending.proposals else "withdrawn"
-    withdrawn_ids = [item.hex() for item in replaced_ids if item not in applied_rounds]
+    withdrawn_ids = [item.hex() for item in replaced_ids if not _is_applied(peer, item)]
     withdrawals = {"withdrawn_proposal_ids": withdrawn_ids} if withdrawn_ids else {}
     return {"proposal_id": proposal_id.hex(), "state": state, **withdrawals}
