@@ -6,13 +6,12 @@
 
 **Cause.** The entry was built without the score, and a member stopped counting as a holder only with its vote.
 
-**Fix.** A member stops counting when it sees the proposal. If the leader's own report shows one, the site waits as well. It then stores the score on a majority of the next members.
+**Fix.** A member stops counting when it sees the proposal. Before it votes, it sends the leader the scores that the entry lacks, and the leader stores them on a majority of the next members (`peer/evaluation_transfer.py`). A score's holders and the entry's voters intersect, so that covers every acknowledged score. The entry's joiners keep their links even if an approval is withdrawn meanwhile, because the votes may need them.
 
-**What remains.** The site may not reach the leader, while no holder has seen the proposal yet. The score then reaches the next majority only through gossip, within a few heartbeats, and is lost if all of its holders lose their disks first. Two designs would close that, and neither was built:
+**Failed attempt.** The site waited if the leader's report showed such a proposal. That missed a site that does not reach the leader, and is deleted.
 
-- A score could need the leader as a holder, as an approval does, and each new leader could read all scores before it changes the members. A majority would then refuse scores whenever it has no leader.
-- Each voter could pass its scores to a majority of the next members before it votes. A removal of a stolen key would then depend on each voter's routes to that majority, and take a quadratic number of calls.
+**Rejected.** With the leader as a required holder, a majority would refuse scores whenever it has no leader. If each voter called the next members itself, a vote would depend on its routes to them, and take a quadratic number of calls.
 
-**Cost.** A score waits from the proposal of such an entry to its commit, and gets 503 after a failure timeout.
+**Cost.** A score waits from the proposal of such an entry to its commit, and gets 503 after a failure timeout. A vote that needs a transfer takes two more round trips with synced writes, and waits while the leader reaches no majority of the next members.
 
-**Tests.** `tests/simulator/test_scores_during_changes.py`, where the remaining case is expected to fail.
+**Tests.** `tests/simulator/test_scores_during_changes.py`.

@@ -112,4 +112,4 @@ def test_former_member_loses_relays_and_large_frames_after_200_rounds():
     for _ in range(200):
         study.commit_entry(study.create_entry())
     replica = mock.Mock(history=study.history, is_participant=study.state.members.__contains__)
-    assert not Gateway(replica, *(mock.Mock() for _ in range(4))).is_authorized(study.keys[3])
+    assert not Gateway(replica, *(mock.Mock() for _ in range(4)), lambda key: False).is_authorized(study.keys[3])

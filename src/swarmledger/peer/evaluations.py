@@ -12,7 +12,6 @@ from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import get_round, require_history, require_membership, require_recovery
-from swarmledger.peer.record_quorum import Reports
 
 MAX_PENDING_EVALUATIONS = 256
 """How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
@@ -53,16 +52,9 @@ async def require_scores(peer: Peer, round_number: int) -> None:
 async def _store_evaluation(peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> None:
     quorum, check_limits = peer.gossip.quorum, functools.partial(_check_limits, peer, round_number, metrics)
     records = await peer.own_records.sign_evaluation(round_number, sample_count, metrics, check_limits)
-
-    def is_stored(reports: Reports) -> bool:
-        """An entry that the leader has already proposed lacks the evaluation, so its next members must store it."""
-        leader_report = reports.get(peer.replica.election.expected_leader)
-        is_change_proposed = leader_report is not None and leader_report.membership_round > peer.history.state.round
-        return quorum.has_majority(reports) and not is_change_proposed
-
-    # The leader's report may follow those of a majority, and the calls are then repeated.
+    # This peer may see a change of the members after a majority's reports, and the calls are then repeated.
     end_time = peer.now + peer.replica.detector.timeout_seconds
-    while not is_stored(await quorum.collect_reports(records, is_stored)):
+    while not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
         if peer.now >= end_time:
             message = "the evaluation is not yet on a majority of the members; repeat the request"
             raise RequestError("no_quorum", message)

@@ -48,6 +48,7 @@ class Gateway:
         serve_request: Callable[[Key, Request], Awaitable[object]],
         request_tick: Callable[[], None],
         may_serve_learners: Callable[[], bool],
+        is_next_member: Callable[[Key], bool],
     ) -> None:
         self._replica = replica
         self._history = replica.history
@@ -55,9 +56,14 @@ class Gateway:
         self._serve_request = serve_request
         self._request_tick = request_tick
         self._may_serve_learners = may_serve_learners
+        self._is_next_member = is_next_member
         self._get_time = context.tasks.loop.time
 
     def is_authorized(self, key: Key) -> bool:
+        """The votes for a proposed entry may need a link to its joiner, even if an approval was withdrawn since."""
+        return self._is_known(key) or self._is_next_member(key)
+
+    def _is_known(self, key: Key) -> bool:
         return self._replica.is_participant(key) or key in self._history.departures
 
     def may_relay(self, key: Key) -> bool:
@@ -105,7 +111,7 @@ class Gateway:
         if source in members:
             return not isinstance(request, ForwardedRequest) or request.caller in members
         if isinstance(request, ModelSurveyRequest):
-            return self.is_authorized(source)
+            return self._is_known(source)
         if self._may_read_all(source):
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:

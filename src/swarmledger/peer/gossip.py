@@ -23,6 +23,7 @@ from swarmledger.ledger.governance import Proposal, SignedApprovals, compute_pro
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.peer.evaluation_handover import EvaluationHandover
+from swarmledger.peer.evaluation_transfer import EvaluationTransfer
 from swarmledger.peer.record_quorum import NO_RECORDS, RecordQuorum, Reports
 from swarmledger.peer.stepper import Stepper
 from swarmledger.protocol.changes import select_changes
@@ -85,6 +86,9 @@ class Gossip:
         self.handover = EvaluationHandover(
             key, stored.history, self.pending, rpc, context, lambda: replica.environment.get_linked_keys()
         )
+        self.transfer = EvaluationTransfer(
+            replica, self.pending, rpc, context, self.store_marked_records, lambda: on_change(True)
+        )
         self.quorum = RecordQuorum(replica, rpc, context, request_link, lambda: self.create_report(key))
         self._store_lock = asyncio.Lock()
         self._unstored: dict[object, ProposalRecords] = {}
@@ -115,7 +119,7 @@ class Gossip:
         is_reading = self._is_read_due() or self._list_leader_sources()
         if is_reading or self._synchronized_inputs != self._get_sync_inputs() or not self.handover.is_complete:
             return -math.inf
-        return math.inf
+        return -math.inf if self.transfer.is_due else math.inf
 
     def start_jobs(self) -> None:
         now = self._context.get_time()
@@ -148,6 +152,7 @@ class Gossip:
             self._stepper.wake()
 
     def create_report(self, caller: Key) -> RecordReport:
+        self.transfer.follow_directive()
         leadership, leader_report = self._replica.election.leadership, None
         # An earlier vote for other members would keep its voter from counting as a holder until the instance ends.
         if leadership is not None and leadership.has_earlier_vote:

@@ -36,6 +36,7 @@ from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
     DeferralRequest,
+    EvaluationTransferRequest,
     ForwardedRequest,
     ModelCopiesRequest,
     ModelSurveyRequest,
@@ -139,6 +140,7 @@ class Peer:
             self._serve_request,
             self.stepper.request_tick,
             lambda: self.gossip.may_serve_learners,
+            lambda key: self.gossip.transfer.is_next_member(key),
         )
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
@@ -272,6 +274,7 @@ class Peer:
             has_tried_every_address=lambda: self.dialer.has_tried_every_address,
             has_model_file=lambda model_hash: model_hash in self.store.held,
             holds_model=lambda model: self.store.holds_model(model),
+            has_transferred_evaluations=lambda entry: self.gossip.transfer.is_complete(entry),
             may_claim_incarnation=self._may_claim_incarnation,
             get_layout=lambda: self.layout,
             get_update_bytes=lambda: self.data.session.update_bytes,
@@ -302,6 +305,7 @@ class Peer:
             self._maintain_links()
             self._check_disk()
         replica.advance(self.now)
+        self.gossip.transfer.follow_directive()
         self.driver.start_actions()
         voted_hashes = directive.voted_model_hashes if (directive := replica.election.directive) else ()
         self.store.verify_current_models(replica.voter.current.accepted_entry, voted_hashes)
@@ -466,6 +470,8 @@ class Peer:
             case StoreRequest():
                 await self.gossip.store_marked_records(request.records)
                 return self.gossip.create_report(source)
+            case EvaluationTransferRequest():
+                return await self.gossip.transfer.serve_request(request)
             case DeferralRequest():
                 return self.gossip.list_deferred_ids()
             case ProposalRecords():

@@ -381,6 +381,13 @@ class DeferralRequest(Record, frozen=True, tag=18):
     """The reply has the IDs of the approved proposals that the next entry cannot apply."""
 
 
+class EvaluationTransferRequest(Record, frozen=True, tag=19):
+    """Asks the leader to store `evaluations` on a majority of the members that follow its proposed entry."""
+
+    entry_hash: bytes
+    evaluations: tuple[Evaluation, ...]
+
+
 class LeaderReport(Record, frozen=True):
     """A leader that has read every acknowledged approval, in the first ballot of its instance that can propose.
 
@@ -487,7 +494,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice
-ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest | DeferralRequest
+ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest | DeferralRequest | EvaluationTransferRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
 DataRequest = RoundChunkRequest | SeedRequest | ModelManifestRequest | ModelChunkRequest | ProbeRequest
