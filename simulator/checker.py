@@ -220,6 +220,11 @@ class Checker:
         if len(distances) < 3 or median == 0:
             median = self._median_distance and max(median, self._median_distance)
         expected = {key for key, distance in distances.items() if distance >= settings.max_distance_ratio * median > 0}
+        headers = (*entry.updates, *entry.excluded_updates)
+        changes = sorted(update.matrix_distance for update in headers if update.matrix_distance)
+        if len(changes) >= 3:
+            limit = settings.max_distance_ratio * changes[(len(changes) - 1) // 2]
+            expected |= {update.signer for update in headers if update.matrix_distance >= limit > 0}
         if expected != {keys[index] for index, reason in entry.excluded if reason == ExclusionReason.OUTLIER}:
             raise Violation("merge", f"entry {entry.round} does not exclude exactly its {len(expected)} outliers")
         if merged := sorted(update.distance for update in entry.updates):

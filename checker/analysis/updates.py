@@ -39,6 +39,18 @@ def list_outliers(entry: dict[str, Any]) -> list[str]:
     return sorted(exclusion["member"] for exclusion in entry["excluded"] if exclusion["reason"] == "outlier")
 
 
+def _read_distances(entry: dict[str, Any], field: str) -> dict[str, float]:
+    """Releases before 0.4.0 report no `matrix_distance`."""
+    distances = {update["member"]: update.get(field, 0.0) for update in entry["updates"] + entry["excluded_updates"]}
+    return {name: math.inf if distance is None else distance for name, distance in distances.items()}
+
+
+def _find_matrix_outliers(entry: dict[str, Any], max_ratio: float) -> set[str]:
+    changes = {name: distance for name, distance in _read_distances(entry, "matrix_distance").items() if distance}
+    median = statistics.median_low(changes.values()) if len(changes) >= 3 else 0
+    return {name for name, distance in changes.items() if distance >= max_ratio * median > 0}
+
+
 def check_outliers(timeline: Timeline, report: Report) -> None:
     """Apply the rule of docs/configuration.md to the recorded distances."""
     previous_median = 0.0
@@ -47,14 +59,12 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
             timeline.entries[round_number],
             timeline.studies[round_number].get("max_distance_ratio", 1000),
         )
-        distances = {
-            update["member"]: math.inf if update["distance"] is None else update["distance"]
-            for update in entry["updates"] + entry["excluded_updates"]
-        }
+        distances = _read_distances(entry, "distance")
         median = statistics.median_low(distances.values() or [0])
         if len(distances) < 3 or median == 0:
             median = previous_median and max(median, previous_median)
-        expected = sorted(name for name, distance in distances.items() if distance >= max_ratio * median > 0)
+        distant_names = {name for name, distance in distances.items() if distance >= max_ratio * median > 0}
+        expected = sorted(distant_names | _find_matrix_outliers(entry, max_ratio))
         report.coverage["outliers excluded"] += len(expected)
         if list_outliers(entry) != expected:
             message = f"round {round_number} excludes the outliers {list_outliers(entry)}; expected {expected}"

@@ -226,6 +226,19 @@ def test_dither_keeps_frozen_matrices_and_rare_changes_of_16_bit_matrices(dtype_
     assert np.mean(model["w"] == changed) > 0.99 and np.mean((model["w"] == changed)[changed != base["w"]]) > 0.9
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dither of large elements sets the download's scale")
+def test_dither_of_large_bfloat16_elements_does_not_reach_the_other_elements():
+    generator, dtype = np.random.default_rng(0), NUMPY_DTYPES["BF16"]
+    base = generator.normal(0, 0.02, (64, 256)).astype(dtype).astype(float)
+    base[:, 7] = 100
+    updates = [{"w": (base + generator.normal(0, 1e-4, base.shape)).astype(dtype)} for _ in range(3)]
+    steps = [update["w"].astype(float) - base for update in updates]
+    expected = base + np.mean(steps, axis=0)
+    merged = RingRound({"w": base.astype(dtype)}, updates, [100] * 3).merge_updates()["w"].astype(float)
+    errors = (np.abs(merged - expected) - 2.0**16 * np.spacing(np.abs(expected).astype("f4"))).clip(0)
+    assert np.linalg.norm(errors) <= 0.05 * np.mean([np.linalg.norm(step) for step in steps])
+
+
 @pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"])
 def test_integers_change_with_most_updates_to_the_mean_of_the_changed_values(dtype):
     low, high = np.iinfo(dtype).min, np.iinfo(dtype).max

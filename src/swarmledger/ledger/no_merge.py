@@ -10,7 +10,7 @@ from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import MemberSet
-from swarmledger.ledger.outliers import find_dominant_sites
+from swarmledger.ledger.outliers import find_dominant_sites, find_dominant_unchanged_sites
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
@@ -49,7 +49,8 @@ def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], exclude
     admitted = [update for update in updates if indices[update.signer] not in outlier_indices]
     contributors = find_contributors(admitted, state.settings)
     unchanged_keys = {update.signer for update in admitted} - contributors if contributors else set()
-    dominant_keys = find_dominant_sites(updates, state.settings.effective_sample_count_ratio)
+    max_ratio = state.settings.effective_sample_count_ratio
+    dominant_keys = find_dominant_sites(updates, max_ratio) | find_dominant_unchanged_sites(updates, max_ratio)
     shortfalls = rule.select_updates(admitted).shortfalls
     counts = [
         (item.group_index, item.contributor_count, item.required_count)

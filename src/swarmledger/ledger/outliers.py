@@ -54,6 +54,18 @@ def find_outliers(updates: Collection[UpdateHeader], max_ratio: float, previous_
     return {update.signer for update in updates if _get_distance(update) >= max_ratio * reference}
 
 
+def find_matrix_outliers(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:
+    """Return the signers whose `matrix_distance` is at least `max_ratio` times the lower median of those above 0.
+
+    BatchNorm statistics can hide that ratio in `distance`, but the contribution rule compares `matrix_distance`.
+    """
+    distances = _index_matrix_distances(updates)
+    if not max_ratio or len(distances) < _MIN_MEDIAN_UPDATE_COUNT:
+        return set()
+    reference = statistics.median_low(distances.values())
+    return {key for key, distance in distances.items() if distance >= max_ratio * reference}
+
+
 def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:
     """Return the minority of sites whose sample counts are at least `max_ratio` times that of every other site.
 
@@ -66,6 +78,18 @@ def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> 
     return set()
 
 
+def find_dominant_unchanged_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:
+    """Return the sites with a `distance` of 0 and `max_ratio` times the sample count of each non-dominant trained site.
+
+    They need not be a minority, because their exclusion discards no training.
+    """
+    counts = _list_reference_sample_counts(updates, max_ratio)
+    if not max_ratio or not counts:
+        return set()
+    limit = max_ratio * max(counts)
+    return {update.signer for update in updates if not update.distance and update.sample_count >= limit}
+
+
 def find_divergences(
     merged: Collection[UpdateHeader],
     excluded: Collection[UpdateHeader],
@@ -74,8 +98,9 @@ def find_divergences(
 ) -> Iterator[Divergence]:
     all_updates, total_sample_count = [*merged, *excluded], sum(update.sample_count for update in merged)
     median = compute_median_distance(all_updates)
-    matrix_median = statistics.median_low([update.matrix_distance for update in all_updates] or [0.0])
+    matrix_median = statistics.median_low(_index_matrix_distances(all_updates).values() or [0.0])
     sample_shares = _find_divergent_shares(all_updates, max_sample_count_ratio)
+    sample_shares |= _find_unchanged_shares(all_updates, max_sample_count_ratio)
     for is_merged, updates in ((True, merged), (False, excluded)):
         for update in updates:
             whole_ratio = _compute_ratio(_get_distance(update), median)
@@ -86,7 +111,8 @@ def find_divergences(
                 and len(all_updates) >= _MIN_MEDIAN_UPDATE_COUNT
                 and ratio * update.sample_count >= _MIN_INFLUENCE * total_sample_count
             )
-            if whole_ratio >= DIVERGENT_DISTANCE_RATIO or (is_influential and ratio >= _INFLUENTIAL_DISTANCE_RATIO):
+            is_distant = (whole_ratio if is_merged else ratio) >= DIVERGENT_DISTANCE_RATIO
+            if is_distant or (is_influential and ratio >= _INFLUENTIAL_DISTANCE_RATIO):
                 yield Divergence(update.round, update.signer, "distance", ratio, is_merged)
             ratio = update.sample_count / previous_sample_counts.get(update.signer, update.sample_count)
             if ratio >= DIVERGENT_SAMPLE_COUNT_RATIO:
@@ -102,7 +128,7 @@ def _find_divergent_shares(updates: Collection[UpdateHeader], max_ratio: float) 
     """
     trained = _sort_trained_updates(updates)
     totals = list(itertools.accumulate(update.sample_count for update in trained))
-    warning_ratio = max(max_ratio * _DOMINANCE_WARNING_FRACTION, DIVERGENT_SAMPLE_COUNT_RATIO)
+    warning_ratio = _compute_warning_ratio(max_ratio)
     for index in range(max(1, len(trained) // 2), len(trained)):
         sample_count = trained[index].sample_count
         is_minority = 2 * index > len(trained)
@@ -112,9 +138,32 @@ def _find_divergent_shares(updates: Collection[UpdateHeader], max_ratio: float) 
     return {}
 
 
+def _find_unchanged_shares(updates: Collection[UpdateHeader], max_ratio: float) -> dict[Key, float]:
+    """Return the sites with a `distance` of 0 that outweigh the non-dominant trained sites, with that ratio."""
+    total = sum(_list_reference_sample_counts(updates, max_ratio))
+    if not max_ratio or not total:
+        return {}
+    outliers, warning_ratio = find_dominant_unchanged_sites(updates, max_ratio), _compute_warning_ratio(max_ratio)
+    ratios = {update.signer: update.sample_count / total for update in updates if not update.distance}
+    return {key: ratio for key, ratio in ratios.items() if key in outliers or ratio >= warning_ratio}
+
+
+def _compute_warning_ratio(max_ratio: float) -> float:
+    return max(max_ratio * _DOMINANCE_WARNING_FRACTION, DIVERGENT_SAMPLE_COUNT_RATIO)
+
+
+def _list_reference_sample_counts(updates: Collection[UpdateHeader], max_ratio: float) -> list[int]:
+    dominant_keys = find_dominant_sites(updates, max_ratio)
+    return [update.sample_count for update in _sort_trained_updates(updates) if update.signer not in dominant_keys]
+
+
 def _sort_trained_updates(updates: Collection[UpdateHeader]) -> list[UpdateHeader]:
     """The sample count of a site that only evaluates says nothing about the size of a training set."""
     return sorted((update for update in updates if update.distance), key=lambda update: update.sample_count)
+
+
+def _index_matrix_distances(updates: Collection[UpdateHeader]) -> dict[Key, float]:
+    return {update.signer: update.matrix_distance for update in updates if update.matrix_distance > 0}
 
 
 def _compute_ratio(distance: float, median: float) -> float:

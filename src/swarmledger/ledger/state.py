@@ -48,7 +48,13 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
-from swarmledger.ledger.outliers import compute_median_distance, find_dominant_sites, find_outliers
+from swarmledger.ledger.outliers import (
+    compute_median_distance,
+    find_dominant_sites,
+    find_dominant_unchanged_sites,
+    find_matrix_outliers,
+    find_outliers,
+)
 from swarmledger.ledger.settings import DEFAULT_MIN_UPDATES, StudySettings
 from swarmledger.ledger.signing import Key, verify_record
 
@@ -155,6 +161,9 @@ class StudyState:
         # The last entry's version decides, because a list that was decided before an upgrade must still be merged.
         if self.format_version >= 3:
             outliers |= find_dominant_sites(updates, self.settings.effective_sample_count_ratio)
+        if self.format_version >= 4:
+            outliers |= find_matrix_outliers(updates, self.settings.max_distance_ratio)
+            outliers |= find_dominant_unchanged_sites(updates, self.settings.effective_sample_count_ratio)
         return outliers
 
     def is_trusted(self, key: Key, incarnation: bytes) -> bool:

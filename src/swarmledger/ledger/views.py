@@ -71,11 +71,11 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "proposed_at": _format_time(entry.proposed_at_milliseconds),
         "members": [member.name for member in members],
         "next_members": [member.name for member in next_members],
-        "updates": [_describe_update(update, members) for update in entry.updates],
+        "updates": [_describe_update(update, members, entry.format_version) for update in entry.updates],
         "excluded": [
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
-        "excluded_updates": [_describe_update(update, members) for update in entry.excluded_updates],
+        "excluded_updates": [_describe_update(update, members, entry.format_version) for update in entry.excluded_updates],
         # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
         **({"deadline_extended_for": awaited_names} if awaited_names else {}),
         "changes": [
@@ -178,7 +178,8 @@ def _describe_decision(decision: Decision, members: MemberSet) -> dict[str, Any]
     }
 
 
-def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]:
+def _describe_update(update: UpdateHeader, members: MemberSet, format_version: int) -> dict[str, Any]:
+    matrix_distance = update.matrix_distance if math.isfinite(update.matrix_distance) else None
     return {
         "member": members.get_member(update.signer).name,
         "group": members.get_group_index(update.signer),
@@ -192,6 +193,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet) -> dict[str, Any]
         **({"evaluation_sample_count": update.evaluation_sample_count} if update.evaluation_sample_count else {}),
         # JSON has no infinity.
         "distance": update.distance if math.isfinite(update.distance) else None,
+        **({"matrix_distance": matrix_distance} if format_version >= 4 else {}),
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }
