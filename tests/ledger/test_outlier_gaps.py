@@ -79,3 +79,12 @@ def test_earlier_formats_and_ratios_of_zero_exclude_neither_update(format_versio
     study = Study(5, **settings)
     updates = create_updates(study, [TRAINED] * 3 + [DIVERGED, DOMINANT_UNCHANGED])
     assert not dataclasses.replace(study.state, format_version=format_version).find_outliers(updates)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outlier rule compares only with the median")
+def test_update_just_below_the_ratio_leaves_enough_contributors():
+    study = Study(7, min_updates=5)
+    headers = [TRAINED] * 3 + [TRAINED | {"matrix_distance": 2**-9}] * 3 + [DIVERGED]
+    updates = create_updates(study, headers)
+    outliers = study.state.find_outliers(updates)
+    assert study.state.contribution_rule.select_updates(item for item in updates if item.signer not in outliers).updates

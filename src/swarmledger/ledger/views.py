@@ -75,7 +75,9 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "excluded": [
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
-        "excluded_updates": [_describe_update(update, members, entry.format_version) for update in entry.excluded_updates],
+        "excluded_updates": [
+            _describe_update(update, members, entry.format_version) for update in entry.excluded_updates
+        ],
         # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
         **({"deadline_extended_for": awaited_names} if awaited_names else {}),
         "changes": [
