@@ -10,8 +10,12 @@ from harness.request_rules import SettingsRequest, Values, find_unrequested_chan
 
 
 def collect_requests(timeline: Timeline, *, has_implicit_approvals: bool) -> dict[str, list[SettingsRequest]]:
-    """With `has_implicit_approvals`, `cluster approve --all` is a request of each site for every earlier proposal."""
+    """With `has_implicit_approvals`, `cluster approve --all` is a request of each site for every earlier proposal.
+
+    Otherwise that command gets a copy of each site's requests, because its approvals outlast that site's correction.
+    """
     requests: dict[str, list[SettingsRequest]] = defaultdict(list)
+    copies: dict[str, list[SettingsRequest]] = {}
     proposed_values: list[Values] = []
     for event in timeline.events:
         if event["type"] == "request":
@@ -24,11 +28,13 @@ def collect_requests(timeline: Timeline, *, has_implicit_approvals: bool) -> dic
                 proposal_id = next((value for table, value in reversed(known_ids) if table == values and value), None)
                 for site in event["sites"]:
                     requests[site].append(SettingsRequest(values, False, first_round, proposal_id=proposal_id))
-    return requests
+        elif event["type"] == "approve":
+            copies |= {f"{site} at {event['time']}": list(items) for site, items in requests.items()}
+    return requests | copies
 
 
 def check_requests(timeline: Timeline, report: Report) -> None:
-    """A change needs a majority's standing approvals, of which at least one is a site's own request."""
+    """A change needs a majority's standing approvals, and a site's own request that stood at one of them."""
     own_requests = collect_requests(timeline, has_implicit_approvals=False)
     all_requests = collect_requests(timeline, has_implicit_approvals=True)
     changes = [

@@ -122,3 +122,12 @@ def test_approval_of_all_proposals_ends_with_a_correction(history, correcting_si
     for site in correcting_sites:
         add_request(site, 115, 1, 2)
     assert history.get_failed_checks() - {"status_settings"} == expected_checks
+
+
+@pytest.mark.parametrize(("correction_time", "expected_checks"), [(101.6, {"request"}), (115, set())])
+def test_approval_of_all_proposals_covers_only_standing_requests(history, correction_time, expected_checks):
+    for time, value in ((101.5, 1), (correction_time, 2)):
+        request = {"values": {"training.choice": value}, "is_withdrawal": False, "is_acknowledged": True}
+        history.add("request", time, site=SITES[0], request=request | {"first_round": 0, "last_round": 0})
+    history.add_change(LAST_ROUND, {"type": "set", "settings": {"training.choice": 1}})
+    assert history.get_failed_checks() - {"status_settings"} == expected_checks
