@@ -29,3 +29,7 @@ Each command that returned had every site's approval. The first site answered no
 The likely cause, from the code and not from a profile: a site's first approval after its start calls a majority and 32 more members three times, to read its reservation, to store a new one and to store the record (`peer/own_records.py`, `peer/record_quorum.py`). Later approvals need only the last call. Each member writes each record durably. That is linear for one site, but quadratic for a machine that runs them all, and the cores were scarce: 45f23dd used 26 and 29 on average, and 68fd13f 18 and 27. One `study set` took under 1 s with 500 peers and 4 s with 950. Peers on separate machines were not measured.
 
 A second run of 45f23dd with 950 founders counted the approvers at the first site after each entry. They rose at every entry, to 150 after 276 s, while each round merged all 950 updates. At that rate, the majority of 476 takes about 15 minutes; no run went that far. The rate is also close to that of the command's 16 threads if every request lasts until its timeout of 30 s, so the command may report most sites as failed although their approvals count. This is not fixed, and joins and removals with 950 founders remain untested.
+
+With 256 idle founders, counted calls confirmed the three passes. A first `cluster approve --all` took 193 and 205 CPU seconds in two runs, and a second one with a single pass 245 and 272, so removing the reservation's passes is unlikely to be enough. A sampled peer was mostly in SQLite's writes.
+
+One attempt failed. `collect_reports` neither timed out nor called further members while replies were still arriving. With 950 founders, all three runs were ended after 290 s, including the start, without the command having returned. The three runs of 68fd13f took 105 to 198 s in all. Their output did not show whether the change was applied, and the attempt is not in the code.

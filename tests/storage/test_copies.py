@@ -220,6 +220,18 @@ def test_rollback_is_detected_after_a_reboot_with_a_lost_database(study, tmp_pat
     assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
 
 
+def test_rollback_is_detected_after_the_markers_of_a_running_peer_were_deleted(study, tmp_path):
+    data_path = tmp_path / "data"
+    disk = LocalDisk(data_path)
+    stored = open_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+    snapshot_path = shutil.copytree(data_path, tmp_path / "snapshot")
+    remove_markers(tmp_path)
+    write_voter(disk, stored.database, replace(stored.voter, sequence=15))
+    stored.database.close()
+    overwrite_files(snapshot_path, data_path)
+    assert load_state(data_path, study).distrust_cause is DistrustCause.ROLLED_BACK
+
+
 def test_start_syncs_the_files_that_it_did_not_write(study, tmp_path, monkeypatch):
     data_path, synced_paths = tmp_path / "backup", set()
     (data_path / "models" / "copied.safetensors").write_bytes(b"model")

@@ -52,6 +52,8 @@ class VolatileMarker:
         self._legacy_descriptor: int | None = None
         self._site_descriptor: int | None = None
         self._device = b""
+        self._data_path = data_path
+        self._paths: dict[int, Path] = {}
         try:
             self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
             if legacy_path := _find_legacy_marker(data_path, incarnation):
@@ -104,16 +106,21 @@ class VolatileMarker:
         header = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0") + self._device
         for descriptor in descriptors:
             if descriptor is not None:
+                self._recreate_deleted_file(descriptor)
                 os.pwrite(descriptor, header, 0)
 
+    def _recreate_deleted_file(self, descriptor: int) -> None:
+        """A failure leaves no marker, as it does at the start, and the next write tries again."""
+        if not os.fstat(descriptor).st_nlink:
+            with contextlib.suppress(OSError):
+                replacement = _open_marker(self._paths[descriptor], self._data_path, read_only=False)
+                os.dup2(replacement, descriptor, inheritable=False)
+                os.close(replacement)
+
     def _open_file(self, path: Path, data_path: Path, read_only: bool) -> int:
-        flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
-        descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+        descriptor = _open_marker(path, data_path, read_only)
         weakref.finalize(self, os.close, descriptor)
-        if not read_only:
-            if os.fstat(descriptor).st_uid != os.geteuid():
-                raise PermissionError(f"{path} belongs to another user")
-            os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _PATH_OFFSET)
+        self._paths[descriptor] = path
         return descriptor
 
     def _read_header(self) -> bytes:
@@ -132,6 +139,20 @@ def remove_markers(root: Path) -> None:
     for path, data_path in _list_markers():
         if data_path.is_relative_to(root.absolute()):
             path.unlink(missing_ok=True)
+
+
+def _open_marker(path: Path, data_path: Path, read_only: bool) -> int:
+    flags = os.O_RDONLY if read_only else os.O_RDWR | os.O_CREAT
+    descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+    try:
+        if not read_only:
+            if os.fstat(descriptor).st_uid != os.geteuid():
+                raise PermissionError(f"{path} belongs to another user")
+            os.pwrite(descriptor, os.fsencode(data_path) + b"\0", _PATH_OFFSET)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor
 
 
 def _build_marker_path(identity: str) -> Path:
