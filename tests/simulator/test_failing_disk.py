@@ -73,3 +73,20 @@ def test_member_with_a_failed_disk_announces_no_quorum_to_several_groups():
         await wait_for_more_rounds(study, 1)
 
     assert_scenario_passes(run_scenario, 7, max_group_size=4)
+
+
+@pytest.mark.parametrize("offset", [1, 2, 3, 4])
+def test_leader_with_a_failed_disk_resigns(offset):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        await wait_for_phase(study, "promised")
+        leader_index = [site.key for site in study.sites].index(study.checker.state.next_leader)
+        leader = study.sites[leader_index]
+        for site in (leader, study.sites[leader_index - offset]):
+            site.disk.write_error_probability = 1.0
+        await wait_until(study, lambda: leader.peer.create_status().has_disk_failed, "the report of the failed disk")
+        await asyncio.sleep(TIMEOUT_SECONDS / 2)
+        assert leader.peer.replica.election.led_ballot is None
+        await wait_for_more_rounds(study, 2)
+
+    assert_scenario_passes(run_scenario, 5, max_group_size=2, min_updates=2)

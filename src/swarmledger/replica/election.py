@@ -56,6 +56,10 @@ class Election:
     def expected_leader(self) -> Key:
         return self.leader or self._first_candidate
 
+    @property
+    def _has_disk_failed(self) -> bool:
+        return (own := self._detector.online.get(self._key)) is not None and own.status.has_disk_failed
+
     def get_deadline(self) -> float:
         """A follower of a live leader has no timer. Turns and a leader's plan depend on the time throughout."""
         return math.inf if self.leader is not None and self.leadership is None else -math.inf
@@ -121,6 +125,8 @@ class Election:
         ballot, position = leadership.prepare.ballot, self._history.state.position
         if not self._table.counter.has_quorum:
             return "no majority is reachable"
+        if self._has_disk_failed:
+            return "the data directory refuses writes"
         if candidate_ballot is not None and candidate_ballot > ballot:
             return "another member leads a higher ballot"
         if ballot.incarnation != self._voter.state.incarnation:
@@ -192,7 +198,7 @@ class Election:
 
     def _find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot of this peer must name, or None if it cannot start one."""
-        if (own := self._detector.online.get(self._key)) is not None and own.status.has_disk_failed:
+        if self._has_disk_failed:
             return None
         self._table.counter.set_report(self._key, self._voter.create_report())
         named_incarnations = self._table.counter.find_quorum_incarnations()
