@@ -47,3 +47,10 @@ def test_value_that_a_second_change_replaced_is_refused():
     founded, first, latest = (Study(retention={"keep_last": count}).state for count in (2, 6, 1000))
     with pytest.raises(SwarmLedgerError, match="keep_last from 1000 to 6"):
         check_successor_settings([founded.settings, first.settings], latest, first)
+
+
+@pytest.mark.parametrize(("old_value", "new_value"), [(1, True), (1, 1.0), ([0], [False])])
+def test_undone_change_of_a_type_is_refused(old_value, new_value):
+    founded, latest = ({"training": {"option": value}} for value in (old_value, new_value))
+    with pytest.raises(SwarmLedgerError, match=r"agreed on: training\.option from"):
+        check_tables(founded, latest, founded)

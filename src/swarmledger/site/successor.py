@@ -32,7 +32,9 @@ class SettingChange(NamedTuple):
 def list_setting_changes(old: StudySettings, new: StudySettings) -> list[SettingChange]:
     old_values, new_values = (dict(flatten_table(msgspec.to_builtins(settings))) for settings in (old, new))
     changes = (SettingChange(key, old_values.get(key), new_values.get(key)) for key in old_values | new_values)
-    return [change for change in changes if change.predecessor_value != change.value]
+    # Python treats 1, 1.0 and True as equal, but their encodings differ.
+    encode = msgspec.json.Encoder(order="sorted").encode
+    return [change for change in changes if encode(change.predecessor_value) != encode(change.value)]
 
 
 def describe_missing_consent(history: History, successor: StudyState) -> str | None:
