@@ -314,3 +314,19 @@ def test_near_repeat_of_a_whole_sum_is_merged_unless_few_sites_deviate(create_cl
     entry = submit_near_repeats(cluster, cluster.peers, updates, inexact_count)
     assert len(entry["updates"]) == expected_count
     assert not entry.get("ring_scale", {}).get("withheld_tensors")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without sketches, the sites' deviations count as equal")
+def test_one_larger_deviation_from_a_round_without_sketches_is_not_merged(create_cluster):
+    cluster = create_cluster(3, start=False, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    patch = "import swarmledger.round.secure.update as update\nupdate.encode_sketch = lambda _: b''"
+    for peer in cluster:
+        peer.start(command=create_patched_command(patch))
+    cluster.wait_for_all_voters()
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    update = updates[cluster[0].name]
+    step = update["weight"] - WEIGHTS["weight"]
+    noise = np.random.default_rng(99).standard_normal(step.shape, np.float32)
+    update["weight"] = update["weight"] + 0.01 * step.std() * noise
+    assert not submit_near_repeats(cluster, cluster.peers, updates, 3)["updates"]
