@@ -14,6 +14,7 @@ from swarmledger.storage.models import get_model_name
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
 from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_differences import stop_trainers
 
 
 def use_up_reserve(site):
@@ -153,5 +154,34 @@ def test_undecided_merge_on_a_full_disk_has_a_warning_whose_remedies_work(frees_
             study.start_site(stopped_site)
         await wait_until(study, change.done, "the change")
         assert list_subjects(full_site) == list_subjects(voter_site) == []
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+async def fill_disk_and_stop_trainers(study):
+    """Leave the first site without the newest model, and no merge in progress."""
+    await wait_for_more_rounds(study, 6)
+    full_site = study.sites[0]
+    full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+    await wait_for_more_rounds(study, 3)
+    stop_trainers(study)
+    await asyncio.sleep(30)
+    study.is_healed = True
+
+
+@pytest.mark.xfail(strict=True, reason="a member that cannot vote counts toward the majority that can store the model")
+def test_full_peer_votes_for_a_retention_policy_after_another_site_reboots():
+    async def run_scenario(study):
+        await fill_disk_and_stop_trainers(study)
+        rebooted_site = study.sites[2]
+        rebooted_site.stop_process(loses_power=False)
+        await asyncio.sleep(30)
+        earlier_change = asyncio.ensure_future(apply_change(study, SetSettings({"round_interval_seconds": 5.0})))
+        await asyncio.sleep(30)
+        rebooted_site.disk.marker = b""
+        study.start_site(rebooted_site)
+        await asyncio.sleep(30)
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, lambda: change.done() and earlier_change.done(), "both changes")
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
