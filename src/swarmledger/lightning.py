@@ -26,7 +26,7 @@ from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
-from swarmledger.torch.schedule import save_configuration
+from swarmledger.torch.schedule import is_step_scheduler, save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY, get_class_names, map_parameters_to_state_names
 
 __all__ = ["SwarmCallback"]
@@ -214,7 +214,12 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
 
     def _connect_optimizers(self, trainer: Any, swarm: torch_callback.SwarmCallback) -> None:
         adapter, self._connected_objects = self._adapter, _list_optimization_objects(trainer)
-        for config in trainer.lr_scheduler_configs:
+        configs = trainer.lr_scheduler_configs
+        if trainer.fast_dev_run:
+            # Step schedulers stay unattached, so the other schedulers of their optimizers must too.
+            optimizers = [config.scheduler.optimizer for config in configs if is_step_scheduler(config.scheduler)]
+            configs = [config for config in configs if config.scheduler.optimizer not in optimizers]
+        for config in configs:
             if config.reduce_on_plateau or is_metric_scheduler(config.scheduler):
                 adapter.follow_metric_scheduler(swarm, config.scheduler, [config.monitor] if config.monitor else [])
             elif self._limits is not None:
@@ -455,7 +460,17 @@ class _CommittedValidation:
                 compared_layers.add(layer)
                 forward_names.update(self._swarm.list_changed_shared_names() - names)
 
+        @contextmanager
+        def watch_direct_forward() -> Iterator[None]:
+            """A direct call of `forward` runs no module hooks."""
+            enter_forward(self._module, None)
+            try:
+                yield
+            finally:
+                exit_forward(self._module, None, None)
+
         with (
+            wrap_method(self._module, "forward", watch_direct_forward),
             torch.nn.modules.module.register_module_forward_pre_hook(enter_forward),
             torch.nn.modules.module.register_module_forward_hook(exit_forward, always_call=True),
         ):

@@ -507,3 +507,28 @@ def test_revert_discards_the_rate_of_its_first_undone_round(peer, is_set_by_hook
     peer.changes[4] = [{"type": "revert", "round": 2}]
     peer.models.append(peer.models[2])
     assert collect_rates(callback, optimizer, scheduler, 2) == [64, expected_rate]
+
+
+@pytest.mark.parametrize(
+    "step_count", [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no search follows the first step"))]
+)
+def test_unattached_warm_up_constructed_after_the_start_is_refused(peer, step_count):
+    optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters(), lr=1.0)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.attach_scheduler(scheduler := lr_scheduler.CosineAnnealingLR(optimizer, 40))
+    callback.on_train_begin()
+    collect_rates(callback, optimizer, scheduler, step_count)
+    warm_up = lr_scheduler.LinearLR(optimizer, 0.25)
+    with pytest.raises(SwarmLedgerError, match="LinearLR shares its optimizer"):
+        collect_rates(callback, optimizer, warm_up, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay ends before the checkpoint's position")
+def test_checkpoint_from_inside_the_open_round_keeps_its_reductions():
+    optimizer, scheduler = create_exponential_scheduler(0.5)
+    create_unscheduled_checkpoint(optimizer, scheduler, lambda optimizer: optimizer.param_groups[0].update(lr=0.5**6))
+    schedule = StudySchedule(scheduler, 20)
+    schedule.add_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), None, ["loss"])
+    for step in (6, 10):
+        schedule.advance(step / 20)
+    assert scheduler.get_last_lr() == [0.5**11]

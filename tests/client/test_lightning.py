@@ -579,3 +579,33 @@ def test_calibration_after_a_forward_pass_in_a_start_hook_raises(create_trainer,
     )
     with pytest.raises(SwarmLedgerError, match="has changed the model's parameters temperature and"):
         create_trainer([calibrate], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+
+
+def test_direct_forward_call_in_a_start_hook_may_clamp_a_parameter(
+    peer, create_trainer, calibrated_module, monkeypatch
+):
+    monkeypatch.setattr(type(calibrated_module), "forward", lambda module: module.temperature.data.clamp_(max=0.5))
+    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module.forward())
+    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="a direct call of a submodule's forward runs no hooks")
+def test_direct_forward_call_of_a_submodule_may_clamp_a_parameter(peer, create_trainer, calibrated_module):
+    calibrated_module.layer = torch.nn.Identity()
+    calibrated_module.layer.forward = lambda: calibrated_module.temperature.data.clamp_(max=0.5)
+    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module.layer.forward())
+    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
+
+
+def test_fast_dev_run_accepts_a_step_and_a_plateau_scheduler(peer, create_trainer):
+    class ScheduledModule(CounterModule):
+        def configure_optimizers(self):
+            optimizer = torch.optim.SGD(self.parameters(), lr=1)
+            plateau = {"scheduler": torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer), "monitor": "score"}
+            return [optimizer], [{"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 1)}, plateau]
+
+    trainer = create_trainer(options={"evaluate_model": lambda module: {"score": 1}}, fast_dev_run=True)
+    trainer.fit(module := ScheduledModule(), LOADER, LOADER)
+    assert (peer.updates, module.rates) == ({}, [1])

@@ -534,3 +534,28 @@ def test_load_model_restores_the_extra_state_that_was_scored(found_study, tmp_pa
         load_model(model, path, patterns, genesis_path=site / "genesis.json")
     load_model(model, tmp_path / "round-2", patterns, genesis_path=site / "genesis.json", keep_local_tensors=True)
     assert model.offset == 2
+
+
+def test_load_model_accepts_rounds_before_the_first_change_of_extra_state(found_study, tmp_path):
+    offsets, patterns = iter([0, 0]), ["_extra_state"]
+
+    def compute_offset_loss(model):
+        model.offset = next(offsets, 7)
+        return model(torch.ones(1)).sum()
+
+    save_model(OffsetLayer(1, 1), tmp_path / "initial", patterns)
+    site, model = found_study(tmp_path / "initial")[0].path, OffsetLayer(1, 1)
+    train_model(OffsetLayer(1, 1), site, compute_offset_loss, patterns)
+    for round_number, expected_offset in ((2, 7), (1, 0)):
+        run_command("export", site, "--round", round_number, "--output", path := tmp_path / f"round-{round_number}")
+        load_model(model, path, patterns, genesis_path=site / "genesis.json")
+        assert model.offset == expected_offset
+
+
+def test_load_model_requires_the_statistics_of_a_new_normalization_layer(tmp_path):
+    model = nn.Sequential(nn.Linear(4, 4).requires_grad_(False), nn.BatchNorm1d(4, affine=False), nn.Linear(4, 2))
+    safetensors.torch.save_file(model[2].state_dict(prefix="2."), path := tmp_path / "model.safetensors")
+    with pytest.raises(SwarmLedgerError, match=r"lacks the trained local tensors 1\.running_mean"):
+        load_model(model, path, ["0.*", "1.*"])
+    model[1].running_mean.fill_(1)
+    load_model(model, path, ["0.*", "1.*"])

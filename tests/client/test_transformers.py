@@ -527,3 +527,12 @@ def test_swap_after_a_permanent_change_of_the_same_callback_is_not_submitted(pee
 
     run_trainer(callbacks=[ShiftCallback()], save_steps=4)
     assert list_committed_weights(peer) == [0, 14, 18, 22, 26]
+
+
+def test_swap_in_the_step_of_a_first_permanent_change_is_not_submitted(peer, run_trainer):
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 1000 * (state.global_step % 2 == 0)
+
+    run_trainer(callbacks=[ShiftCallback(), create_swap_callback("on_step_end", "on_save")], save_steps=2)
+    assert list_committed_weights(peer) == [0, 2004, 4008, 6012, 8016]

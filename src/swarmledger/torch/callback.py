@@ -225,6 +225,8 @@ class SwarmCallback:
         self._replica = Replica(self._model, self._local_tensors)
         self._continuity = ContinuityCheck(self._model, self._optimizers)
         self._check_schedulers()
+        # The script may construct further schedulers from the study's settings.
+        self._are_schedulers_checked = False
         self._ranks.run_on_rank_zero(self._create_session)
         with self._stop_on_termination():
             self._begin_round()
@@ -411,7 +413,7 @@ class SwarmCallback:
         return [track for schedule in self._schedules for track in schedule.metric_tracks]
 
     def _check_schedulers(self) -> None:
-        """Search the process once, at the start or at the first step that has a schedule."""
+        """Search the process at the start, and at the first step that has a schedule."""
         if self._schedules and not self._are_schedulers_checked:
             for schedule in self._schedules:
                 schedule.refuse_unattached_schedulers()

@@ -10,7 +10,7 @@ import torch
 from swarmledger.ledger.tensor_catalog import LocalTensor, TensorCatalog
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import get_state, hash_tensors, is_dense_tensor
+from swarmledger.torch.state import Tensors, get_state, hash_tensors, is_dense_tensor
 
 _OPT_OUT_ADVICE = "if each site is meant to have its own values, append '~{name}' to local_tensors"
 
@@ -79,6 +79,29 @@ def list_trainable_names(selection: TensorSelection) -> set[str]:
             prefix = name.removesuffix("running_mean")
             names |= {name, f"{prefix}running_var", f"{prefix}num_batches_tracked"}
     return names & selection.matched_names
+
+
+def list_unused_means(tensors: Tensors) -> list[str]:
+    """Return the `running_mean` of each normalization layer that has seen no batch."""
+    return [
+        name
+        for name, value in tensors.items()
+        if name.endswith("running_mean")
+        and not value.any()
+        and not tensors.get(name.removesuffix("running_mean") + "num_batches_tracked", value).any()
+    ]
+
+
+def list_new_statistics_names(selection: TensorSelection, state: Tensors) -> set[str]:
+    """Return the local statistics of layers without a weight or pretrained values, which each site trains."""
+    local_tensors = {name: state[name] for name in selection.matched_names & state.keys()}
+    prefixes = [name.removesuffix("running_mean") for name in list_unused_means(local_tensors)]
+    return selection.matched_names & {
+        prefix + name
+        for prefix in prefixes
+        if f"{prefix}weight" not in state
+        for name in ("running_mean", "running_var")
+    }
 
 
 def list_founder_trainable_names(selection: TensorSelection, catalog: TensorCatalog) -> set[str]:

@@ -167,10 +167,10 @@ class LocalTensorKeeper:
             )
             return {}
         names = self._stored_names & local_state.snapshot.keys()
-        if self._files is None or self._dry_run or not (names or self._extra_state.create_metadata()):
+        if self._files is None or self._dry_run or not (names or self._has_extra_state_history()):
             return metrics
         if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
-            return {}
+            return {} if names or self._extra_state.create_metadata() else metrics
         tensors = {name: local_state.snapshot[name] for name in names}
         hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256}
         other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
@@ -180,7 +180,12 @@ class LocalTensorKeeper:
 
     @property
     def has_history(self) -> bool:
-        return bool(self._stored_names or self._extra_state.create_metadata()) and not self._dry_run
+        return bool(self._stored_names or self._has_extra_state_history()) and not self._dry_run
+
+    def _has_extra_state_history(self) -> bool:
+        """Unchanged extra state may change in a later round, but does not require a writable directory."""
+        extra_state = self._extra_state
+        return bool(extra_state.create_metadata() or (extra_state.create_full_metadata() and self._is_writable()))
 
     def prune_history(self, study: dict[str, Any]) -> None:
         if self._files is None:

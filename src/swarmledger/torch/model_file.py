@@ -34,6 +34,7 @@ from swarmledger.torch.frozen_tensors import (
     list_comparable_names,
     list_founder_trainable_names,
     list_frozen_names,
+    list_new_statistics_names,
     list_trainable_names,
 )
 from swarmledger.torch.local_files import (
@@ -128,6 +129,7 @@ def load_model(
         # A script may have frozen the module for inference.
         missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()
         missing_names |= list_trainable_names(selection)
+        missing_names |= list_new_statistics_names(selection, get_state(module) | match.backbone_values)
         advice = "pass genesis_path=SITE_DIR/genesis.json of the site that trained them"
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:

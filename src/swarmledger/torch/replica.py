@@ -11,6 +11,7 @@ from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.evaluation import undo_renormalization, use_mode
+from swarmledger.torch.frozen_tensors import list_unused_means
 from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
 from swarmledger.torch.state import (
@@ -61,7 +62,7 @@ class Replica:
             self._warn_about_overwritten_buffers(match)
             self.selection.load_file(match, restored_names)
             self.local_state = LocalState(self._module, match.values, restored_names)
-            self._site_statistics_names = {*restored_names, *_list_unused_means(self.local_state.snapshot)}
+            self._site_statistics_names = {*restored_names, *list_unused_means(self.local_state.snapshot)}
         self._match = match
         unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
         self._freeze_normalization_layers(self.selection.parameter_names - unfrozen_names)
@@ -246,17 +247,6 @@ class Replica:
                 len(names),
                 ", ".join(names[:10]),
             )
-
-
-def _list_unused_means(tensors: Tensors) -> list[str]:
-    """Return the `running_mean` of each normalization layer that has seen no batch."""
-    return [
-        name
-        for name, value in tensors.items()
-        if name.endswith("running_mean")
-        and not value.any()
-        and not tensors.get(name.removesuffix("running_mean") + "num_batches_tracked", value).any()
-    ]
 
 
 class _FrozenLayer:

@@ -83,8 +83,8 @@ class SwapTracker:
         """What `on_step_begin` has changed, as with noise that `on_step_end` removes."""
         self._permanent_changes: dict[int, _Extent] = {}
         """The most that each callback, by its `id`, has changed in any step without a restoration."""
-        self._new_changes: dict[int, _Extent] = {}
-        """The changes of this step that exceed those."""
+        self._new_changes: dict[int, tuple[_Extent, _WeightSample]] = {}
+        """The changes of this step that exceed those, each with the weights before it."""
         self._is_restored_at_step_begin = False
         self._is_restored_by_actions = False
         self.record_training_weights()
@@ -118,7 +118,7 @@ class SwapTracker:
         if (change := sample.measure_change()) > self._permanent_changes.get(id(callback), _Extent.NONE):
             if not self._new_changes:
                 self._training_sample = sample
-            self._new_changes[id(callback)] = change
+            self._new_changes[id(callback)] = (change, sample)
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
@@ -211,7 +211,10 @@ class SwapTracker:
     def _finish_step(self, permanent_change: _Extent) -> None:
         self._is_postponed = False
         if permanent_change:
-            self._permanent_changes |= self._new_changes
+            # One callback's swap may have been undone while another's change of the same step remains.
+            self._permanent_changes |= {
+                key: change for key, (change, sample) in self._new_changes.items() if sample.measure_change()
+            }
         self._end_step()
         self.record_training_weights()
 
