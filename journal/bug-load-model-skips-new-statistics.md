@@ -7,3 +7,5 @@
 **Fix.** `load_model` requires the statistics of a local layer without a weight that has seen no batch.
 
 **Test.** `test_load_model_requires_the_statistics_of_a_new_normalization_layer`.
+
+**Cost.** If the script holds such a layer in evaluation mode and the site has no file of local tensors, `load_model` needs `keep_local_tensors=True`. `test_statistics_of_a_frozen_layer_without_parameters_are_compared` used a layer that had seen no batch, which is not frozen; it now has pretrained statistics.

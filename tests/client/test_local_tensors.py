@@ -189,6 +189,9 @@ def test_statistics_of_a_frozen_layer_without_parameters_are_compared(tmp_path, 
         del model[1].weight
         model[1].register_buffer("weight", torch.ones(4))
         model[0].requires_grad_(True)
+    else:
+        # Without a weight, only a layer with pretrained statistics is frozen.
+        model[1].running_mean += 1
     save_model(model, tmp_path / "model", patterns)
     model[1].running_var += 1
     with pytest.raises(SwarmLedgerError, match=r"'1.running_var' has other values"):
