@@ -51,8 +51,13 @@ def find_unrequested_changes(
             yield f"entry {round_number} applies two values of one setting: {tables}"
 
 
+def has_standing_request(requests: Sequence[SettingsRequest], values: Values) -> bool:
+    """Return whether one of a site's `requests` asks for `values`, without an acknowledged correction or withdrawal."""
+    return _is_requested(math.inf, requests, (), values)
+
+
 def _is_requested(
-    round_number: int, requests: Sequence[SettingsRequest], changes: Sequence[tuple[int, Values]], values: Values
+    round_number: float, requests: Sequence[SettingsRequest], changes: Sequence[tuple[int, Values]], values: Values
 ) -> bool:
     for index, request in enumerate(requests):
         if request.values != values or request.is_withdrawal or request.first_round >= round_number:

@@ -7,3 +7,5 @@ One of six sites proposed the value, `cluster approve --all` approved it at the 
 The check also demanded that a request which names the change still stood at the entry, so that `--all` cannot revive an old proposal unnoticed. It now accepts one that stood when `--all` ran. The majority's approvals must still stand at the entry.
 
 `test_approval_of_all_proposals_covers_only_standing_requests` has a correction before and after that command. The product is unchanged.
+
+That first version would have passed a second `--all` that revives a proposal which every site had corrected since the first. The command now counts only for values that a member still requests, which `test_second_approval_of_all_proposals_cannot_revive_a_corrected_one` shows. Cost: none.

@@ -2,7 +2,8 @@
 
 An update is timely if its peer accepted it while the last status still left training time, and the site was
 undisturbed from the start of the previous round to the commit. Outliers are not expected to be merged, and neither is
-any update of a round that reverts, or in which outliers or idle trainers leave fewer than `min_updates` timely updates.
+any update of a round that reverts. A round with fewer than `min_updates` timely contributors must wait for late ones,
+unless an outlier or an idle trainer's update completes its count, or it has a change to commit.
 With secure aggregation, that minimum also applies to each group.
 """
 
@@ -26,6 +27,13 @@ from checker.workload import FIRST_OUTLIER_SEED
 MIN_INCLUSION = 0.9
 # Fewer timely updates than this, of a site or of the rounds without a fault, are not judged.
 MIN_UPDATE_COUNT = 7
+
+
+def find_idle_rounds(timeline: Timeline) -> set[int]:
+    """Return the rounds with an accepted update that changes no matrix. A late one also ends the wait."""
+    submissions = index_by_update_hash(timeline, "submit")
+    accepted = (submissions[item["update_hash"]] for item in timeline.get_events("answer") if item["status"] == 202)
+    return {submission["round"] for submission in accepted if get_content(submission) != "trained"}
 
 
 def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
@@ -60,14 +68,14 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
     # Each list holds the sample count of every timely update, and whether it was merged.
     samples: dict[str, list[tuple[int, bool]]] = defaultdict(list)
     timely_counts: Counter[str] = Counter()
-    merged_sites = set()
+    merged_sites, idle_rounds = set(), find_idle_rounds(timeline)
     for round_number, submissions in collect_timely_updates(timeline).items():
         if not 2 <= round_number < len(timeline.members) - 1:
             continue
         entry = timeline.entries[round_number]
         trained_count = sum(get_content(submission) == "trained" for submission in submissions)
-        has_noncontributors = list_outliers(entry) or trained_count < len(submissions)
-        lacks_contributors = has_noncontributors and trained_count < get_min_updates(timeline, entry)
+        may_close = list_outliers(entry) or round_number in idle_rounds or entry["changes"]
+        lacks_contributors = may_close and trained_count < get_min_updates(timeline, entry)
         if not entry["updates"] and (find_revert(entry) or lacks_contributors):
             continue
         disturbed = timeline.get_disturbed_sites(*timeline.commit_times[round_number - 2 : round_number + 1 : 2])

@@ -6,11 +6,11 @@ from checker.analysis.report import Report
 from checker.analysis.timeline import Timeline
 from checker.corrections import CHOICE_KEY
 from checker.settings import compute_majority
-from harness.request_rules import SettingsRequest, Values, find_unrequested_changes
+from harness.request_rules import SettingsRequest, Values, find_unrequested_changes, has_standing_request
 
 
 def collect_requests(timeline: Timeline, *, has_implicit_approvals: bool) -> dict[str, list[SettingsRequest]]:
-    """With `has_implicit_approvals`, `cluster approve --all` is a request of each site for every earlier proposal.
+    """With `has_implicit_approvals`, `cluster approve --all` is a request of each site for each standing proposal.
 
     Otherwise that command gets a copy of each site's requests, because its approvals outlast that site's correction.
     """
@@ -24,7 +24,10 @@ def collect_requests(timeline: Timeline, *, has_implicit_approvals: bool) -> dic
         elif event["type"] == "approve" and has_implicit_approvals:
             first_round = timeline.get_latest_round(event["time"])
             known_ids = [(item.values, item.proposal_id) for items in requests.values() for item in items]
+            member_requests = [requests[site] for site in timeline.get_member_sites(max(first_round, 0) + 1)]
             for values in proposed_values:
+                if not any(has_standing_request(items, values) for items in member_requests):
+                    continue
                 proposal_id = next((value for table, value in reversed(known_ids) if table == values and value), None)
                 for site in event["sites"]:
                     requests[site].append(SettingsRequest(values, False, first_round, proposal_id=proposal_id))

@@ -511,6 +511,25 @@ def test_dropped_timely_updates_fail():
 
 
 @pytest.mark.parametrize(
+    ("cause", "late_site_count", "is_exempt"),
+    [("change", 2, True), ("idle_update", 2, True), (None, 2, False), ("change", 1, False), ("idle_update", 1, False)],
+)
+def test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cause(cause, late_site_count, is_exempt):
+    """`min_updates` is 2. The last three rounds merge nothing, and their first `late_site_count` sites are late."""
+    history = History()
+    for entry in history.entries[-3:]:
+        submissions = history.find("submit", round=entry["round"])
+        for submission in submissions[:late_site_count]:
+            history.find("answer", update_hash=submission["update_hash"])[0]["seconds_left"] = -1
+        entry["updates"] = []
+        if cause == "change":
+            history.add_change(entry["round"], {"type": "set", "settings": {"training.note": entry["round"]}})
+        elif cause == "idle_update":
+            submissions[0]["content"] = "counter"
+    assert ("inclusion" not in history.get_failed_checks()) == is_exempt
+
+
+@pytest.mark.parametrize(
     ("is_secure", "reason", "timely_indices", "expected_indices"),
     [
         (True, "too_few_updates", [0, 4, 1], [1]),

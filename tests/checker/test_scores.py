@@ -131,3 +131,16 @@ def test_approval_of_all_proposals_covers_only_standing_requests(history, correc
         history.add("request", time, site=SITES[0], request=request | {"first_round": 0, "last_round": 0})
     history.add_change(LAST_ROUND, {"type": "set", "settings": {"training.choice": 1}})
     assert history.get_failed_checks() - {"status_settings"} == expected_checks
+
+
+def test_second_approval_of_all_proposals_cannot_revive_a_corrected_one(history):
+    def add_request(site, time, value):
+        request = {"values": {"training.choice": value}, "is_withdrawal": False, "is_acknowledged": True}
+        history.add("request", time, site=site, request=request | {"first_round": 0, "last_round": 0})
+
+    add_request(SITES[0], 101.5, 1)
+    history.add_change(LAST_ROUND, {"type": "set", "settings": {"training.choice": 1}})
+    for site in SITES:
+        add_request(site, 105, 2)
+    history.add("approve", 108, sites=SITES)
+    assert history.get_failed_checks() - {"status_settings"} == {"request"}
