@@ -36,8 +36,6 @@ class SettingsOperators:
         self._checker = study.checker
         self._generator = random.Random(f"{study.schedule.seed}/requests")
         self._requests: dict[Site, list[SettingsRequest]] = {site: [] for site in study.sites}
-        self._damage_counts: dict[Site, dict[int, int]] = {site: {} for site in study.sites}
-        """The site's `damage_count` before each request, by its index."""
         self._last_values: Values = {_KEYS[0]: _VALUES[0]}
 
     async def run_operator(self, site: Site) -> None:
@@ -88,7 +86,7 @@ class SettingsOperators:
                             yield f"{member.name} lacks the approval of {request.values} by {site.name}"
 
     def _find_lost_corrections(self) -> Iterator[str]:
-        """A correction outlasts the entries that apply what it has withdrawn, unless its site loses its disk."""
+        """A correction outlasts the entries that apply what it has withdrawn."""
         study_id = self._checker.state.study_id
         applied = [
             (round_number, compute_proposal_id(study_id, proposal).hex(), proposal.change.values.keys())
@@ -103,8 +101,7 @@ class SettingsOperators:
                     item for number, item, other_keys in applied if number > request.first_round and keys & other_keys
                 }
                 is_last = not any(keys & later.values.keys() for later in requests[index + 1 :])
-                is_intact = self._damage_counts[site][index] == site.damage_count
-                if request.proposal_id and ids and ids.issubset(request.withdrawn_ids) and is_last and is_intact:
+                if request.proposal_id and ids and ids.issubset(request.withdrawn_ids) and is_last:
                     self._checker.counters["renewals checked"] += 1
                     for member in self._study.members:
                         approved = member.peer.gossip.pending.select_approved_by(site.key) if member.peer else {}
@@ -142,9 +139,7 @@ class SettingsOperators:
     async def _submit_request(self, site: Site, request: SettingsRequest) -> None:
         if (peer := site.peer) is None or site.process is None:
             return
-        requests = self._requests[site]
-        self._damage_counts[site][len(requests)] = site.damage_count
-        requests.append(request)
+        self._requests[site].append(request)
         task = self._study.loop.start_task(site.process, self._send_request(peer, request))
         await self._study.wait_until(lambda: task.done() or site.peer is not peer)
         request.last_round = min(request.last_round, self._checker.state.round)

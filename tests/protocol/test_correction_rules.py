@@ -2,8 +2,8 @@
 
 import pytest
 
-from swarmledger.ledger.governance import AddMember, Proposal, SetSettings, compute_proposal_id
-from swarmledger.protocol.corrections import Correction, add_corrections, update_corrections
+from swarmledger.ledger.governance import AddMember, Correction, Proposal, SetSettings, compute_proposal_id
+from swarmledger.protocol.corrections import add_corrections, update_corrections
 from swarmledger.protocol.proposals import create_proposal
 from tests.ledger.builders import Study
 from tests.ledger.test_generations import MEMBER
@@ -84,6 +84,11 @@ def test_confirmation_has_no_last_round_while_its_mistake_has_an_approver():
     study, confirmation = Study(), Correction(FIRST, (MISTAKE,), True)
     _, (expiring,) = select_renewals(study, confirmation)
     assert select_renewals(study, expiring, {1: [MISTAKE]}) == ([], (confirmation,)) != ([], (expiring,))
+
+
+def test_correction_outlasts_a_ledger_that_lacks_its_entries():
+    correction = Correction(Proposal(FIRST.change, 1), (Proposal(MISTAKE.change, 1),))
+    assert select_renewals(Study(), correction) == ([], (correction,))
 
 
 def test_addition_that_is_in_effect_is_never_renewed():

@@ -10,7 +10,15 @@ from simulator.requests import FIRST_CORRECTION_SEED
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer import approvals
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
-from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
+from tests.simulator.test_checkpoints import suspend_entry_backfill
+from tests.simulator.test_proposal_requests import (
+    create_revert,
+    list_states,
+    open_round,
+    propose_at_sites,
+    send_request,
+    set_rate,
+)
 from tests.simulator.test_schedules import assert_seeds_pass
 from tests.simulator.test_score_copies import restart_with_disk
 
@@ -158,17 +166,73 @@ def test_corrections_are_renewed_under_random_faults():
     assert assert_seeds_pass(range(FIRST_CORRECTION_SEED, FIRST_CORRECTION_SEED + 40))["renewals checked"] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="only the site's own disk knows which proposals a correction has replaced")
-def test_correction_is_renewed_after_the_loss_of_the_disk():
+@pytest.mark.parametrize("is_in_effect", [False, True])
+@pytest.mark.parametrize(("is_offline", "checkpoint_round_count"), [(False, None), (True, None), (True, 2)])
+def test_correction_is_renewed_after_the_loss_of_the_disk(is_offline, checkpoint_round_count, is_in_effect):
     async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(1 if is_in_effect else 5))
+        await open_round(study)
+        site, second, third = study.sites
+        await propose_at_sites(study, [site, second], set_rate(10))
+        await propose_at_sites(study, [site], set_rate(1))
+        if is_offline:
+            site.stop_process(loses_power=False)
+            await propose_at_sites(study, [third], set_rate(10))
+            await wait_for_more_rounds(study, 6)
+        suspend_entry_backfill()
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        assert site.peer.history.is_complete == (checkpoint_round_count is None)
+        await propose_at_sites(study, [third], set_rate(10))
+        await wait_for_more_rounds(study, 3)
+        assert study.checker.state.settings.training == {"rate": 10}
+        assert list_approved_changes(site) == [set_rate(1)]
+
+    assert_scenario_passes(run_scenario, 3, checkpoint_round_count=checkpoint_round_count)
+
+
+def test_new_disk_does_not_renew_an_expired_correction():
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(1))
         await open_round(study)
         site, *others = study.sites
         for rate in (10, 1):
             await propose_at_sites(study, [site], set_rate(rate))
+        await wait_for_more_rounds(study, 4)
+        site.stop_process(loses_power=False)
+        await propose_at_sites(study, others, set_rate(10))
+        await wait_for_more_rounds(study, 2)
         restart_with_disk(study, site, SimulatedDisk(site.generator))
         await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the recovery")
-        await propose_at_sites(study, others, set_rate(10))
-        await wait_for_more_rounds(study, 3)
-        assert list_approved_changes(site) == [set_rate(1)]
+        await wait_for_more_rounds(study, 2)
+        assert not list_approved_changes(site)
 
     assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_corrected_revert_of_an_offline_site_keeps_its_model(is_withdrawn):
+    async def run_scenario(study):
+        await open_round(study)
+        await open_round(study)
+        site, *others = study.sites
+        mistake, correction = (create_revert(study, study.checker.state.round - offset) for offset in (1, 2))
+        await propose_at_sites(study, [site], mistake)
+        (response,) = await propose_at_sites(study, [site], correction)
+        if is_withdrawn:
+            await send_request(study, site, approvals.withdraw_approval, response["proposal_id"])
+        site.stop_process(loses_power=False)
+        await propose_at_sites(study, others, mistake)
+        await wait_for_more_rounds(study, 8)
+        assert (correction.model_hash in study.checker.history.retained) != is_withdrawn
+        if not is_withdrawn:
+            study.start_site(site)
+            await wait_for_more_rounds(study, 3)
+            await propose_at_sites(study, others[:1], correction)
+            await wait_until(study, lambda: study.checker.state.model_hash == correction.model_hash, "the revert")
+            await wait_for_more_rounds(study, 6)
+            assert correction.model_hash not in study.checker.history.retained
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_last": 4}, min_updates=2)

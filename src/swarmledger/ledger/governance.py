@@ -65,6 +65,19 @@ class Proposal(Record, frozen=True):
     is_deliberate: bool = False
 
 
+class Correction(Record, frozen=True):
+    """A site's request, and its earlier proposals that it contradicts (`protocol/corrections.py`).
+
+    If `is_confirmation`, the change was in effect, and `proposal` was not approved. No list shows such a correction, so
+    it expires: `last_round` is set while nobody approves a replaced proposal, and a later entry is a new decision.
+    """
+
+    proposal: Proposal
+    replaced: tuple[Proposal, ...]
+    is_confirmation: bool = False
+    last_round: int | None = None
+
+
 class SignedApprovals(SignedRecord, frozen=True):
     """A member's address and all proposals that it approves. A higher `sequence` supersedes a lower one."""
 
@@ -73,6 +86,8 @@ class SignedApprovals(SignedRecord, frozen=True):
     proposal_ids: tuple[bytes, ...]
     key_generation: int = 0
     """The counter of the signer's key. A removal raises it, which ends the record also for a readmitted site."""
+    corrections: tuple[Correction, ...] = ()
+    """They approve nothing. The signer renews them, also on a new disk, and leaders pin the targets of reverts."""
 
     @classmethod
     def get_signature_type(cls) -> str:

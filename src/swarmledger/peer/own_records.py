@@ -27,7 +27,6 @@ from swarmledger.transport.rpc import RpcError
 _RESERVED_SEQUENCE_COUNT = 2**20
 _FORMAT_3_SEQUENCE_LIMIT = 2**42
 """Release 0.3.0 used the wall clock's milliseconds, and an absent member may keep a record that all others dropped."""
-_CORRECTIONS_NAME = "corrections"
 
 
 class OwnRecords:
@@ -44,7 +43,6 @@ class OwnRecords:
     ) -> None:
         self._signer = signer
         self._address = address
-        self._database = database = gossip.database
         self._gossip = gossip
         self._pending = gossip.pending
         self._replica = replica
@@ -55,14 +53,12 @@ class OwnRecords:
         self._job = context.create_job()
         self._sequence = self._sequence_limit = 0
         self._reserved_incarnation = b""
-        self._corrections = dict(database.read_value(_CORRECTIONS_NAME, list[tuple[bytes, Corrections]]) or ())
-        """By the signature of their approval record, so that a restored disk renews nothing after a later request."""
 
     def get_deadline(self) -> float:
         return -math.inf if self._is_approval_record_outdated() else math.inf
 
     def start_job(self) -> None:
-        """Announce a new address, renew the corrections that an entry has ended, and approve format 3's duplicates."""
+        """Announce a new address, renew or end corrections, and approve format 3's duplicates."""
         if self._job.is_idle and self._is_approval_record_outdated():
             self._job.start(self._renew_approval_record())
 
@@ -150,28 +146,16 @@ class OwnRecords:
     async def _sign_approval_record(self, approved: dict[bytes, Proposal], corrections: Corrections) -> None:
         self._sequence += 1
         key_generation = self._history.state.configuration.get_key_generation(self._signer.key)
-        unsigned = SignedApprovals(b"", b"", self._sequence, self._address, tuple(sorted(approved)), key_generation)
-        record = self._signer.sign_record(unsigned)
-        # The previous record keeps its corrections, because the process may end between the two writes.
-        await self._store_corrections({self._get_signature(): self._get_corrections(), record.signature: corrections})
-        await self._store_records(ProposalRecords((record,), tuple(approved.values())))
-
-    def _get_signature(self) -> bytes:
-        record = self._pending.approval_records.get(self._signer.key)
-        return b"" if record is None else record.signature
+        proposal_ids = tuple(sorted(approved))
+        unsigned = SignedApprovals(b"", b"", self._sequence, self._address, proposal_ids, key_generation, corrections)
+        await self._store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approved.values())))
 
     def _get_corrections(self) -> Corrections:
-        return self._corrections.get(self._get_signature(), ())
+        record = self._pending.approval_records.get(self._signer.key)
+        return () if record is None else record.corrections
 
     def _update_corrections(self) -> tuple[dict[bytes, Proposal], Corrections]:
         return update_corrections(self._history, self._pending, self._signer.key, self._get_corrections())
-
-    async def _store_corrections(self, corrections: dict[bytes, Corrections]) -> None:
-        corrections = {signature: items for signature, items in corrections.items() if items}
-        if corrections != self._corrections:
-            values = {_CORRECTIONS_NAME: list(corrections.items())}
-            await self._context.runtime.run_blocking(lambda: self._database.write(values))
-            self._corrections = corrections
 
     async def _store_records(self, records: ProposalRecords) -> None:
         try:
@@ -222,19 +206,12 @@ class OwnRecords:
         key, quorum = self._signer.key, self._replica.quorum
         if key not in self._history.state.members or not (quorum.is_recovered and self._gossip.has_records):
             return False
-        return self._needs_signature() or self._update_corrections()[1] != self._get_corrections()
-
-    def _needs_signature(self) -> bool:
-        key = self._signer.key
-        return self._pending.get_address(key) != self._address or bool(self._pending.select_unmarked_duplicates(key))
+        if self._pending.get_address(key) != self._address or self._pending.select_unmarked_duplicates(key):
+            return True
+        return not self._history.state.is_finished and self._update_corrections() != ({}, self._get_corrections())
 
     async def _renew_approval_record(self) -> None:
         try:
-            async with self._lock:
-                renewals, corrections = self._update_corrections()
-                if not (renewals or self._needs_signature()):
-                    await self._store_corrections({self._get_signature(): corrections})
-                    return
             await self.sign_approvals()
         except RequestError:
             self._job.delay(self._context.get_timeout_seconds() / 2)

@@ -2,17 +2,18 @@
 
 The other sites' approvals may apply a mistake that this site has already corrected. That entry ends the correction's
 proposal, but the correction is the site's newer request, so the site approves it again. Any other change of its
-subjects ends it.
+subjects ends it. The site's approval record carries its corrections, so a majority stores them.
 """
 
 from collections.abc import Collection, Container, Iterable
 
 import msgspec
 
-from swarmledger.ledger.encoding import LedgerError, Record
+from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
+    Correction,
     Proposal,
     Revert,
     apply_proposal,
@@ -26,20 +27,6 @@ from swarmledger.protocol.proposals import PendingProposals, create_proposal, li
 
 _CONFIRMATION_ROUND_COUNT = 2
 """The open round may be about to commit, so the other sites get the next one too."""
-
-
-class Correction(Record, frozen=True):
-    """A request of this site, and its earlier proposals that it contradicts.
-
-    If `is_confirmation`, the change was in effect, and `proposal` was not approved. No list shows such a correction, so
-    it expires: `last_round` is set while nobody approves a replaced proposal, and a later entry is a new decision.
-    """
-
-    proposal: Proposal
-    replaced: tuple[Proposal, ...]
-    is_confirmation: bool = False
-    last_round: int | None = None
-
 
 Corrections = tuple[Correction, ...]
 
@@ -77,7 +64,10 @@ def update_corrections(
     """Return the proposals that the site `key` must approve again, and its corrections once it has done so."""
     state, renewals, remaining = history.state, list[Proposal](), list[Correction]()
     for correction in () if state.is_finished else corrections:
-        if not _is_current(history, correction.proposal):
+        if correction.proposal.generation > state.configuration.get_generation(correction.proposal.change):
+            # An earlier disk of the site had entries that this one still lacks.
+            remaining.append(correction)
+        elif not _is_current(history, correction.proposal):
             renewal = _create_renewal(history, correction)
             if renewal is not None and _is_compatible(history, pending, key, renewal, renewals):
                 renewals.append(renewal)
@@ -88,6 +78,16 @@ def update_corrections(
         elif state.round < (last_round := correction.last_round or state.round + _CONFIRMATION_ROUND_COUNT):
             remaining.append(msgspec.structs.replace(correction, last_round=last_round))
     return _index_proposals(history, renewals), tuple(remaining)
+
+
+def list_renewable_reverts(history: History, pending: PendingProposals) -> list[Revert]:
+    """Return the reverts that an entry has ended, and that their sites will approve again once they are online."""
+    return [
+        change
+        for record in pending.approval_records.values()
+        for correction in record.corrections
+        if isinstance(change := correction.proposal.change, Revert) and _create_renewal(history, correction)
+    ]
 
 
 def _index_proposals(history: History, proposals: Iterable[Proposal]) -> dict[bytes, Proposal]:
@@ -105,15 +105,22 @@ def _is_current(history: History, proposal: Proposal) -> bool:
 
 def _create_renewal(history: History, correction: Correction) -> Proposal | None:
     """Return the correction's next proposal, if nothing but the replaced ones has changed its subjects."""
-    proposal, applied_rounds = correction.proposal, history.applied_proposal_rounds
-    last_round = correction.last_round or history.state.round
+    proposal = correction.proposal
     increment = sum(
         count_common_subjects(item.change, proposal.change)
-        for key, item in _index_mistakes(history, correction).items()
-        if key in applied_rounds and applied_rounds[key] <= last_round
+        for item in correction.replaced
+        if _is_applied(history, item, correction.last_round)
     )
     renewal = create_proposal(history, proposal.change)
     return renewal if renewal.generation == proposal.generation + increment else None
+
+
+def _is_applied(history: History, proposal: Proposal, last_round: int | None) -> bool:
+    """Without `last_round`, the result depends on no entry that a checkpoint skips."""
+    if last_round is None:
+        return history.state.configuration.find_applied_generation(proposal.change) == proposal.generation
+    rounds = history.applied_proposal_rounds
+    return any(key in rounds and rounds[key] <= last_round for key in list_proposal_ids(history, proposal))
 
 
 def _is_compatible(

@@ -16,6 +16,7 @@ from swarmledger.protocol.changes import (
     select_claims,
     select_revert,
 )
+from swarmledger.protocol.corrections import list_renewable_reverts
 from swarmledger.protocol.messages import ModelId, Status
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.proposals import has_read_quorum
@@ -222,6 +223,7 @@ class EntryBuilder:
         evaluations = [item for item in pending.evaluations.values() if item.round <= state.round]
         waiting_proposals = tuple(item for key, item in pending.proposals.items() if key not in changes.proposals)
         waiting_changes = [proposal.change for proposal in waiting_proposals]
+        waiting_changes += list_renewable_reverts(self._history, pending)
         weights = planner.compute_next_weights(next_members)
 
         def is_voting(key: Key) -> bool:
