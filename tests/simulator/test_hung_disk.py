@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from simulator.operators import apply_change
 from simulator.runtime import SimulatedRuntime
+from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.storage import scratch
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -43,6 +45,23 @@ def test_hung_disk_costs_about_as_much_as_a_crash(is_secure, role, phase, max_gr
 
     settings = {"secure_aggregation": is_secure, "max_group_size": max_group_size}
     assert_scenario_passes(run_scenario, 5 if max_group_size == 64 else 12, parameter_count=4000, **settings)
+
+
+@pytest.mark.parametrize("offset", [1, 2, 3, 4])
+def test_paused_study_with_several_groups_resumes_while_two_disks_hang(offset):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        study.is_healed = True
+        await apply_change(study, SetLifecycle("pause"))
+        await asyncio.sleep(2 * TIMEOUT_SECONDS)
+        leader_index = [site.key for site in study.sites].index(study.checker.state.next_leader)
+        for site in (study.sites[leader_index], study.sites[leader_index - offset]):
+            site.hardware.is_disk_hung = True
+        change = asyncio.ensure_future(apply_change(study, SetLifecycle("resume")))
+        await wait_until(study, change.done, "the resumption")
+        await wait_for_more_rounds(study, 3)
+
+    assert_scenario_passes(run_scenario, 5, max_group_size=2, min_updates=2)
 
 
 def test_long_job_on_a_healthy_disk_is_no_stall():

@@ -128,6 +128,14 @@ class FailureDetector:
         """Return whether the peer's next heartbeat is less than half a timeout overdue."""
         return self._get_age_seconds(key, now - self.heartbeat_seconds) <= self.timeout_seconds / 2
 
+    def is_own_disk_suspect(self, members: MemberSet) -> bool:
+        """Return whether this peer would suspect another member with its own disk's delay."""
+        if (own := self.observations.get(self.key)) is None or not own.status.is_disk_stalled:
+            return False
+        observed = {key: observation for key, observation in self.observations.items() if key in members}
+        keys = _find_stalled_keys(observed) | (self.suspected_keys & observed.keys())
+        return self.key in keys and self._can_suspect(members, observed, keys)
+
     def encode_heard_columns(self, members: MemberSet) -> bytes:
         keys = members.get_group(members.get_group_index(self.key))
         failed_indices = {*self.silent_members, *self.disconnected_members}

@@ -57,8 +57,10 @@ class Election:
         return self.leader or self._first_candidate
 
     @property
-    def _has_disk_failed(self) -> bool:
-        return (own := self._detector.online.get(self._key)) is not None and own.status.has_disk_failed
+    def _is_disk_unusable(self) -> bool:
+        """With several groups, a follower may hear too few healthy members to suspect a leader with a stalled disk."""
+        has_failed = (own := self._detector.online.get(self._key)) is not None and own.status.has_disk_failed
+        return has_failed or self._detector.is_own_disk_suspect(self._history.state.members)
 
     def get_deadline(self) -> float:
         """A follower of a live leader has no timer. Turns and a leader's plan depend on the time throughout."""
@@ -125,8 +127,8 @@ class Election:
         ballot, position = leadership.prepare.ballot, self._history.state.position
         if not self._table.counter.has_quorum:
             return "no majority is reachable"
-        if self._has_disk_failed:
-            return "the data directory refuses writes"
+        if self._is_disk_unusable:
+            return "the data directory completes no writes"
         if candidate_ballot is not None and candidate_ballot > ballot:
             return "another member leads a higher ballot"
         if ballot.incarnation != self._voter.state.incarnation:
@@ -198,7 +200,7 @@ class Election:
 
     def _find_quorum_incarnations(self) -> dict[Key, bytes] | None:
         """Return the incarnations that a ballot of this peer must name, or None if it cannot start one."""
-        if self._has_disk_failed:
+        if self._is_disk_unusable:
             return None
         self._table.counter.set_report(self._key, self._voter.create_report())
         named_incarnations = self._table.counter.find_quorum_incarnations()
