@@ -1,7 +1,8 @@
 """Signs this site's approval records and evaluations, each with a higher sequence number than all earlier ones.
 
 A lost disk may have signed records that only a minority holds. So a process uses only sequence numbers whose
-reservation a majority has stored, and reserves them above the site's newest reservation on a majority.
+reservation a majority has stored, and reserves them above the site's newest reservation on a majority. The next
+members may lack the earlier reservations, so each change of the members starts a higher range.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from swarmledger.runtime.context import TaskContext
 from swarmledger.transport.rpc import RpcError
 
 _RESERVED_SEQUENCE_COUNT = 2**20
+_MEMBERSHIP_SEQUENCE_COUNT = 2**32
 _FORMAT_3_SEQUENCE_LIMIT = 2**42
 """Release 0.3.0 used the wall clock's milliseconds, and an absent member may keep a record that all others dropped."""
 
@@ -194,13 +196,21 @@ class OwnRecords:
             raise RequestError("recovering", "this peer is still fetching entries, or this site's earlier records")
         # Release 0.3.0 reserved no sequence numbers.
         unreserved = (item.sequence for item in self._pending.evaluations.values() if item.signer == key)
-        min_sequence = _FORMAT_3_SEQUENCE_LIMIT if self._history.genesis.format_version < 4 else 0
-        sequence = max(self._pending.get_last_sequence(key), recorded_sequence, min_sequence, *unreserved)
+        sequence = max(
+            self._pending.get_last_sequence(key), recorded_sequence, self._compute_min_sequence(), *unreserved
+        )
         reservation = self._signer.sign_record(SequenceReservation(b"", b"", sequence + _RESERVED_SEQUENCE_COUNT))
         await self._store_records(records := ProposalRecords((), (), (), (reservation,)))
         if not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
             raise RequestError("no_quorum", "a majority of the members does not store records; repeat the request")
         self._sequence, self._sequence_limit, self._reserved_incarnation = sequence, reservation.sequence, incarnation
+
+    def _compute_min_sequence(self) -> int:
+        """Every change of the members raises the counter of a member's or a former member's key."""
+        history = self._history
+        keys = (*history.state.members.keys, *history.departures)
+        offset = _FORMAT_3_SEQUENCE_LIMIT if history.genesis.format_version < 4 else 0
+        return offset + _MEMBERSHIP_SEQUENCE_COUNT * sum(map(history.state.configuration.get_key_generation, keys))
 
     def _is_approval_record_outdated(self) -> bool:
         key, quorum = self._signer.key, self._replica.quorum
