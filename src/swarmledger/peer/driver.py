@@ -32,7 +32,7 @@ from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, V
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS
-from swarmledger.storage.data_directory import DECISIONS_NAME, FORK_NAME, WITNESSES_NAME
+from swarmledger.storage.data_directory import DECISIONS_NAME, FORK_NAME, MEMBERSHIP_ROUND_NAME, WITNESSES_NAME
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import CHECKPOINT_NAME
@@ -215,6 +215,8 @@ class Driver:
         values: dict[str, object] = {WITNESSES_NAME: write.witnesses}
         if write.records:
             values[DECISIONS_NAME] = write.decisions or None
+        if membership_rounds := [item.entry.round for item in entries if item.entry.changes_members]:
+            values[MEMBERSHIP_ROUND_NAME] = membership_rounds[-1]
         if write.fork is not None:
             values[FORK_NAME] = write.fork
         if write.checkpoint is not None:

@@ -43,6 +43,7 @@ from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     CONFIRMABLE_INCARNATION_NAME,
     EVALUATION_PREFIX,
+    MEMBERSHIP_ROUND_NAME,
     PROPOSAL_PREFIX,
     RECOVERED_INCARNATION_NAME,
     StoredState,
@@ -81,8 +82,10 @@ class Gossip:
         self.pending = PendingProposals(
             stored.history, [*stored.approval_records, *stored.proposals, *stored.evaluations, *reservations]
         )
-        for committed in stored.database.select_entries(stored.history.membership_rounds[-1:], max_bytes=0):
-            self.pending.add_entry_records(committed.entry)
+        # A history that has skipped to a checkpoint since does not list that round.
+        if membership_round := stored.database.read_value(MEMBERSHIP_ROUND_NAME, int):
+            for committed in stored.database.read_entries(membership_round, membership_round):
+                self.pending.add_entry_records(committed.entry)
         self.handover = EvaluationHandover(
             key, stored.history, self.pending, rpc, context, lambda: replica.environment.get_linked_keys()
         )
