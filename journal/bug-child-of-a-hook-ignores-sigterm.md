@@ -7,3 +7,5 @@
 **Fix.** In another process, the deferring handler calls the script's at once.
 
 **Test.** `tests/client/test_torch_termination.py::test_child_of_a_hook_runs_the_handler_of_the_script`.
+
+**Cost.** None.

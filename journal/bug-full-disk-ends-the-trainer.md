@@ -7,3 +7,5 @@
 **Fix.** After `ENOSPC` or `EDQUOT` the write is retried, as an upload is after 507. SIGTERM ends the wait with the error. Later rounds do not reserve the waiting time.
 
 **Test.** `tests/client/test_trained_local_tensors.py::test_trainer_waits_for_disk_space`.
+
+**Cost.** The site misses rounds while its trainer waits for space.

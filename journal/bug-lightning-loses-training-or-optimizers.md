@@ -10,3 +10,5 @@
 A finder saves before it removes the Trainer's callbacks, so only the file's name identifies its checkpoint.
 
 **Tests.** The tests of the rebuilt optimizer and of the finders in `tests/client/test_lightning.py`.
+
+**Cost.** A finder is recognized by the name of its checkpoint, which another release of Lightning may change.

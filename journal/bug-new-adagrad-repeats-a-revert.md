@@ -7,3 +7,5 @@
 **Fix.** State whose `step` is 0 does not count. An optimizer that the script has stepped before `on_train_begin` still counts, because it cannot be told from a checkpoint of 0.3.0.
 
 **Test.** `tests/client/test_torch_side_effects.py::test_new_optimizer_with_initial_state_does_not_repeat_a_handled_revert`.
+
+**Cost.** None.

@@ -5,3 +5,4 @@
 - **Cause:** it adopted the previous leader's directive before the decision, and fitted a scale to summaries of format 2.
 - **Fix:** a scale of format 2 is never fitted again. The round then keeps its base model, as with the first leader.
 - **Test:** `test_leader_that_adopts_a_list_of_format_2_keeps_its_scale`, without a network.
+- **Cost:** The round that spans the upgrade merges nothing, as it does with its first leader.

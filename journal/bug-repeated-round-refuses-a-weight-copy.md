@@ -9,3 +9,5 @@
 **No bug:** `torch.manual_seed` in that hook is undone on purpose. The hook runs on rank 0 alone, and a seed for drawing samples would give each round the same dropout. The manual now says so.
 
 **Test.** `tests/client/test_torch_side_effects.py::test_repeated_round_accepts_a_copy_that_the_merged_model_hook_refreshes`.
+
+**Cost.** None.

@@ -6,3 +6,4 @@
 - **Fix:** a directory has one marker on all devices; see [the markers' names](bug-directories-share-a-marker.md).
 - **Failed attempt:** taking the highest sequence of all markers with the same path and birth time also took other sites' markers.
 - **Test:** `test_return_to_a_device_does_not_hide_the_votes_on_another_one`
+- **Cost:** None beyond that of the markers' names.

@@ -7,3 +7,5 @@
 **Fix.** Only the three documented classes and their subclasses have a length of their own.
 
 **Test.** `tests/client/test_learning_rates.py::test_attribute_of_another_scheduler_is_not_taken_for_its_length`.
+
+**Cost.** A script with another class of scheduler must pass `total_steps`.

@@ -7,3 +7,5 @@
 **Fix.** Lightning's callback keeps those scores in its state, and both select among all files of the model's ancestry after each revert.
 
 **Tests.** `test_second_revert_restores_*` in `tests/client/test_lightning.py` and `test_transformers.py`.
+
+**Cost.** Lightning's checkpoints also hold the scores of undone rounds.

@@ -9,3 +9,5 @@
 **Fix.** The versions are set first. A snapshot is only a cache, so one that cannot be restored is now ignored, and the entries rebuild it.
 
 **Tests.** The two tests with `store_format_3_ledger` in `tests/storage/test_history.py`.
+
+**Cost.** A start with such a snapshot reads the entries again, which was not timed.

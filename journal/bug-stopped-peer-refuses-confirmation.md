@@ -7,3 +7,5 @@
 **Fix.** The command does the same for a stopped peer, under the same condition: only reboots and moves have happened since the disk read all records.
 
 **Test.** The first one of `tests/simulator/test_proposal_interactions.py`.
+
+**Cost.** None.

@@ -5,3 +5,4 @@
 - **Cause:** `list_setting_changes` used Python's equality.
 - **Fix:** it compares the JSON encodings.
 - **Test:** `test_undone_change_of_a_type_is_refused`.
+- **Cost:** A successor that changes only a value's type needs `--allow-setting-changes`.

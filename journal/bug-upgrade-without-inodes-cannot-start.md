@@ -5,3 +5,4 @@
 - **Cause:** `LocalDisk` created the stamps without the reserve.
 - **Fix:** they are created when the identity is first read, after the database's connection, and may release reserve files.
 - **Test:** `test_directory_without_stamps_opens_without_a_free_inode`
+- **Cost:** That start may use up reserve files.

@@ -6,3 +6,5 @@
 - `training.shuffle=true` was answered with `applied` or refused if the value was 1, because Python compares them as equal. From format 4 on, their encodings are compared.
 
 **Tests.** The last two of `tests/protocol/test_proposal_rules.py`.
+
+**Cost.** The comparison of settings differs between ledger formats 3 and 4.

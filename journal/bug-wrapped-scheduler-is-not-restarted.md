@@ -7,3 +7,5 @@
 **Fix.** Every `LRScheduler` in an attribute of a scheduler, also in a list, counts as a part of it. A first version reset only its position, and a model acting as tester got 100 times the rate from a wrapped `LinearLR`. A replay now repeats each constructor's first step, the innermost first.
 
 **Test.** `tests/client/test_learning_rates.py::test_wrapped_scheduler_is_replayed_from_its_start`.
+
+**Cost.** A replay also resets the wrapped schedulers, which was not timed.
