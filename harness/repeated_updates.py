@@ -17,7 +17,7 @@ _CERTAIN_REPEAT_DISTANCE, _POSSIBLE_REPEAT_DISTANCE, _DISSIMILAR_DISTANCE = 5e-4
 # Repeats cancel together if their weights changed by factors within 1.25 of each other.
 _CERTAIN_CANCELLING_RATIO, _POSSIBLE_CANCELLING_RATIO = 1.24, 1.26
 # A deviation certainly does not count beside one that is this many times as large as both it and rounding noise.
-_CERTAIN_DEVIATION_RATIO, _ROUNDING_DISTANCE = 256, 2.0**-17
+_CERTAIN_DEVIATION_RATIO, _ROUNDING_DISTANCE = 256, 2.0**-22
 # A masked header rounds its distances up to 8 bits.
 _DISTANCE_TOLERANCE = 0.01
 

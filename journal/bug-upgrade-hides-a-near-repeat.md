@@ -6,5 +6,5 @@
 - **Fix:** without a sketch, a step whose length fits the earlier public distances counts as a near repeat.
 - **Rejected:** an unverified repeat, as for a new key. It cancels at any weight, so reweighting would never end the exclusion.
 - **Cost:** different steps of the same length can lose a round after a revert across the upgrade.
-- **Limit:** such repeats all get the same deviation level. If every site repeats and one deviates more than the others, the two models can still show that deviation. No record of 0.3.0 can measure it.
+- **Limit:** no record of 0.3.0 can measure the deviation of such a repeat (bug-deviation-without-sketches.md).
 - **Test:** `test_near_repeats_of_a_round_without_sketches_are_reweighted`

@@ -154,11 +154,11 @@ def test_second_reweighting_merges_one_site_more_than_k(create_cluster):
     assert update_counts == [0, 0, 6]
 
 
-def submit_sign_steps(cluster, peers, seeds, sample_counts):
+def submit_sign_steps(cluster, peers, seeds, sample_counts, learning_rate=0.01):
     """All sign steps have the same distance. Return the round's entry."""
     round_number = cluster.get_committed_round(peers) + 1
     for peer, seed, sample_count in zip(peers, seeds, sample_counts, strict=True):
-        step = np.random.default_rng(seed).choice([-0.01, 0.01], (64, 64)).astype(np.float32)
+        step = np.random.default_rng(seed).choice([-learning_rate, learning_rate], (64, 64)).astype(np.float32)
         submit_weights(peer, round_number, WEIGHTS | {"weight": WEIGHTS["weight"] + step}, sample_count)
     cluster.wait_for_round(round_number, peers)
     return peers[0].get_entry(round_number)
@@ -287,13 +287,18 @@ def test_nearly_repeated_updates_without_one_site_are_reweighted(create_cluster)
     assert sorted(update["sample_count"] for update in reweighted["updates"]) == [300, 500, 800]
 
 
-def test_near_repeats_of_a_round_without_sketches_are_reweighted(create_cluster):
+def start_cluster_without_sketches(create_cluster, site_count):
     """Release 0.3.0 wrote no sketches."""
-    cluster = create_cluster(4, start=False, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    cluster = create_cluster(site_count, start=False, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
     patch = "import swarmledger.round.secure.update as update\nupdate.encode_sketch = lambda _: b''"
     for peer in cluster:
         peer.start(command=create_patched_command(patch))
     cluster.wait_for_all_voters()
+    return cluster
+
+
+def test_near_repeats_of_a_round_without_sketches_are_reweighted(create_cluster):
+    cluster = start_cluster_without_sketches(create_cluster, 4)
     _, updates = run_round(cluster, cluster.peers)
     for peer in cluster:
         peer.kill()
@@ -316,13 +321,8 @@ def test_near_repeat_of_a_whole_sum_is_merged_unless_few_sites_deviate(create_cl
     assert not entry.get("ring_scale", {}).get("withheld_tensors")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without sketches, the sites' deviations count as equal")
 def test_one_larger_deviation_from_a_round_without_sketches_is_not_merged(create_cluster):
-    cluster = create_cluster(3, start=False, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    patch = "import swarmledger.round.secure.update as update\nupdate.encode_sketch = lambda _: b''"
-    for peer in cluster:
-        peer.start(command=create_patched_command(patch))
-    cluster.wait_for_all_voters()
+    cluster = start_cluster_without_sketches(create_cluster, 3)
     _, updates = run_round(cluster, cluster.peers)
     revert_to_initial_model(cluster, cluster.peers)
     update = updates[cluster[0].name]
@@ -330,3 +330,41 @@ def test_one_larger_deviation_from_a_round_without_sketches_is_not_merged(create
     noise = np.random.default_rng(99).standard_normal(step.shape, np.float32)
     update["weight"] = update["weight"] + 0.01 * step.std() * noise
     assert not submit_near_repeats(cluster, cluster.peers, updates, 3)["updates"]
+
+
+def test_near_repeats_without_sketches_are_recognized_despite_other_statistics(create_cluster):
+    cluster = start_cluster_without_sketches(create_cluster, 4)
+    _, updates = run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    cluster[3].kill()
+    for update in updates.values():
+        update["running_mean"] = update["running_mean"] + np.float32(0.1)
+    assert not submit_near_repeats(cluster, cluster[:3], updates, 3)["updates"]
+
+
+def test_new_steps_of_the_same_length_without_sketches_merge_with_a_spare_site(create_cluster):
+    cluster = start_cluster_without_sketches(create_cluster, 4)
+    submit_sign_steps(cluster, cluster.peers, range(4), [100] * 4)
+    revert_to_initial_model(cluster, cluster.peers)
+    entries = [submit_sign_steps(cluster, cluster.peers, range(4, 8), [100] * 4) for _ in range(2)]
+    assert [len(entry["updates"]) for entry in entries] == [0, 4]
+
+
+def test_warning_names_the_remedy_for_steps_of_the_same_length_without_sketches(create_cluster):
+    cluster = start_cluster_without_sketches(create_cluster, 3)
+    submit_sign_steps(cluster, cluster.peers, range(3), [100] * 3)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert not submit_sign_steps(cluster, cluster.peers, range(3, 6), [100] * 3)["updates"]
+    wait_for_warning(cluster[0], "no_merge", "random seed", "change the length of its step by at least 2%")
+    assert len(submit_sign_steps(cluster, cluster.peers, range(3, 6), [100] * 3, 0.0102)["updates"]) == 3
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header without a sketch fits a near repeat too")
+def test_three_sites_merge_new_steps_of_the_same_length_without_sketches(create_cluster):
+    cluster = start_cluster_without_sketches(create_cluster, 3)
+    submit_sign_steps(cluster, cluster.peers, range(3), [100] * 3)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert any(
+        submit_sign_steps(cluster, cluster.peers, range(seed, seed + 3), [100] * 3)["updates"] for seed in (3, 6)
+    )

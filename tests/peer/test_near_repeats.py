@@ -84,7 +84,7 @@ def test_matrix_that_the_earlier_round_withheld_has_no_difference(create_cluster
     assert len(entry["updates"]) == 4 and "withheld_tensors" not in entry["ring_scale"]
 
 
-@pytest.mark.parametrize("deviations", [(1e-5, 1e-5, 1e-5, 0.03), (1e-6, 1e-6, 1e-6, 1e-3)])
+@pytest.mark.parametrize("deviations", [(1e-5, 1e-5, 1e-5, 0.03), (1e-6, 1e-6, 1e-6, 1e-3), (1e-7, 1e-7, 1e-7, 1e-4)])
 def test_rounding_noise_does_not_hide_the_deviation_of_one_site(create_cluster, deviations):
     cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
     submit_steps(cluster, cluster.peers, 0)
@@ -94,12 +94,14 @@ def test_rounding_noise_does_not_hide_the_deviation_of_one_site(create_cluster, 
     assert len(reweighted["updates"]) == 4
 
 
-def test_three_sites_merge_although_their_rounding_noise_differs_widely(create_cluster):
+@pytest.mark.parametrize(("deviations", "expected_count"), [((1e-6, 3e-6, 1e-5), 3), ((1e-8, 1e-7, 1e-4), 0)])
+def test_three_sites_merge_their_rounding_noise_unless_one_dominates_it(create_cluster, deviations, expected_count):
     cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
     submit_steps(cluster, cluster.peers, 0)
     revert_to_initial_model(cluster, cluster.peers)
-    entry = submit_steps(cluster, cluster.peers, 0, deviations=(1e-8, 1e-7, 1e-4))
-    assert len(entry["updates"]) == 3 and "withheld_tensors" not in entry["ring_scale"]
+    entry = submit_steps(cluster, cluster.peers, 0, deviations)
+    assert len(entry["updates"]) == expected_count
+    assert not entry.get("ring_scale", {}).get("withheld_tensors")
 
 
 @pytest.mark.slow

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason, UpdateHeader
-from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, EarlierSum
+from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, UNRESOLVED_DEVIATION_LEVEL, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
@@ -205,7 +205,10 @@ def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> boo
     inexact = [record for record in records if not record.is_exact]
     if not inexact:
         return True
-    min_level = max(record.deviation_level for record in inexact) - _MAX_DEVIATION_LEVEL_GAP
+    min_level = UNRESOLVED_DEVIATION_LEVEL
+    # An unknown deviation hides no other, and an unresolved one only other unresolved ones.
+    if (max_level := max(record.deviation_level for record in inexact)) > min_level:
+        min_level = max(min_level + 1, max_level - _MAX_DEVIATION_LEVEL_GAP)
     return sum(record.was_contributor and record.deviation_level >= min_level for record in inexact) >= required_count
 
 

@@ -12,6 +12,9 @@ MIN_SUM_UPDATE_COUNT = 3
 
 ALL_GROUPS = -1
 
+UNRESOLVED_DEVIATION_LEVEL = 1
+"""The `deviation_level` of every deviation below the resolution of a sketch."""
+
 
 class EarlierSum(Record, frozen=True):
     """A sum of an earlier round, which had an update of the same site from the same base model.
@@ -25,7 +28,7 @@ class EarlierSum(Record, frozen=True):
     `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
     `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.
-    `deviation_level` is 0 for rounding noise, and rises by 1 with each doubling of the two steps' relative distance.
+    `deviation_level` rises by 1 with each doubling of the two steps' relative distance, and is 0 if that is unknown.
     """
 
     round: int

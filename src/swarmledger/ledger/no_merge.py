@@ -39,6 +39,8 @@ class NoMergeReport(Record, frozen=True):
     """A higher `max_group_size` with which these updates would be merged."""
     repeating_indices: tuple[int, ...] = ()
     """The sites that repeat an earlier update, in a sum with too few contributors for reweighting to hide that."""
+    has_assumed_repeats: bool = False
+    """Whether one of those sites may count as repeating only because its step has the earlier length."""
 
 
 def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], excluded: Exclusions) -> NoMergeReport:
@@ -57,6 +59,7 @@ def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], exclude
         for item in shortfalls
         if item.reason is ExclusionReason.TOO_FEW_UPDATES
     ]
+    repeating_keys = _find_repeating_sites(rule, admitted)
     return NoMergeReport(
         excluded=excluded,
         update_count=len(admitted),
@@ -65,7 +68,13 @@ def explain_no_merge(state: StudyState, updates: Sequence[UpdateHeader], exclude
         shortfall=min(counts, key=lambda item: item[2] - item[1], default=None),
         sufficient_min_updates=_find_min_updates(rule, admitted, {item.contributor_count for item in shortfalls}),
         sufficient_group_size=_find_group_size(rule, admitted),
-        repeating_indices=tuple(sorted(indices[key] for key in _find_repeating_sites(rule, admitted))),
+        repeating_indices=tuple(sorted(indices[key] for key in repeating_keys)),
+        has_assumed_repeats=any(
+            not record.is_verified or not (record.is_exact or record.deviation_level)
+            for update in admitted
+            if update.signer in repeating_keys
+            for record in update.earlier_sums
+        ),
     )
 
 

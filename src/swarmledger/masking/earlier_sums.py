@@ -149,11 +149,12 @@ def list_earlier_sums(
     is_repeated = listed.manifest_hash == signer.blind_hash(entry.round, header.manifest_hash)
     # Only its signer can check a blinded hash.
     is_assumed = listed.signer != signer.key and listed in similar
-    distance = math.inf
+    distance, level = math.inf, 0
     if listed.signer == signer.key and listed.sketch:
         distance = estimate_relative_distance(header.sketch, apply_sketch_pad(signer, listed))
+        level = compute_deviation_level(min(distance, MAX_SIMILAR_DISTANCE))
     elif listed.signer == signer.key and _has_repeat_distances(listed, distances):
-        # Release 0.3.0 wrote no sketches, so a step of nearly the same length counts as a near repeat.
+        # Release 0.3.0 wrote no sketches, so a step of nearly the same length may be a repeat, of unknown deviation.
         distance = 0.0
     is_near = not is_repeated and distance < MAX_SIMILAR_DISTANCE
     weight_ratio = None
@@ -161,7 +162,7 @@ def list_earlier_sums(
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
     if is_near and weight_ratio is not None:
-        is_similar, level = distance >= MAX_REPEAT_DISTANCE, compute_deviation_level(distance)
+        is_similar = distance >= MAX_REPEAT_DISTANCE
         records = [
             replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar, deviation_level=level)
             for item in records
@@ -174,8 +175,12 @@ def list_earlier_sums(
 
 def _has_repeat_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:
     """Return whether a step within `MAX_REPEAT_DISTANCE` of `distances` can have the rounded distances of `update`."""
-    factor, pairs = 1 + MAX_REPEAT_DISTANCE, zip((update.distance, update.matrix_distance), distances, strict=True)
-    return all(value / factor <= rounded <= round_up_distance(value * factor) for rounded, value in pairs)
+    # Like a sketch, this ignores the vectors if a matrix has changed.
+    rounded, value = (
+        (update.matrix_distance, distances[1]) if update.matrix_distance else (update.distance, distances[0])
+    )
+    factor = 1 + MAX_REPEAT_DISTANCE
+    return value / factor <= rounded <= round_up_distance(value * factor)
 
 
 def _has_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.masked_sums import UNRESOLVED_DEVIATION_LEVEL
 from swarmledger.ledger.signing import Signer
 from swarmledger.merge import native
 from swarmledger.merge.layout import MAX_CHUNK_COUNT
@@ -24,8 +25,8 @@ from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 MAX_REPEAT_DISTANCE = 2e-3
 # The error bound of a secure merge.
 MAX_SIMILAR_DISTANCE = 0.05
-# About the rounding error of a step of 0.001 in float32 weights of 0.1.
-_MAX_ROUNDING_DISTANCE = 2.0**-17
+# The sums of a sketch are float32.
+_SKETCH_RESOLUTION = 2.0**-24
 _SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
 _SIGNS = np.frombuffer(create_signs(b"sketch", MAX_CHUNK_COUNT + _MAX_RUN_SAMPLE_COUNT), np.int8)
@@ -69,7 +70,7 @@ def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
 
 def compute_deviation_level(relative_distance: float) -> int:
     """Return the `deviation_level` of an `EarlierSum`, for a finite `relative_distance`."""
-    return math.ceil(math.log2(max(1, relative_distance / _MAX_ROUNDING_DISTANCE)))
+    return UNRESOLVED_DEVIATION_LEVEL + math.ceil(math.log2(max(1, relative_distance / _SKETCH_RESOLUTION)))
 
 
 def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:

@@ -59,6 +59,11 @@ def _create_alert(view: PeerView, subject: str, report: NoMergeReport) -> Alert:
             "each of these trainers repeats its weights of an earlier round, and the sites are too few for reweighting "
             "to hide that; restart each with a random seed derived from the round"
         )
+        if report.has_assumed_repeats:
+            remedy += (
+                ", and also change the length of its step by at least 2%, for example with the learning rate, because "
+                "only that length can be compared with an update under release 0.3.0 or another key"
+            )
         causes[ExclusionReason.REPEATED_UPDATE.name.lower()] = [*report.repeating_indices], remedy
     if report.unchanged_indices:
         remedy = "weights that hardly differ from the base model do not count; check that the trainer takes steps"
