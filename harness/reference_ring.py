@@ -195,9 +195,13 @@ def merge_run_codes(entry: Mapping[str, Any], run: Run, base: Array, sums: Array
     is_unchanged = sums[base.size + _list_rows(run)] == 0 if scale.get("has_row_flags") else np.zeros(base.size, bool)
     values[is_unchanged] = 0
     mean = values.astype(np.float64) * (scale["steps"][run.segment] / total_sample_count)
+    is_non_negative = non_negative_count == len(entry["updates"])
+    if base.itemsize == 2 and scale.get("format_version", 3) >= 4:
+        mean = add_difference(base, mean).astype(np.float64) - base.astype(np.float64)
+        is_unchanged |= (mean == 0) & ~(is_non_negative & (base < 0))
     encoding = entry if entry["compression"] == "int2" else {"compression": "int8"}
     merged = add_difference(base, quantize(encoding, "", mean, base, run.position))
-    return np.where(is_unchanged, base, clamp_negatives(merged, non_negative_count == len(entry["updates"])))
+    return np.where(is_unchanged, base, clamp_negatives(merged, is_non_negative))
 
 
 def _list_rows(run: Run) -> Array:

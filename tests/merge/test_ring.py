@@ -2,6 +2,7 @@
 
 import math
 
+import ml_dtypes
 import msgspec
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring import lanes
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
-from swarmledger.merge.ring.fitting import ScaleFitter
+from swarmledger.merge.ring.fitting import ScaleFitter, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
 from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.summary import Measurement, encode_summary
@@ -226,17 +227,48 @@ def test_dither_keeps_frozen_matrices_and_rare_changes_of_16_bit_matrices(dtype_
     assert np.mean(model["w"] == changed) > 0.99 and np.mean((model["w"] == changed)[changed != base["w"]]) > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dither of large elements sets the download's scale")
-def test_dither_of_large_bfloat16_elements_does_not_reach_the_other_elements():
-    generator, dtype = np.random.default_rng(0), NUMPY_DTYPES["BF16"]
+def create_round_with_large_column(dtype_name, large_value, sample_counts, **options):
+    generator, dtype = np.random.default_rng(0), NUMPY_DTYPES[dtype_name]
     base = generator.normal(0, 0.02, (64, 256)).astype(dtype).astype(float)
-    base[:, 7] = 100
-    updates = [{"w": (base + generator.normal(0, 1e-4, base.shape)).astype(dtype)} for _ in range(3)]
-    steps = [update["w"].astype(float) - base for update in updates]
-    expected = base + np.mean(steps, axis=0)
-    merged = RingRound({"w": base.astype(dtype)}, updates, [100] * 3).merge_updates()["w"].astype(float)
-    errors = (np.abs(merged - expected) - 2.0**16 * np.spacing(np.abs(expected).astype("f4"))).clip(0)
-    assert np.linalg.norm(errors) <= 0.05 * np.mean([np.linalg.norm(step) for step in steps])
+    base[:, 7] = large_value
+    updates = [{"w": (base + generator.normal(0, 1e-4, base.shape)).astype(dtype)} for _ in sample_counts]
+    return RingRound({"w": base.astype(dtype)}, updates, sample_counts, **options)
+
+
+def measure_error_beyond_spacing(ring_round, scale):
+    """Return the L2 error beyond one unit in the last place of each element, divided by the sites' weighted steps."""
+    model, base = ring_round.merge_updates(scale), ring_round.base["w"]
+    assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))
+    counts = [profile.sample_count for profile in ring_round.profiles.values()]
+    steps = [update["w"].astype(float) - base.astype(float) for update in ring_round.updates.values()]
+    expected = base.astype(float) + np.average(steps, 0, counts)
+    spacings = np.spacing(np.abs(expected).astype("f4")) * 2.0 ** (23 - ml_dtypes.finfo(base.dtype).nmant)
+    errors = (np.abs(model["w"].astype(float) - expected) - spacings).clip(0)
+    return np.linalg.norm(errors) / np.average([np.linalg.norm(step) for step in steps], 0, counts)
+
+
+@pytest.mark.parametrize(("dtype_name", "large_value"), [("BF16", 100), ("F16", 1000)])
+@pytest.mark.parametrize("sample_counts", [[100] * 3, [9700, 200, 100]])
+@pytest.mark.parametrize(("merged_encoding", "max_error"), [("int8", 0.05), ("int2", 0.37)])
+def test_dither_of_large_elements_does_not_reach_the_other_elements(
+    dtype_name, large_value, sample_counts, merged_encoding, max_error
+):
+    ring_round = create_round_with_large_column(dtype_name, large_value, sample_counts, merged_encoding=merged_encoding)
+    assert measure_error_beyond_spacing(ring_round, ring_round.choose_scale()) <= max_error
+
+
+def test_error_bound_is_relative_to_the_steps_without_their_dither():
+    narrow, extended = (create_round_with_large_column("BF16", 9984, [100] * 3, code_bits=bits) for bits in (16, 24))
+    assert measure_error_beyond_spacing(narrow, narrow.choose_scale()) > 0.05
+    assert find_inaccurate_matrices(narrow.choose_scale(), narrow.weigh_updates()) == ["w"]
+    assert not find_inaccurate_matrices(extended.choose_scale(), extended.weigh_updates())
+    assert measure_error_beyond_spacing(extended, extended.choose_scale()) <= 0.05
+
+
+def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference():
+    ring_round = create_round_with_large_column("BF16", 100, [100] * 3)
+    scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
+    assert measure_error_beyond_spacing(ring_round, scale) > 0.05
 
 
 @pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"])

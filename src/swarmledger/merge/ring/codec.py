@@ -30,9 +30,9 @@ from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layou
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
-from swarmledger.merge.rules.mean import MeanRule
+from swarmledger.merge.rules.mean import MeanRule, round_once
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError, describe_tensor
-from swarmledger.merge.validation import check_encoded_update
+from swarmledger.merge.validation import check_encoded_update, compute_value_limit
 
 # The grid of these is coarser than the rounding of the codes, so a sum of few sites could be solved on it.
 _DITHERED_TYPES = frozenset(map(native.KERNEL_TYPES.index, ("BF16", "F16")))
@@ -131,9 +131,10 @@ class RingCodec:
             for item, (_, changes_zeros) in zip(inputs, figures, strict=True)
         )
         run_flags = self._group_by_chunk(chunks, flags)
+        chunk_energies = self._group_by_chunk(chunks, energies)
         squared_distances = {
-            index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(chunk_energies))
-            for index, chunk_energies in self._group_by_chunk(chunks, energies).items()
+            index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(run_energies))
+            for index, run_energies in chunk_energies.items()
         }
         if any(item.element_type in _DITHERED_TYPES for item in inputs):
             inputs = tuple(map(_dither_run, inputs, energies))
@@ -141,7 +142,6 @@ class RingCodec:
         codes = {index: self._allocate_codes(index) for index in chunks}
         factors = [weight / scale.steps[run.segment] for _, run in runs] if scale else None
         peaks = self._measure_peaks([codes[index][run.code_range] for index, run in runs], inputs, energies, factors)
-        chunk_energies = self._group_by_chunk(chunks, energies)
         measurements = {}
         all_codes = {}
         for index, chunk_peaks in self._group_by_chunk(chunks, peaks).items():
@@ -214,7 +214,8 @@ class RingCodec:
         wide_sums = sums[lane_count * lanes.LANE_BITS // self.code_bits :]
         row_flags = self._view_row_flags(index, wide_sums)
         is_unchanged = np.zeros(len(differences), bool)
-        for run, zero_change_count in zip(runs, zero_change_counts, strict=True):
+        non_negative_runs = (non_negative_counts == update_count).tolist()
+        for run, zero_change_count, is_non_negative in zip(runs, zero_change_counts, non_negative_runs, strict=True):
             values = sums[run.code_range].astype(np.float32)
             self._kernels.undo_rotation(values.data, self._signs)
             if not zero_change_count:
@@ -224,6 +225,8 @@ class RingCodec:
                 values[is_unchanged[run.code_range]] = 0
             factor = scale.steps[run.segment] / total_sample_count
             np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
+            if scale.format_version >= 4 and run.element_type in _DITHERED_TYPES:
+                is_unchanged[run.code_range] |= _remove_dither(run, differences[run.code_range], base, is_non_negative)
         exact = []
         for vector_run in self._ring_layout.vector_runs[index]:
             run_sums = wide_sums[vector_run.lane_range]
@@ -238,7 +241,6 @@ class RingCodec:
                     run_sums, run_base, factor, update_count if scale.format_version >= 4 else None
                 )
             exact.append(merged.tobytes())
-        non_negative_runs = (non_negative_counts == update_count).tolist()
         return self._merged_codec.encode_merged(
             index, b"".join(exact), differences, non_negative_runs, is_unchanged, base
         )
@@ -397,6 +399,21 @@ def _dither_run(run: RunInput, energy: float) -> RunInput:
     values = np.frombuffer(run.data, dtype)
     differences = vectors.subtract_with_dither(values, np.frombuffer(run.base, dtype), _MATRIX_DITHER_BITS)
     return RunInput(differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64"))
+
+
+def _remove_dither(
+    run: MatrixRun, differences: NDArray[np.float64], base: Buffer, is_non_negative: bool
+) -> NDArray[np.bool]:
+    """Round `base + differences` to the run's dtype, in place. Return which elements keep the bits of `base`.
+
+    The dither of a large element would otherwise set the scale of its block in the merged chunk.
+    """
+    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
+    base_values = np.frombuffer(memoryview(base)[run.byte_range], dtype).astype(np.float64)
+    limit = compute_value_limit(dtype, 1)
+    rounded = round_once((base_values + differences).clip(-limit, limit), dtype)
+    np.subtract(rounded.astype(np.float64), base_values, differences)
+    return np.asarray((differences == 0) & ~(is_non_negative & (base_values < 0)))
 
 
 def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> RunInput:

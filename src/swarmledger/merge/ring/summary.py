@@ -32,7 +32,10 @@ _PEAK_MARGIN = 1 + 2.0**-6
 
 
 class Measurement(NamedTuple):
-    """The exact figures of each run of a chunk, dither included. Unlike a summary, they must not leave the site."""
+    """The exact figures of each run of a chunk. Unlike a summary, they must not leave the site.
+
+    The peaks include the dither. `energies` do not, because the error bound is relative to the site's own change.
+    """
 
     energies: list[float]
     peaks: list[float]
