@@ -171,8 +171,36 @@ def test_replaced_disk_of_a_finished_study_can_be_confirmed_after_a_reboot():
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.3.0 did not store that a new disk has read all records")
-def test_replaced_disk_of_a_finished_study_reports_with_a_bare_majority_after_the_upgrade():
+def remove_values_of_this_release(site):
+    with contextlib.closing(Database(site.disk)) as database:
+        database.write({RECOVERED_INCARNATION_NAME: None, "identity": None})
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_replaced_disk_of_a_finished_study_reports_with_a_bare_majority_after_the_upgrade(loses_power):
+    async def run_scenario(study):
+        await stop_rounds(study, "finish")
+        site, _, offline_site = study.sites
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        for item in (offline_site, site):
+            item.stop_process(loses_power=loses_power)
+        remove_values_of_this_release(site)
+        study.start_site(site)
+        await asyncio.sleep(5)
+        if loses_power:
+            assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "recovering"}
+            assert await send_request(study, site, confirm_disk) is None
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+        assert not site.peer.gossip.has_records
+        study.start_site(offline_site)
+        await wait_until(study, lambda: site.peer.gossip.has_records, "the earlier records")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_backup_upgraded", [False, True])
+def test_rollback_of_an_upgraded_disk_that_loses_a_score_is_detected(is_backup_upgraded):
     async def run_scenario(study):
         await stop_rounds(study, "finish")
         site, _, offline_site = study.sites
@@ -180,11 +208,16 @@ def test_replaced_disk_of_a_finished_study_reports_with_a_bare_majority_after_th
         await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
         for item in (offline_site, site):
             item.stop_process(loses_power=False)
-        with contextlib.closing(Database(site.disk)) as database:
-            database.write({RECOVERED_INCARNATION_NAME: None})
+        remove_values_of_this_release(site)
+        snapshots = [site.disk.create_snapshot()]
         study.start_site(site)
         await asyncio.sleep(5)
-        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9})
+        snapshots.append(site.disk.create_snapshot())
+        assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.1})
+        snapshots[is_backup_upgraded].marker = site.disk.marker
+        restart_with_disk(study, site, snapshots[is_backup_upgraded])
+        await asyncio.sleep(5)
+        assert await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.9}) == {"state": "recovering"}
 
     assert_scenario_passes(run_scenario, 3)
 

@@ -46,6 +46,7 @@ from swarmledger.storage.data_directory import (
     MEMBERSHIP_ROUND_NAME,
     PROPOSAL_PREFIX,
     RECOVERED_INCARNATION_NAME,
+    UNREAD_RECORDS_NAME,
     StoredState,
 )
 from swarmledger.transport.rpc import Rpc, RpcError
@@ -102,12 +103,18 @@ class Gossip:
         self._recovered_incarnation = stored.database.read_value(RECOVERED_INCARNATION_NAME, bytes)
         """The incarnation for which this disk has read all records."""
         self._confirmable_incarnation = stored.database.read_value(CONFIRMABLE_INCARNATION_NAME, bytes)
+        self._has_unread_records = bool(stored.database.read_value(UNREAD_RECORDS_NAME, bool))
         self._approvals_read_at = -math.inf
         self._leader_pull_keys: set[Key] = set()
 
     @property
     def has_records(self) -> bool:
         """Whether this disk holds every acknowledged record that the site has stored, also on a former disk."""
+        return self.may_sign and not self._has_unread_records
+
+    @property
+    def may_sign(self) -> bool:
+        """Whether this disk holds those of the records that a new one could fail to supersede."""
         voter = self._replica.voter
         is_recovered = voter.is_trusted or voter.state.incarnation == self._recovered_incarnation
         return is_recovered and voter.distrust_cause is None
@@ -145,8 +152,8 @@ class Gossip:
     async def confirm_records(self) -> bool:
         """Take the statement that this disk was not rolled back. Return False if it is known to lack records."""
         if (incarnation := self._replica.voter.state.incarnation) == self._confirmable_incarnation:
-            await self._store_recovered_incarnation(incarnation)
-        return self.has_records
+            await self._store_recovered_incarnation(incarnation, has_unread_records=self._has_unread_records)
+        return self.may_sign
 
     def request_leader_report(self) -> None:
         """A site waits until no entry can ignore its approval record."""
@@ -205,7 +212,7 @@ class Gossip:
         if records.approval_records:
             self.request_leader_report()
         # Such a disk counts as no holder anyway, and a higher sequence would hide its lost votes from the witnesses.
-        if not self.has_records:
+        if not self.may_sign:
             return
         voter = self._replica.voter
         sequence = voter.request_sequence_increment()
@@ -292,13 +299,13 @@ class Gossip:
                 await self.pull_all_records(key, is_approvals_only=is_approvals_only)
                 known_digests.add(digest)
         if not is_approvals_only:
-            await self._store_recovered_incarnation(incarnation)
+            await self._store_recovered_incarnation(incarnation, has_unread_records=False)
         self._approvals_read_at = started_at
 
-    async def _store_recovered_incarnation(self, incarnation: bytes) -> None:
-        values = {RECOVERED_INCARNATION_NAME: incarnation}
+    async def _store_recovered_incarnation(self, incarnation: bytes, *, has_unread_records: bool) -> None:
+        values = {RECOVERED_INCARNATION_NAME: incarnation, UNREAD_RECORDS_NAME: has_unread_records or None}
         await self._context.runtime.run_blocking(lambda: self.database.write(values))
-        self._recovered_incarnation = incarnation
+        self._recovered_incarnation, self._has_unread_records = incarnation, has_unread_records
 
     def _list_leader_sources(self) -> list[Key]:
         leadership = self._replica.election.leadership

@@ -168,7 +168,7 @@ class OwnRecords:
     async def _reserve_sequences(self, recorded_sequence: int = 0) -> None:
         """Return once the next sequence number is reserved, and exceeds `recorded_sequence`."""
         gossip, quorum, key = self._gossip, self._gossip.quorum, self._signer.key
-        if not await self._stepper.wait_until(lambda: gossip.has_records, self._context.get_timeout_seconds()):
+        if not await self._stepper.wait_until(lambda: gossip.may_sign, self._context.get_timeout_seconds()):
             raise RequestError(
                 "recovering",
                 "this data directory may have lost approvals and scores, and has not read them from enough members; "

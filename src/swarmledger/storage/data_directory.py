@@ -32,6 +32,7 @@ from swarmledger.storage.votes import (
     build_known_sequences,
     check_unknown_markers,
     find_identity_index,
+    is_from_earlier_release,
     read_marker,
     read_voter,
     write_voter,
@@ -41,6 +42,8 @@ WITNESSES_NAME = "witnesses"
 RECOVERED_INCARNATION_NAME = "records_incarnation"
 CONFIRMABLE_INCARNATION_NAME = "confirmable_records_incarnation"
 """The newest incarnation that only reboots and moves separate from one that has read all records."""
+UNREAD_RECORDS_NAME = "has_unread_records"
+"""Set while that incarnation has not read the records from before the upgrade, which release 0.3.0 may have missed."""
 MEMBERSHIP_ROUND_NAME = "membership_round"
 """The last entry that changed the members and that this disk has applied. It is the only copy of some records."""
 DECISIONS_NAME = "decisions"
@@ -105,6 +108,9 @@ def open_data_directory(
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
     state = stored.history.state
+    if state.is_finished and is_known_lost(stored.voter, state, key) and is_from_earlier_release(stored.database):
+        # The disk has lost no record of this release, and those of earlier ones have lower sequence numbers.
+        stored.database.write({RECOVERED_INCARNATION_NAME: stored.voter.incarnation, UNREAD_RECORDS_NAME: True})
     values = build_known_sequences(disk, stored.database)
     if stored.distrust_cause is not None:
         incarnation = create_token(INCARNATION_SIZE)

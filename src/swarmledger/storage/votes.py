@@ -66,6 +66,11 @@ def find_identity_index(disk: Disk, database: Database) -> int | None:
     return identities.index(identity) if identity in identities else None
 
 
+def is_from_earlier_release(database: Database) -> bool:
+    """Every start of this release stores an identity."""
+    return database.read_value(_IDENTITY_NAME, bytes) is None
+
+
 def write_voter(
     disk: Disk,
     database: Database,
