@@ -107,3 +107,25 @@ def test_votes_wait_for_the_transfer_of_a_score_despite_a_fault(fault):
         assert sum(get_score(site.peer, followers[0]) == 0.3 for site in study.sites) >= 4
 
     assert_scenario_passes(run_scenario, 3, joiner_count=3)
+
+
+@pytest.mark.parametrize("fault", ["none", "two_stopped", "all_restarted"])
+@pytest.mark.parametrize("outbound_only_indices", [(), (3, 4, 5), (1, 2, 3, 4, 5)])
+def test_transfer_reaches_the_joiners_that_are_online(outbound_only_indices, fault):
+    async def run_scenario(study):
+        _, followers = await propose_additions(study)
+        for site in followers:
+            ignore_proposed_entries(study, site, 1)
+        joiners = study.sites[3:]
+        for site in {"two_stopped": joiners[:2], "all_restarted": joiners}.get(fault, ()):
+            site.stop_process(loses_power=False)
+        block_record_exchange(study, [])
+        assert "metrics" in await send_request(study, followers[0], submit_evaluation, 1, 40, {"auc": 0.3})
+        if fault == "all_restarted":
+            await asyncio.sleep(30)
+            for site in joiners:
+                study.start_site(site)
+        await wait_until(study, lambda: study.members == study.sites, "the additions")
+        assert sum(get_score(site.peer, followers[0]) == 0.3 for site in study.sites if site.peer) >= 4
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=3, outbound_only_indices=outbound_only_indices)
