@@ -59,6 +59,12 @@ def test_run_refuses_a_second_peer_and_a_port_in_use(create_cluster):
         assert address in result.stderr.splitlines()[-1]
 
 
+def test_whole_number_and_float_count_as_one_setting(create_cluster, cli):
+    first, second, _ = (peer.path for peer in start_ready_cluster(create_cluster, 3))
+    proposal_id = cli.get_json("study", "set", first, "round_interval_seconds=300.0")["proposal_id"]
+    assert cli.get_json("study", "set", second, "round_interval_seconds=300")["proposal_id"] == proposal_id
+
+
 def test_settings_change_needs_a_majority_and_can_be_withdrawn(create_cluster, cli):
     cluster = start_ready_cluster(create_cluster, 3)
     first, second, third = (peer.path for peer in cluster)

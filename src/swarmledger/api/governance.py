@@ -10,7 +10,7 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view, read_json_body
 from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
-from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle, SetSettings
+from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle
 from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
@@ -79,7 +79,7 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
                 check_depth(value, dotted_key.count(".") + 1)
             check_best_mode(body.settings)
             check_retention_keys(body.settings)
-            return SetSettings(body.settings)
+            return approvals.create_settings_change(peer, body.settings)
         case "revert":
             raise SwarmLedgerError('a proposal of type "revert" needs the field "round"')
         case _:

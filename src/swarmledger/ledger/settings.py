@@ -39,6 +39,18 @@ class Retention(_Table, frozen=True):
     def keeps_everything(self) -> bool:
         return self == Retention()
 
+    def includes_policy(self, other: "Retention") -> bool:
+        """Return whether each rule of `other` selects only models that this policy selects too."""
+        if self.keeps_everything or other.keeps_everything:
+            return self.keeps_everything
+        if other.keep_every and not (self.keep_every and other.keep_every % self.keep_every == 0):
+            return False
+        if (best := other.keep_best) is not None:
+            own = self.keep_best
+            if own is None or (own.metric, own.mode) != (best.metric, best.mode) or own.count < best.count:
+                return False
+        return (self.keep_last or 1) >= (other.keep_last or 1)
+
 
 class StudySettings(_Table, frozen=True):
     """A setting that is added later needs the default None or False, which the study ID does not cover."""
@@ -79,6 +91,9 @@ class StudySettings(_Table, frozen=True):
     def merged_encoding(self) -> str:
         """The encoding of the merged difference. With secure aggregation it is `int8`, unless `int2` is set."""
         return "int8" if self.secure_aggregation and self.compression != "int2" else self.compression
+
+
+_FLOAT_KEYS = frozenset({"round_interval_seconds", "clip_distance", "max_distance_ratio", "max_sample_count_ratio"})
 
 
 def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT_VERSION) -> StudySettings:
@@ -123,6 +138,15 @@ def check_best_mode(values: Mapping[str, Any]) -> None:
     metric_key, mode_key = "retention.keep_best.metric", "retention.keep_best.mode"
     if leaves.get(mode_key) is None and (mode_key in leaves or leaves.get(metric_key) is not None):
         raise LedgerError(f'invalid study settings: {metric_key} needs {mode_key}, which is "max" or "min"')
+
+
+def normalize_numbers(values: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `values` with 300 for 300.0 in each setting of type float. Trainers get the types of `training`."""
+
+    def is_whole_float(key: str, value: object) -> bool:
+        return key in _FLOAT_KEYS and isinstance(value, float) and value.is_integer() and abs(value) < 2**53
+
+    return {key: int(value) if is_whole_float(key, value) else value for key, value in values.items()}
 
 
 def flatten_table(table: Mapping[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from swarmledger.errors import RequestError
-from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
     Change,
     MembershipChange,
@@ -25,6 +25,7 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.setting_placement import check_proposal_placement
+from swarmledger.ledger.settings import normalize_numbers
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.approval_publication import publish_approvals
@@ -32,7 +33,12 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum, require_recovery
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
-from swarmledger.protocol.conflicts import find_incompatibility, is_combination_valid, is_contradiction
+from swarmledger.protocol.conflicts import (
+    find_incompatibility,
+    is_combination_valid,
+    is_contradiction,
+    list_omitted_retention_keys,
+)
 from swarmledger.protocol.messages import DeferralRequest
 from swarmledger.protocol.proposals import list_proposal_ids
 from swarmledger.transport.rpc import RpcError
@@ -50,6 +56,18 @@ def find_member(peer: Peer, name: str, replacement_key: Key | None = None) -> tu
     if not former_keys and member is None:
         raise RequestError("invalid_proposal", f"{name!r} is not a member")
     return name, former_keys[-1] if former_keys else replacement_key or b""
+
+
+def create_settings_change(peer: Peer, values: dict[str, Any]) -> SetSettings:
+    """Return one change for 300 and 300.0. A proposal of release 0.3.0, pending or in effect, keeps its own form."""
+    state, requested, normalized = peer.history.state, SetSettings(values), SetSettings(normalize_numbers(values))
+    for proposal in peer.gossip.pending.proposals.values():
+        if isinstance(change := proposal.change, SetSettings):
+            if encode_value(normalize_numbers(change.values)) == encode_value(normalized.values):
+                return change
+    if _find_applied_id(peer, requested) and is_in_effect(state.configuration, state.model_hash, requested):
+        return requested
+    return normalized
 
 
 async def propose_revert(peer: Peer, round_number: int) -> dict[str, Any]:
@@ -96,7 +114,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
                 return _describe_state(peer, proposal_id, replaced)
             continue
         if not history.state.is_finished:
-            replaced |= await _change_approvals(peer, confirm=[change])
+            replaced |= await _confirm_change(peer, change)
         if pending.select_proposal(change) == proposal and not _needs_proposal(peer, proposal_id, proposal):
             applied_id = _find_applied_id(peer, change)
             if not (proposal.generation or replaced):
@@ -212,8 +230,16 @@ async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[byte
         return {}
     with contextlib.suppress(LedgerError):
         if isinstance(change, Revert) or is_in_effect(state.configuration, state.model_hash, change):
-            return await _change_approvals(peer, confirm=[change])
+            return await _confirm_change(peer, change)
     return {}
+
+
+async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
+    def select_proposals() -> list[Proposal]:
+        _check_replaced_retention(peer, change)
+        return []
+
+    return await _change_approvals(peer, select_proposals, confirm=[change])
 
 
 def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) -> list[Proposal]:
@@ -237,6 +263,7 @@ def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) ->
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
     def select_proposals() -> list[Proposal]:
         _check_compatibility(peer, proposal, leader_deferred_ids)
+        _check_replaced_retention(peer, proposal.change)
         return [proposal]
 
     leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
@@ -339,6 +366,18 @@ def _check_compatibility(peer: Peer, proposal: Proposal, leader_deferred_ids: li
             f"after the pending changes that are approved or have this site's approval, {reason}; "
             "`swarmledger proposal list` shows them, and `swarmledger proposal withdraw` withdraws one",
         )
+
+
+def _check_replaced_retention(peer: Peer, change: Change) -> None:
+    """A request replaces whole approvals. It cannot show whether their other keys still hold, and pruning is final."""
+    for proposal_id, proposal in peer.gossip.pending.select_approved_by(peer.key).items():
+        if keys := list_omitted_retention_keys(peer.history.state.settings, proposal.change, change):
+            raise RequestError(
+                "invalid_proposal",
+                f"this would replace this site's approval of proposal {proposal_id.hex()}, and could prune models "
+                f"without its {', '.join(keys)}; that approval still counts, so repeat the request with a value for "
+                "each of those keys, or first run `swarmledger proposal withdraw`",
+            )
 
 
 def _check_target(peer: Peer, change: Change) -> None:

@@ -45,6 +45,21 @@ def is_combination_valid(configuration: Configuration, changes: Collection[Chang
     return True
 
 
+def list_omitted_retention_keys(settings: StudySettings, replaced: Change, correction: Change) -> list[str]:
+    """Return the keys of `replaced` without which `correction` may prune models that both in order would keep."""
+    if not (isinstance(replaced, SetSettings) and isinstance(correction, SetSettings)):
+        return []
+    if not is_contradiction(settings, replaced, correction):
+        return []
+    try:
+        combined = update_settings(update_settings(settings, replaced.values), correction.values).retention
+        if update_settings(settings, correction.values).retention.includes_policy(combined):
+            return []
+    except LedgerError:
+        return []
+    return sorted(key for key in replaced.values.keys() - correction.values.keys() if key.split(".")[0] == "retention")
+
+
 def is_contradiction(settings: StudySettings, first: Change, second: Change) -> bool:
     """Two changes of one setting agree if their order has no effect on the result."""
     if not count_common_subjects(first, second) or encode_value(first) == encode_value(second):
