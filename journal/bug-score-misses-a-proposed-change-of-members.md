@@ -14,4 +14,6 @@
 
 **Cost.** A score waits from the proposal of such an entry to its commit, and gets 503 after a failure timeout. A vote that needs a transfer takes two more round trips with synced writes, and waits while the leader reaches no majority of the next members.
 
+**Checked, and no bug.** The transfer reaches outbound-only joiners, goes on if a minority of the next members stops, and resumes when a needed joiner returns. It waits only while no majority of the next members is reachable, which would stall the next round anyway.
+
 **Tests.** `tests/simulator/test_scores_during_changes.py`.
