@@ -54,3 +54,16 @@ def test_undone_change_of_a_type_is_refused(old_value, new_value):
     founded, latest = ({"training": {"option": value}} for value in (old_value, new_value))
     with pytest.raises(SwarmLedgerError, match=r"agreed on: training\.option from"):
         check_tables(founded, latest, founded)
+
+
+@pytest.mark.parametrize(
+    ("founded", "latest", "successor"),
+    [
+        ({"training": {"decay": 0}}, {"training": {"decay": 0.01}}, {"training": {"decay": 0.0}}),
+        # The default of 0.1.0 was 0, so its unchanged study.toml has another value now.
+        ({"max_distance_ratio": 0}, {"max_distance_ratio": 20}, {}),
+    ],
+)
+def test_change_is_not_undone_by_another_spelling_or_default(founded, latest, successor):
+    with pytest.raises(SwarmLedgerError, match="would change what the members agreed on"):
+        check_tables(founded, latest, successor)

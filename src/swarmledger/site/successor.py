@@ -29,8 +29,12 @@ class SettingChange(NamedTuple):
         return f"{self.key} from {old_text} to {new_text}"
 
 
+def _flatten_settings(settings: StudySettings) -> dict[str, Any]:
+    return dict(flatten_table(msgspec.to_builtins(settings)))
+
+
 def list_setting_changes(old: StudySettings, new: StudySettings) -> list[SettingChange]:
-    old_values, new_values = (dict(flatten_table(msgspec.to_builtins(settings))) for settings in (old, new))
+    old_values, new_values = map(_flatten_settings, (old, new))
     changes = (SettingChange(key, old_values.get(key), new_values.get(key)) for key in old_values | new_values)
     # Python treats 1, 1.0 and True as equal, but their encodings differ.
     encode = msgspec.json.Encoder(order="sorted").encode
@@ -50,14 +54,18 @@ def describe_missing_consent(history: History, successor: StudyState) -> str | N
 
 
 def check_successor_settings(earlier: Iterable[StudySettings], latest: StudyState, successor: StudyState) -> None:
-    """Refuse to undo a `study set` with a value of the `earlier` settings, and to protect the sites' updates less.
+    """Refuse to undo a `study set` with an `earlier` or default value, and to protect the sites' updates less.
 
     The counts in effect also depend on the members, of which a successor usually has fewer.
     """
-    refused_keys = set()
-    for settings in earlier:
-        replaced_keys = {change.key for change in list_setting_changes(settings, latest.settings)}
-        refused_keys |= replaced_keys - {change.key for change in list_setting_changes(settings, successor.settings)}
+    values, defaults = map(_flatten_settings, (successor.settings, StudySettings(latest.settings.name)))
+    refused_keys = {
+        change.key
+        for settings in earlier
+        for change in list_setting_changes(settings, latest.settings)
+        # A key that study.toml omits has this release's default, which may differ from the predecessor's.
+        if values.get(change.key) in (change.predecessor_value, defaults.get(change.key))
+    }
     if latest.settings.secure_aggregation:
         refused_keys.add("secure_aggregation")
     changes = {change.key: change for change in list_setting_changes(latest.settings, successor.settings)}
