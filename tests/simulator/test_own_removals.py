@@ -1,12 +1,14 @@
-"""With several groups, a follower too knows whether a member's removal of itself is deferred."""
+"""The answers to requests while a member's removal of itself is pending, deferred or applied."""
 
 import asyncio
 
 import pytest
 
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import RemoveMember, SetSettings
+from swarmledger.peer import approvals
 from tests.simulator.scenarios import assert_scenario_passes
-from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites
+from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
 
 
 @pytest.mark.parametrize(("is_deferred", "expected_state"), [(False, "invalid_proposal"), (True, "pending")])
@@ -29,3 +31,23 @@ def test_follower_refuses_a_setting_that_is_invalid_after_an_own_removal(is_defe
     assert_scenario_passes(
         run_scenario, 12, outbound_only_indices=outbound_only_indices, max_group_size=6, round_interval_seconds=20.0
     )
+
+
+def test_site_that_is_removed_while_it_approves_all_reports_no_skipped_proposal():
+    async def run_scenario(study):
+        await open_round(study)
+        first, *_, site = study.sites
+        for change in (set_rate(1), RemoveMember(site.name, site.key)):
+            await propose_at_sites(study, [first], change)
+            study.checker.approvers[hash_value(change)].add(site.key)
+        await asyncio.sleep(0.5)
+        publish_approvals = approvals.publish_approvals
+
+        async def publish_until_removal(peer, *arguments):
+            await publish_approvals(peer, *arguments)
+            await peer.stepper.wait_until(lambda: peer.key not in peer.history.state.members)
+
+        approvals.publish_approvals = publish_until_removal
+        assert await send_request(study, site, approvals.approve_all_proposals) == {"state": "not_member"}
+
+    assert_scenario_passes(run_scenario, 5)

@@ -154,6 +154,9 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     if _select_compatible_proposals(peer, proposals):
         await _change_approvals(peer, lambda: _select_compatible_proposals(peer, proposals))
     approved_ids = pending.select_approved_by(peer.key).keys() | {key for key in proposals if _is_applied(peer, key)}
+    if proposals.keys() - approved_ids:
+        # A removal since the request has ended all of this site's approvals.
+        require_membership(peer)
     return {
         "proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id in approved_ids],
         "skipped_proposal_ids": [proposal_id.hex() for proposal_id in proposals if proposal_id not in approved_ids],
