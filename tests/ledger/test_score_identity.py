@@ -1,5 +1,6 @@
 """A score keeps its site, its weight and its model through reverts, reweighted rounds and replaced keys."""
 
+import pytest
 from msgspec.structs import replace
 
 from swarmledger.ledger.governance import AddMember, ReplaceMember
@@ -70,6 +71,16 @@ def test_new_key_corrects_and_extends_the_scores_of_its_site():
     row, _ = iterate_site_rounds([entry | {"updates": [], "excluded": [], "members": []}], history, history.scoreboard)
     assert {name: value for (group, name), value in row.values.items() if group == "evaluation"} == expected
     assert history.scoreboard.find_best_round("auc", "max") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the sequence numbers of release 0.3.0 do not order the scores of two keys")
+def test_return_to_a_former_key_keeps_a_correction_of_the_previous_release():
+    study = Study(2)
+    commit_round(study, 0.5, 0.5, evaluations=(study.create_evaluation(0, 0, 9, auc=0.4),))
+    replace_key(study, 0, 5)
+    study.commit_entry(replace(study.create_entry(), evaluations=(study.create_evaluation(5, 0, auc=0.9),)))
+    study.commit_change(ReplaceMember("site-0", study.keys[5], study.records[0]))
+    assert study.history.scoreboard.get_values(0, "auc")[study.keys[0]][1] == 0.9
 
 
 def test_models_are_compared_across_the_replacement_of_all_keys():

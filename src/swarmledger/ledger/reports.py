@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 from swarmledger.ledger.entry import Evaluation, UpdateHeader
 
+FIRST_RESERVED_SEQUENCE = 2**42
+"""Release 0.3.0 used the wall clock's milliseconds. Higher sequence numbers also order the records of a site's keys."""
 _UPDATE_SEQUENCE = -1
 _TIEBREAKER_BYTES = 8
 
@@ -76,7 +78,8 @@ def compact_reports(reports: Iterable[Report]) -> list[Report]:
 def order_site_reports(reports: Sequence[Report]) -> list[Report]:
     """Return the ascending reports of a site's keys, the oldest key's first, in the order of `index_reports`."""
     updates = sorted((item for item in reports if not item.is_evaluation), key=lambda item: item.version, reverse=True)
-    return [*updates, *(item for item in reports if item.is_evaluation)]
+    evaluations = (item for item in reports if item.is_evaluation)
+    return [*updates, *sorted(evaluations, key=lambda item: max(item.sequence, FIRST_RESERVED_SEQUENCE))]
 
 
 def index_reports(reports: Iterable[Report]) -> dict[str, Report]:

@@ -2,7 +2,8 @@
 
 A lost disk may have signed records that only a minority holds. So a process uses only sequence numbers whose
 reservation a majority has stored, and reserves them above the site's newest reservation on a majority. The next
-members may lack the earlier reservations, so each change of the members starts a higher range.
+members may lack the earlier reservations, so each change of the members starts a higher range. The ranges also
+order the evaluations of the keys that have had one name.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from swarmledger.errors import RequestError, TransientError
 from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.entry import Evaluation
 from swarmledger.ledger.governance import Change, Proposal, SignedApprovals, compute_proposal_id
+from swarmledger.ledger.reports import FIRST_RESERVED_SEQUENCE
 from swarmledger.ledger.signing import Signer
 from swarmledger.peer.gossip import Gossip
 from swarmledger.peer.record_quorum import NO_RECORDS
@@ -27,8 +29,6 @@ from swarmledger.transport.rpc import RpcError
 
 _RESERVED_SEQUENCE_COUNT = 2**20
 _MEMBERSHIP_SEQUENCE_COUNT = 2**32
-_FORMAT_3_SEQUENCE_LIMIT = 2**42
-"""Release 0.3.0 used the wall clock's milliseconds, and an absent member may keep a record that all others dropped."""
 
 
 class OwnRecords:
@@ -54,7 +54,8 @@ class OwnRecords:
         self._lock = asyncio.Lock()
         self._job = context.create_job()
         self._sequence = self._sequence_limit = 0
-        self._reserved_incarnation = b""
+        self._reserved_identity = b"", 0
+        """The incarnation and the key's counter at the reservation. A readmitted key needs a new one."""
 
     def get_deadline(self) -> float:
         return -math.inf if self._is_approval_record_outdated() else math.inf
@@ -174,9 +175,9 @@ class OwnRecords:
                 "this data directory may have lost approvals and scores, and has not read them from enough members; "
                 "start the absent members, or run `swarmledger confirm-disk` where a disk was only rebooted or moved",
             )
-        incarnation = self._replica.voter.state.incarnation
+        identity = self._replica.voter.state.incarnation, self._history.state.configuration.get_key_generation(key)
         is_newest = self._pending.get_last_sequence(key) == self._sequence_limit
-        if is_newest and incarnation == self._reserved_incarnation:
+        if is_newest and identity == self._reserved_identity:
             if recorded_sequence <= self._sequence < self._sequence_limit:
                 return
         # Another copy of this data directory may have run since, of which the ledger has no record.
@@ -203,14 +204,14 @@ class OwnRecords:
         await self._store_records(records := ProposalRecords((), (), (), (reservation,)))
         if not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
             raise RequestError("no_quorum", "a majority of the members does not store records; repeat the request")
-        self._sequence, self._sequence_limit, self._reserved_incarnation = sequence, reservation.sequence, incarnation
+        self._sequence, self._sequence_limit, self._reserved_identity = sequence, reservation.sequence, identity
 
     def _compute_min_sequence(self) -> int:
         """Every change of the members raises the counter of a member's or a former member's key."""
         history = self._history
         keys = (*history.state.members.keys, *history.departures)
-        offset = _FORMAT_3_SEQUENCE_LIMIT if history.genesis.format_version < 4 else 0
-        return offset + _MEMBERSHIP_SEQUENCE_COUNT * sum(map(history.state.configuration.get_key_generation, keys))
+        change_count = sum(map(history.state.configuration.get_key_generation, keys))
+        return FIRST_RESERVED_SEQUENCE + _MEMBERSHIP_SEQUENCE_COUNT * change_count
 
     def _is_approval_record_outdated(self) -> bool:
         key, quorum = self._signer.key, self._replica.quorum
