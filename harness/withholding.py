@@ -143,6 +143,8 @@ def _check_differences(
         if item.is_masked and item.possible and name not in item.earlier.entry["ring_scale"].get("withheld_tensors", ())
         for old in list_sums(item.earlier.entry, item.earlier.updates or (), item.earlier.max_distance_ratio)
     ]
+    masked_repeats = [item for item in repeats if item.is_masked]
+    has_combinations = len(masked_repeats) > 1 or any(_has_other_groups(entry, item.earlier) for item in masked_repeats)
     may_expose = must_expose = False
     for certain, possible in list_sums(entry, updates, limits.max_distance_ratio):
         new = Contributors(
@@ -150,11 +152,20 @@ def _check_differences(
             possible.difference(*(item.certain for item in plain_repeats)),
         )
         may_expose |= len(new.certain) < limits.min_count
+        if has_combinations:
+            # A combination of several sums may cancel every repeated update.
+            may_expose |= len(new.certain.difference(*(item.possible for item in repeats))) < limits.min_count
         may_expose |= any(item.may_expose(new, old, limits.min_count) for item, old in earlier_sums)
         if new.certain:
             must_expose |= new.possible < possible and len(new.possible) < limits.min_count
             must_expose |= any(item.must_expose(new, old, limits.min_count) for item, old in earlier_sums)
     return may_expose, must_expose
+
+
+def _has_other_groups(entry: Mapping[str, Any], earlier: EarlierRound) -> bool:
+    old, new = ({fields["member"]: fields["group"] for fields in item["updates"]} for item in (earlier.entry, entry))
+    is_moved = any(old.get(name, group) != group for name, group in new.items())
+    return is_moved or (not earlier.has_same_members and any((*old.values(), *new.values())))
 
 
 def _is_vector_exposed(base: Array, values: Sequence[Array], changes: _Changes, limits: WithholdingLimits) -> bool:

@@ -38,9 +38,9 @@ A site with 52% of the samples outweighs the rest of its group this many times, 
 
 The group's owners would read that site's update to within 2%, so no merge with it is safe. Merging only the other groups would drop over half of the data in every round while the study seems to advance. So the round merges no such layer, and the warning names the remedy, which is equal steps.
 
-## Three sums, and successors
+## Successors
 
-Neither has a prototype. To cancel a combination of earlier sums, the voters need each sum's members and weights, and must then find the sparsest vector in the span of the sums. That is NP-hard in general, and a header describes only the sums of its own site. Refusing every repeat of two or more earlier sums would be safe, but stalls deterministic trainers at the second revert to one model. A successor's sites have new keys, so they can read neither the hashes nor the sketches of the predecessor's headers, which a site with a lost directory does not hold either. Comparing the public distances is no substitute: independent steps of a large model have equal norms.
+A successor's sites have new keys, so they can read neither the hashes nor the sketches of the predecessor's headers, which a site with a lost directory does not hold either. Comparing the public distances is no substitute: independent steps of a large model have equal norms.
 
 ## No forward secrecy
 

@@ -5,9 +5,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from swarmledger.ledger.contributions import describe_earlier_sums
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.masking.earlier_sums import _WIDE_WEIGHT_FACTORS
 from swarmledger.masking.seeds import Keyring
@@ -41,19 +39,6 @@ def test_k_sites_that_repeat_their_parts_of_a_larger_sum_are_reweighted(count):
     factors = dict(zip(range(count), itertools.cycle(_WIDE_WEIGHT_FACTORS)))
     updates = repeat_updates(study, earlier, study.state.members, factors)
     assert study.state.contribution_rule.select_updates(updates).updates
-
-
-@pytest.mark.xfail(strict=True, reason="the contribution rule compares a sum with one earlier sum at a time")
-def test_sum_that_exceeds_two_earlier_sums_by_one_update_is_refused():
-    study = Study(7, secure_aggregation=True)
-    members, settings = study.state.members, study.state.settings
-    updates = create_updates(study, [TRAINED], [6])
-    for round_number, site_indices in enumerate([(0, 1, 2), (3, 4, 5)], 1):
-        earlier = [replace(item, round=round_number) for item in create_updates(study, [TRAINED] * 3, site_indices)]
-        for item in earlier:
-            records = describe_earlier_sums(item.signer, earlier, members, settings, 1.0)
-            updates.append(replace(item, earlier_sums=tuple(records)))
-    assert not study.state.contribution_rule.select_updates(updates).updates
 
 
 @pytest.mark.slow

@@ -5,12 +5,12 @@
 | The merged model | `min_updates` |
 | With secure aggregation, each group's sum | `min_group_updates` |
 | A weighted difference of a sum and an earlier masked sum from the same base model | `min_group_updates` |
+| A masked sum minus a combination of several such sums | `min_group_updates` |
 | A masked sum without the updates that an earlier round received unmasked | `min_group_updates` |
 
 The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
 """
 
-import bisect
 import collections
 import dataclasses
 import math
@@ -25,9 +25,8 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, UNR
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.sum_combinations import SumRecords, count_cancelled_ratios, count_combination_contributors
 
-CANCELLING_WEIGHT_RATIO = 1.25
-"""Repeated updates whose weights changed by factors this close to each other nearly cancel in one difference."""
 _MAX_DEVIATION_LEVEL_GAP = 5
 """A deviation counts beside one that is up to 32 times as large, and never beside one that is 64 times as large."""
 
@@ -93,8 +92,10 @@ class ContributionRule:
             groups = collections.defaultdict(list)
             for update in selected:
                 groups[self.members.get_group_index(update.signer)].append(update)
+            earlier_sums = _collect_masked_records(selected)
             for group_index, group_updates in sorted(groups.items()):
-                if shortfall := self._find_shortfall(group_updates, group_index, self.min_group_updates):
+                shortfall = self._find_shortfall(group_updates, group_index, self.min_group_updates)
+                if shortfall := shortfall or self._find_combination_shortfall(group_updates, group_index, earlier_sums):
                     shortfalls.append(shortfall)
             excluded_keys = {key for shortfall in shortfalls for key in shortfall.keys}
             selected = [update for update in selected if update.signer not in excluded_keys]
@@ -135,6 +136,20 @@ class ContributionRule:
                 return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
         return None
 
+    def _find_combination_shortfall(
+        self, updates: Sequence[UpdateHeader], group_index: int, earlier_sums: SumRecords
+    ) -> Shortfall | None:
+        """`updates` are one group's, and have no other shortfall. `earlier_sums` has the records of all groups."""
+        unmasked_keys = {update.signer for update in updates if any(item.was_unmasked for item in update.earlier_sums)}
+        contributors = find_contributors(updates, self.settings) - unmasked_keys
+        # A multiple of an earlier sum adds no combination.
+        if not contributors or list_repeated_rounds(updates):
+            return None
+        if (count := count_combination_contributors(earlier_sums, contributors)) >= self.min_group_updates:
+            return None
+        keys = frozenset(update.signer for update in updates)
+        return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
+
 
 def describe_earlier_sums(
     key: Key,
@@ -164,6 +179,7 @@ def describe_earlier_sums(
             contributor_count=len(contributors),
             was_contributor=key in contributors,
             is_verified=is_verified,
+            is_overlapping=False,
         )
         records.append(record)
     return records
@@ -179,6 +195,11 @@ def list_repeated_rounds(updates: Sequence[UpdateHeader]) -> list[int]:
 def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], required_count: int) -> bool:
     """Return whether a new sum minus a multiple of the earlier one has too few contributors, and does not vanish."""
     count = _count_difference_contributors(records, contributors)
+    return count < required_count and not is_safe_multiple(records, contributors, required_count)
+
+
+def is_safe_multiple(records: dict[Key, EarlierSum], contributors: set[Key], required_count: int) -> bool:
+    """Return whether a new sum is a multiple of the earlier one, up to deviations that hide each other."""
     cancelled = [record for key, record in records.items() if record.was_contributor or key in contributors]
     is_multiple = len({record.weight_ratio for record in cancelled}) == 1 and all(
         item.is_verified for item in cancelled
@@ -187,7 +208,7 @@ def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], r
         key: replace(record, is_repeated=True) if record.is_similar else record for key, record in records.items()
     }
     is_multiple &= _count_difference_contributors(repeats, contributors) == 0
-    return count < required_count and not (is_multiple and _hides_deviations(cancelled, required_count))
+    return is_multiple and _hides_deviations(cancelled, required_count)
 
 
 def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, int], dict[Key, EarlierSum]]:
@@ -231,7 +252,4 @@ def _count_difference_contributors(records: dict[Key, EarlierSum], contributors:
     repeats = [record for key, record in records.items() if record.is_repeated and key in known_keys]
     # An assumed repeat may be that of another update, so its ratio is unknown, and it may cancel with any multiple.
     ratios = sorted(record.weight_ratio for record in repeats if record.is_verified)
-    cancelled_counts = [
-        bisect.bisect_right(ratios, ratio * CANCELLING_WEIGHT_RATIO) - index for index, ratio in enumerate(ratios)
-    ]
-    return len(known_keys) + absent_count - max(cancelled_counts, default=0) - (len(repeats) - len(ratios))
+    return len(known_keys) + absent_count - count_cancelled_ratios(ratios) - (len(repeats) - len(ratios))

@@ -29,6 +29,8 @@ class EarlierSum(Record, frozen=True):
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
     `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.
     `deviation_level` rises by 1 with each doubling of the two steps' relative distance, and is 0 if that is unknown.
+    `is_overlapping` says that a sum of another round, and no multiple of this one, has an update of this sum's round.
+    It is None before format 4.
     """
 
     round: int
@@ -44,6 +46,7 @@ class EarlierSum(Record, frozen=True):
     is_exact: bool = True
     is_similar: bool = False
     deviation_level: int = 0
+    is_overlapping: bool | None = None
 
 
 def check_masking_members(members: MemberSet) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from swarmledger.ledger.contributions import CANCELLING_WEIGHT_RATIO, ContributionRule, find_contributors
+from swarmledger.ledger.contributions import ContributionRule, find_contributors
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
@@ -14,6 +14,7 @@ from swarmledger.ledger.outliers import find_dominant_sites, find_dominant_uncha
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.sum_combinations import CANCELLING_WEIGHT_RATIO
 
 _SEPARATING_WEIGHT_RATIO = 1.01 * CANCELLING_WEIGHT_RATIO
 
@@ -111,9 +112,9 @@ def _find_repeating_sites(rule: ContributionRule, updates: Sequence[UpdateHeader
     reweighted = list(updates)
     repeating_keys: set[Key] = set()
     for index, update in enumerate(updates):
-        if any(record.is_repeated for record in update.earlier_sums):
-            ratio = _SEPARATING_WEIGHT_RATIO ** len(repeating_keys)
-            records = tuple(replace(record, weight_ratio=ratio) for record in update.earlier_sums)
+        if repeat := next((record for record in update.earlier_sums if record.is_repeated), None):
+            factor = _SEPARATING_WEIGHT_RATIO ** len(repeating_keys) / (repeat.weight_ratio or 1)
+            records = tuple(replace(item, weight_ratio=factor * item.weight_ratio) for item in update.earlier_sums)
             reweighted[index] = replace(update, earlier_sums=records)
             repeating_keys.add(update.signer)
     for selection in map(rule.select_updates, (updates, reweighted)):

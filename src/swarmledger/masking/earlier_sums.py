@@ -5,6 +5,7 @@ stops a merge, the sites multiply their weights by different factors in the next
 then cancels more than a fifth of the repeated updates, or a twelfth in a second attempt (journal/contribution-rule.md).
 """
 
+import collections
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Container
@@ -102,6 +103,21 @@ def list_rounds_with_base(history: History, base_model_hashes: Container[bytes])
     ]
 
 
+def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
+    """Return the rounds with a sum that `entry` repeats in part or at other weights, and then also its own round."""
+    if _has_zero_sum(history, entry):
+        return set()
+    masked_list, members = find_masked_list(entry.decisions), history.get_members(entry.round)
+    groups = collections.defaultdict(list)
+    for update in masked_list.updates if masked_list else entry.updates:
+        groups[members.get_group_index(update.signer)].append(update)
+    round_numbers: set[int] = set()
+    for updates in groups.values():
+        repeated_rounds = {item.round for update in updates for item in update.earlier_sums if item.is_repeated}
+        round_numbers |= repeated_rounds.difference(list_repeated_rounds(updates))
+    return round_numbers and round_numbers | {entry.round}
+
+
 def list_earlier_sums(
     history: History,
     entry: Entry,
@@ -128,10 +144,9 @@ def list_earlier_sums(
             for update in (*entry.updates, *entry.excluded_updates)
         )
         return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
-    masked_list = find_masked_list(entry.decisions)
-    if masked_list and entry.updates and entry.model_hash == history.model_hashes[entry.round - 1]:
-        # The round has withheld every tensor that the sites changed, so its sum was zero.
+    if _has_zero_sum(history, entry):
         return []
+    masked_list = find_masked_list(entry.decisions)
     updates = masked_list.updates if masked_list else ()
     changed = [update for update in updates if update.distance]
     rounded_distances = tuple(map(round_up_distance, distances))
@@ -171,6 +186,12 @@ def list_earlier_sums(
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
     return [add_matrix_counts(record, *arguments) for record in records]
+
+
+def _has_zero_sum(history: History, entry: Entry) -> bool:
+    """Return whether `entry` has withheld every tensor that the sites changed."""
+    is_masked_merge = bool(find_masked_list(entry.decisions) and entry.updates)
+    return is_masked_merge and entry.model_hash == history.model_hashes[entry.round - 1]
 
 
 def _has_repeat_distances(update: UpdateHeader, distances: tuple[float, float]) -> bool:

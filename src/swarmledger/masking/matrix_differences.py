@@ -11,11 +11,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from swarmledger.ledger.contributions import exposes_difference
+from swarmledger.ledger.contributions import exposes_difference, is_safe_multiple
 from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.sum_combinations import SumId, count_combination_contributors
 from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
@@ -41,12 +42,24 @@ def find_repeated_matrices(
     if not any(record.is_repeated for update in updates for record in update.earlier_sums):
         return []
     indices: set[int] = set()
+    group_sums: dict[SumId, dict[Key, EarlierSum]] = collections.defaultdict(dict)
+    for update in updates:
+        for record in update.earlier_sums:
+            if record.group_index != ALL_GROUPS and len(record.matrix_counts) == len(layout.matrix_names):
+                group_sums[record.round, record.group_index][update.signer] = record
     for group_index in {ALL_GROUPS, *(members.get_group_index(update.signer) for update in updates)}:
-        indices |= _find_exposed_indices(_select_group(updates, members, group_index), layout, rule)
+        selected = _select_group(updates, members, group_index)
+        indices |= _find_exposed_indices(selected, {} if group_index == ALL_GROUPS else group_sums, layout, rule)
     return [layout.matrix_names[index] for index in sorted(indices)]
 
 
-def _find_exposed_indices(updates: Sequence[UpdateHeader], layout: RingLayout, rule: ExposureRule) -> set[int]:
+def _find_exposed_indices(
+    updates: Sequence[UpdateHeader],
+    group_sums: dict[SumId, dict[Key, EarlierSum]],
+    layout: RingLayout,
+    rule: ExposureRule,
+) -> set[int]:
+    """`group_sums` has all groups' records of the earlier sums that a combination may include."""
     keys, required_count = [update.signer for update in updates], rule.min_contributor_count
     is_contributor = _find_matrix_contributors(updates, layout, rule.max_change_ratio)
     earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
@@ -56,18 +69,24 @@ def _find_exposed_indices(updates: Sequence[UpdateHeader], layout: RingLayout, r
                 row[:] = False
             elif len(record.matrix_counts) == len(row):
                 earlier_sums[record.round, record.group_index][update.signer] = record
+    group_sums = {sum_id: records for sum_id, records in group_sums.items() if sum_id in earlier_sums}
+    all_records = [item for records in (*earlier_sums.values(), *group_sums.values()) for item in records.values()]
     indices = set()
     # Most matrices have the same contributors, so each combination is checked once.
     results: dict[object, bool] = {}
     for index, column in enumerate(is_contributor.T):
         if not (contributors := {keys[number] for number in np.flatnonzero(column)}):
             continue
-        counts = tuple(record.matrix_counts[index] for records in earlier_sums.values() for record in records.values())
+        counts = tuple(record.matrix_counts[index] for record in all_records)
         if (combination := (column.tobytes(), counts)) not in results:
-            results[combination] = len(contributors) < required_count or any(
-                exposes_difference(selected, contributors, required_count)
-                for records in earlier_sums.values()
-                if (selected := _select_matrix(records, index))
+            own_sums = [selected for records in earlier_sums.values() if (selected := _select_matrix(records, index))]
+            count = len(contributors)
+            # A multiple of an earlier sum adds no combination.
+            if not any(is_safe_multiple(records, contributors, required_count) for records in own_sums):
+                matrix_sums = {sum_id: _select_matrix(records, index) for sum_id, records in group_sums.items()}
+                count = count_combination_contributors(matrix_sums, contributors)
+            results[combination] = count < required_count or any(
+                exposes_difference(records, contributors, required_count) for records in own_sums
             )
         if results[combination]:
             indices.add(index)

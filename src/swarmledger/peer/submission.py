@@ -14,6 +14,7 @@ from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
     choose_weight_factor,
     find_equivalent_models,
+    find_overlapping_rounds,
     list_earlier_sums,
     list_rounds_with_base,
     may_have_earlier_sums,
@@ -173,7 +174,8 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     async def load_entry(round_number: int) -> Entry:
         return (await read_entry(peer, round_number)).entry
 
-    earlier_sums = []
+    earlier_sums: list[EarlierSum] = []
+    overlapping_rounds: set[int] = set()
     base_model_hashes = await find_equivalent_models(history, header.base_model_hash, load_entry)
     for round_number in list_rounds_with_base(history, base_model_hashes):
         entry = await load_entry(round_number)
@@ -181,7 +183,10 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
         if any(record.is_repeated for record in records):
             _check_consent_to_repeat(peer, entry)
         earlier_sums += records
-    return tuple(earlier_sums)
+        overlapping_rounds |= find_overlapping_rounds(history, entry)
+    return tuple(
+        msgspec.structs.replace(record, is_overlapping=record.round in overlapping_rounds) for record in earlier_sums
+    )
 
 
 def _may_stream(peer: Peer) -> bool:
