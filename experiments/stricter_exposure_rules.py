@@ -5,6 +5,9 @@ python -m experiments.stricter_exposure_rules
 
 import numpy as np
 
+from swarmledger.masking.seeds import round_up_distance
+from swarmledger.masking.sketches import MAX_REPEAT_DISTANCE
+
 CONSORTIUM = np.array([*np.geomspace(100, 9400, 39), 90_000])
 FEATURE_COUNT, HIDDEN_COUNT, CLASS_COUNT, BATCH_SIZE = 32, 64, 4, 32
 
@@ -39,6 +42,27 @@ def print_repeat_distances():
             print(f"rate {learning_rate}, {sample_count} samples; other seed, noise 1e-6, noise 1e-3: {distances}")
 
 
+def print_adam_lengths():
+    """Count the epochs of Adam in another order whose lengths fit a near repeat of the first epoch."""
+    generator = np.random.default_rng(0)
+    for feature_count, sample_count in ((32, 128), (32, 1024), (4096, 128), (4096, 1024)):
+        inputs = generator.normal(size=(sample_count, feature_count))
+        targets = np.eye(CLASS_COUNT)[(inputs @ generator.normal(size=(feature_count, CLASS_COUNT))).argmax(axis=1)]
+        lengths = []
+        for _ in range(101):
+            weights, mean, variance = np.zeros((3, feature_count, CLASS_COUNT))
+            for number, batch in enumerate(generator.permutation(sample_count).reshape(-1, BATCH_SIZE), 1):
+                scores = np.exp(inputs[batch] @ weights)
+                gradient = inputs[batch].T @ (scores / scores.sum(axis=1, keepdims=True) - targets[batch])
+                mean += 0.1 * (gradient - mean)
+                variance += 0.001 * (gradient**2 - variance)
+                weights -= 1e-3 * mean / (1 - 0.9**number) / np.sqrt(variance / (1 - 0.999**number))
+            lengths.append(float(np.linalg.norm(weights)))
+        rounded, factor = round_up_distance(lengths[0]), 1 + MAX_REPEAT_DISTANCE
+        count = sum(length / factor <= rounded <= round_up_distance(length * factor) for length in lengths[1:])
+        print(f"Adam, {feature_count} features, {sample_count} samples: {count} of 100 new steps keep their length")
+
+
 def print_rare_rows():
     """Each sample has 20 of 30,000 tokens, with Zipf frequencies."""
     frequencies = 1 / np.arange(1, 30_001)
@@ -67,6 +91,7 @@ def print_group_dominance():
 
 if __name__ == "__main__":
     print_repeat_distances()
+    print_adam_lengths()
     print_rare_rows()
     print_weight_factors()
     print_group_dominance()

@@ -10,8 +10,8 @@
 
 ## Exactly *k* sites stall if a new step has the earlier length: no fix is possible
 
-Adam's steps keep their length when the seed changes. Of the earlier step *u*₁, the peers hold only its hash, its rounded lengths and the sum *S*. Take any new step *v* with those lengths. Unless site 1 outweighs all others, those records also fit a history in which *u*₁ was *v* plus rounding noise, and the other steps made up the rest of *S*. In that history, any merge of *k* sites reveals a sum of *k* - 1, or site 1's deviation. A peer cannot distinguish the two, so it refuses both.
+Adam's steps often keep their length when the seed changes: 16 to 68 of 100 did in `python -m experiments.stricter_exposure_rules`, more with a larger model. Of the earlier step *u*₁, the peers hold only its hash, its rounded lengths and the sum *S*. Take any new step *v* with those lengths. Unless site 1 outweighs all others, those records also fit a history in which *u*₁ was *v* plus rounding noise, and the other steps made up the rest of *S*. In that history, any merge of *k* sites reveals a sum of *k* - 1, or site 1's deviation. A peer cannot distinguish the two, so it refuses both.
 
 Evidence from the refused rounds does not help. Their sketches show that the trainer's steps vary, but a restart with a fixed seed then returns to *u*₁.
 
-The warning `no_merge` used to advise only a new seed, which does not end this stall. It now also asks for a step that is 2% longer or shorter, which does. The expected failure is `test_three_sites_merge_new_steps_of_the_same_length_without_sketches`.
+The warning `no_merge` used to advise only a new seed, which may not end this stall. It now also asks for a step that is 2% longer or shorter, which does. The expected failure is `test_three_sites_merge_new_steps_of_the_same_length_without_sketches`.

@@ -104,10 +104,21 @@ def test_three_sites_merge_their_rounding_noise_unless_one_dominates_it(create_c
     assert not entry.get("ring_scale", {}).get("withheld_tensors")
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="replayed steps that drift apart differ as widely, and must be merged")
-def test_deviation_that_is_20_times_the_others_is_refused(create_cluster):
+@pytest.mark.parametrize(("deviation", "expected_counts"), [(1e-3, [4]), (0.02, [0, 4])])
+def test_spare_site_is_used_to_reweight_a_deviation_that_is_20_times_the_others(
+    create_cluster, deviation, expected_counts
+):
     cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
     submit_steps(cluster, cluster.peers, 0)
     revert_to_initial_model(cluster, cluster.peers)
-    assert not submit_steps(cluster, cluster.peers, 0, deviations=(1e-3, 1e-3, 1e-3, 0.02))["updates"]
+    entries = [submit_steps(cluster, cluster.peers, 0, (1e-3, 1e-3, 1e-3, deviation)) for _ in expected_counts]
+    assert [len(entry["updates"]) for entry in entries] == expected_counts
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="replayed steps that drift apart differ as widely, and must be merged")
+def test_deviation_that_is_20_times_the_others_is_refused_without_a_spare_site(create_cluster):
+    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, cluster.peers, 0)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert not submit_steps(cluster, cluster.peers, 0, deviations=(1e-3, 1e-3, 0.02))["updates"]

@@ -29,6 +29,10 @@ from swarmledger.ledger.sum_combinations import SumRecords, count_cancelled_rati
 
 _MAX_DEVIATION_LEVEL_GAP = 5
 """A deviation counts beside one that is up to 32 times as large, and never beside one that is 64 times as large."""
+_MAX_LEVEL_GAP_WITH_SPARE_SITES = 1
+"""The gap for a sum that the next round can merge with other weights, so that its refusal costs only a round."""
+WEIGHT_FACTOR_COUNT = 12
+"""The most factors by which a round multiplies the sites' weights."""
 
 
 class Shortfall(NamedTuple):
@@ -129,9 +133,15 @@ class ContributionRule:
                 ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
             )
         changed_count = sum(update.distance > 0 for update in updates)
+        max_level_gap = _MAX_DEVIATION_LEVEL_GAP
+        # Reweighting must leave enough sites in each group's difference, so a masked total has no spare sites.
+        if group_index is not None or not self.settings.secure_aggregation:
+            if len(contributors) - math.ceil(len(contributors) / WEIGHT_FACTOR_COUNT) >= self.min_group_updates:
+                max_level_gap = _MAX_LEVEL_GAP_WITH_SPARE_SITES
         for records in _collect_masked_records(updates).values():
-            if _is_same_sum(records, changed_count) and _hides_deviations(records.values(), self.min_group_updates):
-                continue
+            if _is_same_sum(records, changed_count):
+                if _hides_deviations(records.values(), self.min_group_updates, max_level_gap):
+                    continue
             if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
                 return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
         return None
@@ -208,7 +218,7 @@ def is_safe_multiple(records: dict[Key, EarlierSum], contributors: set[Key], req
         key: replace(record, is_repeated=True) if record.is_similar else record for key, record in records.items()
     }
     is_multiple &= _count_difference_contributors(repeats, contributors) == 0
-    return is_multiple and _hides_deviations(cancelled, required_count)
+    return is_multiple and _hides_deviations(cancelled, required_count, _MAX_DEVIATION_LEVEL_GAP)
 
 
 def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, int], dict[Key, EarlierSum]]:
@@ -221,7 +231,7 @@ def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, 
     return earlier_sums
 
 
-def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> bool:
+def _hides_deviations(records: Iterable[EarlierSum], required_count: int, max_level_gap: int) -> bool:
     """The difference of a sum and its near repeat is the sum of the inexact sites' deviations."""
     inexact = [record for record in records if not record.is_exact]
     if not inexact:
@@ -229,7 +239,7 @@ def _hides_deviations(records: Iterable[EarlierSum], required_count: int) -> boo
     min_level = UNRESOLVED_DEVIATION_LEVEL
     # An unknown deviation hides no other, and an unresolved one only other unresolved ones.
     if (max_level := max(record.deviation_level for record in inexact)) > min_level:
-        min_level = max(min_level + 1, max_level - _MAX_DEVIATION_LEVEL_GAP)
+        min_level = max(min_level + 1, max_level - max_level_gap)
     return sum(record.was_contributor and record.deviation_level >= min_level for record in inexact) >= required_count
 
 

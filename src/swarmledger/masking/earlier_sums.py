@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Container
 
 from msgspec.structs import replace
 
-from swarmledger.ledger.contributions import describe_earlier_sums, list_repeated_rounds
+from swarmledger.ledger.contributions import WEIGHT_FACTOR_COUNT, describe_earlier_sums, list_repeated_rounds
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader, find_masked_list
 from swarmledger.ledger.governance import find_revert
@@ -38,6 +38,7 @@ from swarmledger.merge.ring.segments import get_ring_layout
 _WEIGHT_FACTORS = (5, 3, 8, 2, 12)
 # For a round whose reweighting has failed. With still more factors, a few sites would dominate the new sum.
 _WIDE_WEIGHT_FACTORS = (*_WEIGHT_FACTORS, 16, 21, 27, 34, 43, 54, 68)
+assert len(_WIDE_WEIGHT_FACTORS) == WEIGHT_FACTOR_COUNT
 _DISTANCE_TOLERANCE = 1e-6
 
 
