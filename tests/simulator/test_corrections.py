@@ -236,3 +236,23 @@ def test_corrected_revert_of_an_offline_site_keeps_its_model(is_withdrawn):
             assert correction.model_hash not in study.checker.history.retained
 
     assert_scenario_passes(run_scenario, 3, retention={"keep_last": 4}, min_updates=2)
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize(("applied_rates", "is_renewed"), [((1, 2), True), ((2, 1), True), ((1, 2, 1), False)])
+def test_last_correction_outlasts_each_earlier_value_once(applied_rates, is_renewed, is_offline):
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        for rate in (1, 2, 3):
+            await propose_at_sites(study, [site], set_rate(rate))
+        if is_offline:
+            site.stop_process(loses_power=False)
+        for rate in applied_rates:
+            await propose_at_sites(study, others, set_rate(rate))
+            await wait_for_more_rounds(study, 2)
+        study.start_site(site)
+        await wait_for_more_rounds(study, 3)
+        assert list_approved_changes(site) == [set_rate(3)] * is_renewed
+
+    assert_scenario_passes(run_scenario, 3)

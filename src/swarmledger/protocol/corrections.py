@@ -9,7 +9,7 @@ from collections.abc import Collection, Container, Iterable
 
 import msgspec
 
-from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -71,7 +71,9 @@ def update_corrections(
             renewal = _create_renewal(history, correction)
             if renewal is not None and _is_compatible(history, pending, key, renewal, renewals):
                 renewals.append(renewal)
-                if replaced := tuple(item for item in correction.replaced if _is_current(history, item)):
+                # The other sites may go on to the site's next earlier request, which that entry has ended too.
+                changes = (item.change for item in correction.replaced if not _is_applied(history, item))
+                if replaced := tuple(create_proposal(history, change) for change in changes):
                     remaining.append(Correction(renewal, replaced))
         elif not correction.is_confirmation or pending.proposals.keys() & _index_mistakes(history, correction):
             remaining.append(msgspec.structs.replace(correction, last_round=None))
@@ -104,23 +106,21 @@ def _is_current(history: History, proposal: Proposal) -> bool:
 
 
 def _create_renewal(history: History, correction: Correction) -> Proposal | None:
-    """Return the correction's next proposal, if nothing but the replaced ones has changed its subjects."""
-    proposal = correction.proposal
-    increment = sum(
-        count_common_subjects(item.change, proposal.change)
-        for item in correction.replaced
-        if _is_applied(history, item, correction.last_round)
-    )
+    """Return the correction's next proposal, if only the replaced changes, once each, have changed its subjects."""
+    proposal, rounds = correction.proposal, history.applied_proposal_rounds
+    if (last_round := correction.last_round) is not None:
+        if not any(key in rounds and rounds[key] <= last_round for key in _index_mistakes(history, correction)):
+            return None
+    applied = {encode_value(item.change): item.change for item in correction.replaced if _is_applied(history, item)}
+    increment = sum(count_common_subjects(change, proposal.change) for change in applied.values())
     renewal = create_proposal(history, proposal.change)
     return renewal if renewal.generation == proposal.generation + increment else None
 
 
-def _is_applied(history: History, proposal: Proposal, last_round: int | None) -> bool:
-    """Without `last_round`, the result depends on no entry that a checkpoint skips."""
-    if last_round is None:
-        return history.state.configuration.find_applied_generation(proposal.change) == proposal.generation
-    rounds = history.applied_proposal_rounds
-    return any(key in rounds and rounds[key] <= last_round for key in list_proposal_ids(history, proposal))
+def _is_applied(history: History, proposal: Proposal) -> bool:
+    """Return whether its change was applied in its generation or a later one. That needs no entry, only the state."""
+    generation = history.state.configuration.find_applied_generation(proposal.change)
+    return generation is not None and generation >= proposal.generation
 
 
 def _is_compatible(
