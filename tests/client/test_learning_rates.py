@@ -523,12 +523,39 @@ def test_unattached_warm_up_constructed_after_the_start_is_refused(peer, step_co
         collect_rates(callback, optimizer, warm_up, 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay ends before the checkpoint's position")
-def test_checkpoint_from_inside_the_open_round_keeps_its_reductions():
+@pytest.mark.parametrize("load_time", ["before_attach", "after_attach", "after_begin"])
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_checkpoint_from_inside_the_open_round_keeps_its_reductions(peer, load_time, round_count):
+    """The checkpoint is from step 8, in the round of the steps 5 to 10. In an earlier round, its rates do not apply."""
+
+    def add_group(optimizer):
+        optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.25})
+
+    def change_optimizer(optimizer):
+        optimizer.param_groups[0]["lr"] *= 0.125
+        add_group(optimizer)
+
+    def load_checkpoint(current_time):
+        if current_time == load_time:
+            optimizer.load_state_dict(checkpoint[0])
+            scheduler.load_state_dict(checkpoint[1])
+
+    checkpoint = create_unscheduled_checkpoint(*create_exponential_scheduler(0.5), change_optimizer)
     optimizer, scheduler = create_exponential_scheduler(0.5)
-    create_unscheduled_checkpoint(optimizer, scheduler, lambda optimizer: optimizer.param_groups[0].update(lr=0.5**6))
-    schedule = StudySchedule(scheduler, 20)
-    schedule.add_scheduler(lr_scheduler.ReduceLROnPlateau(optimizer), None, ["loss"])
-    for step in (6, 10):
-        schedule.advance(step / 20)
-    assert scheduler.get_last_lr() == [0.5**11]
+    add_group(optimizer)
+    plateau_scheduler = lr_scheduler.ReduceLROnPlateau(optimizer)
+    peer.models *= round_count + 1
+    peer.max_rounds, peer.max_steps = 4, 5
+    callback = SwarmCallback(
+        torch.nn.Linear(1, 1), peer.site_directory, sample_count=1, evaluate_model=lambda module: {"loss": 1.0}
+    )
+    load_checkpoint("before_attach")
+    callback.attach_scheduler(scheduler, 20)
+    callback.attach_scheduler(plateau_scheduler, monitor="loss")
+    load_checkpoint("after_attach")
+    callback.on_train_begin()
+    load_checkpoint("after_begin")
+    expected_exponents = [11, 11, 11, 11, 12] if round_count else [0, 1, 2, 3, 4]
+    assert collect_rates(callback, optimizer, scheduler, 5) == [0.5**exponent for exponent in expected_exponents]
+    if round_count:
+        assert scheduler.get_last_lr() == [0.5**13, 0.25 * 0.5**5]

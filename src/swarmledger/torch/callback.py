@@ -405,9 +405,10 @@ class SwarmCallback:
         assert self.round is not None
         self._round_fraction, round_count = round_fraction, self.round - 1 + round_fraction
         self.progress = self.max_rounds and min(1.0, round_count / self.max_rounds)
+        round_end = min(1.0, self.round / self.max_rounds) if self.max_rounds else self.round * self._steps_per_round
         with self.framework.create_schedule_scope():
             for schedule in self._schedules:
-                schedule.advance(self.progress, round_count * self._steps_per_round)
+                schedule.advance(self.progress, round_count * self._steps_per_round, round_end)
 
     def _list_metric_tracks(self) -> list[MetricTrack]:
         return [track for schedule in self._schedules for track in schedule.metric_tracks]

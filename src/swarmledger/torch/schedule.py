@@ -122,6 +122,7 @@ class StudySchedule:
         self._last_rates: list[float] = []
         self._needs_replay = False
         self._last_arguments: tuple[float | None, float] | None = None
+        self._round_end = 0.0
         self._replaced_groups: list[dict[str, Any]] = []
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
@@ -192,13 +193,25 @@ class StudySchedule:
             self._needs_replay |= scores[: len(self._scores)] != self._scores
             self._scores = scores
 
-    def advance(self, progress: float | None, step_count: float = 0) -> None:
-        """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up."""
+    def advance(self, progress: float | None, step_count: float = 0, round_end: float = 0) -> None:
+        """Move to `progress`, from 0 to 1. In a study without an end, move `step_count` steps into the warm-up.
+
+        `round_end` is the `progress` at the end of the open round, or without an end, its `step_count`.
+        """
+        self._round_end = round_end
+        self._advance_past_checkpoint(has_end=progress is not None)
         self._update_rates(progress, step_count)
         for group in self._get_groups():
             group.pop(_LOADED_RATE_KEY, None)
         for track in self._tracks:
             track.loaded_position = 0
+
+    def _advance_past_checkpoint(self, has_end: bool) -> None:
+        """A restart repeats the open round, but a checkpoint's rates can only be compared at its own position."""
+        if any(_LOADED_RATE_KEY in group for group in self._get_groups()) and any(
+            0 < track.loaded_position <= track.compute_position(self._round_end, has_end) for track in self._tracks
+        ):
+            self._update_rates(self._round_end if has_end else None, self._round_end)
 
     def _update_rates(self, progress: float | None, step_count: float) -> None:
         has_end, self._last_arguments = progress is not None, (progress, step_count)
@@ -255,7 +268,11 @@ class StudySchedule:
         for index, group in enumerate(self._get_groups()):
             if (rate := group.pop(_LOADED_RATE_KEY, None)) is None or math.isclose(rate, group["lr"]):
                 continue
-            if (self._tracks and _ORIGIN_KEY in group) or (self.metric_tracks and rate < float(group["lr"])):
+            # A plateau scheduler gives `initial_lr` to an added group too, which then has no origin.
+            parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
+            is_added = any(index >= len(part.base_lrs) for part in parts if hasattr(part, "base_lrs"))
+            is_added |= bool(self._tracks) and _ORIGIN_KEY in group
+            if is_added or (self.metric_tracks and rate < float(group["lr"])):
                 logger.warning(
                     "group %d continues from its checkpoint's learning rate of %g, although the ledger gives "
                     "%g; the sites' rates are equal only if their checkpoints' rates are",
@@ -352,8 +369,9 @@ class StudySchedule:
     def _replay_after_load(self) -> None:
         """Correct the rates for the next step. The next `advance` repeats this in the framework's scope."""
         if self._last_arguments is not None:
-            self._needs_replay = True
-            self._update_rates(*self._last_arguments)
+            self._needs_replay, (progress, step_count) = True, self._last_arguments
+            self._advance_past_checkpoint(has_end=progress is not None)
+            self._update_rates(progress, step_count)
             self._needs_replay = True
 
     def _record_added_groups(self, is_in_round: bool = True) -> None:
