@@ -4,8 +4,10 @@
 
 **Cause.** Unattached schedulers were searched for only once.
 
-**Fix.** The first step repeats the search, which costs one more pass over the process's objects.
+**Fix.** The first step repeats the search. So does the step after one in which a rate differs from the one that the schedule has set, at most once per round. Searching in the same step refused a scheduler that a Lightning script replaces in an epoch's last batch. A scheduler that this finds raises at its next change of a rate.
 
-**Open.** A scheduler constructed after the first step is not found.
+**Not a bug.** PyTorch's recipe for `SWALR` raises too if its first scheduler is attached, because each site would switch at its own epoch. The error advised to attach it, which starts it at step 0, and now names `SequentialLR`.
 
-**Test.** `test_unattached_warm_up_constructed_after_the_start_is_refused`.
+**Cost.** One pass over the process's objects at the first step, and in each round in which the script sets a rate itself.
+
+**Tests.** `test_unattached_warm_up_constructed_after_the_start_is_refused`, `test_late_phase_of_swalr_is_refused_with_an_alternative_that_follows_the_study`.

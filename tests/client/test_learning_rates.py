@@ -6,7 +6,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from torch.optim import lr_scheduler  # noqa: E402
+from torch.optim import lr_scheduler, swa_utils  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
@@ -509,9 +509,7 @@ def test_revert_discards_the_rate_of_its_first_undone_round(peer, is_set_by_hook
     assert collect_rates(callback, optimizer, scheduler, 2) == [64, expected_rate]
 
 
-@pytest.mark.parametrize(
-    "step_count", [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no search follows the first step"))]
-)
+@pytest.mark.parametrize("step_count", [0, 1, 3])
 def test_unattached_warm_up_constructed_after_the_start_is_refused(peer, step_count):
     optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters(), lr=1.0)
     callback = SwarmCallback(model, peer.site_directory, sample_count=1)
@@ -520,7 +518,7 @@ def test_unattached_warm_up_constructed_after_the_start_is_refused(peer, step_co
     collect_rates(callback, optimizer, scheduler, step_count)
     warm_up = lr_scheduler.LinearLR(optimizer, 0.25)
     with pytest.raises(SwarmLedgerError, match="LinearLR shares its optimizer"):
-        collect_rates(callback, optimizer, warm_up, 2)
+        collect_rates(callback, optimizer, warm_up, 3 if step_count else 2)
 
 
 @pytest.mark.parametrize("load_time", ["before_attach", "after_attach", "after_begin"])
@@ -559,3 +557,28 @@ def test_checkpoint_from_inside_the_open_round_keeps_its_reductions(peer, load_t
     assert collect_rates(callback, optimizer, scheduler, 5) == [0.5**exponent for exponent in expected_exponents]
     if round_count:
         assert scheduler.get_last_lr() == [0.5**13, 0.25 * 0.5**5]
+
+
+def test_late_phase_of_swalr_is_refused_with_an_alternative_that_follows_the_study(peer):
+    def create_phases():
+        optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+        optimizer.step()
+        return optimizer, [lr_scheduler.CosineAnnealingLR(optimizer, 20), swa_utils.SWALR(optimizer, 0.05, 5)]
+
+    model = torch.nn.Linear(1, 1)
+    optimizer, phases = create_phases()
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.attach_scheduler(phases[0])
+    callback.on_train_begin()
+    with pytest.raises(SwarmLedgerError, match="attach one SequentialLR"):
+        phases[1].step()
+    expected_scheduler, scheduler = (lr_scheduler.SequentialLR(*create_phases(), [10]) for _ in range(2))
+    expected_rates = []
+    for _ in range(20):
+        expected_rates.append(expected_scheduler.get_last_lr())
+        expected_scheduler.step()
+    schedule = StudySchedule(scheduler, 20)
+    for step in (13, 19, 12, 3):
+        schedule.advance(step / 20)
+        assert scheduler.get_last_lr() == expected_rates[step]
+    assert expected_rates[19] == pytest.approx([0.05])

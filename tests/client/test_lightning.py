@@ -609,3 +609,16 @@ def test_fast_dev_run_accepts_a_step_and_a_plateau_scheduler(peer, create_traine
     trainer = create_trainer(options={"evaluate_model": lambda module: {"score": 1}}, fast_dev_run=True)
     trainer.fit(module := ScheduledModule(), LOADER, LOADER)
     assert (peer.updates, module.rates) == ({}, [1])
+
+
+def test_scheduler_that_is_replaced_in_the_last_batch_of_an_epoch_is_attached(peer, create_trainer):
+    def replace_scheduler(trainer, module, *arguments):
+        if trainer.global_step == 6:
+            scheduler = torch.optim.lr_scheduler.LambdaLR(trainer.optimizers[0], lambda position: 50 - position)
+            trainer.lr_scheduler_configs[0].scheduler = scheduler
+
+    step_scheduler = LambdaCallback(on_train_epoch_end=lambda trainer, module: module.lr_schedulers().step())
+    trainer = create_trainer([step_scheduler], {"schedule_length": 16}, max_epochs=1)
+    trainer.callbacks.insert(0, LambdaCallback(on_train_batch_end=replace_scheduler))
+    trainer.fit(module := CounterModule("epoch"), LOADER, LOADER)
+    assert module.rates[5:8] == [95, 44, 43]

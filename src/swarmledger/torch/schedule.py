@@ -24,6 +24,7 @@ from swarmledger.torch.metric_schedule import (
     MetricTrack,
     check_unattached_schedulers,
     create_unattached_error,
+    find_unattached_schedulers,
     is_metric_scheduler,
     record_initial_rates,
 )
@@ -123,6 +124,10 @@ class StudySchedule:
         self._needs_replay = False
         self._last_arguments: tuple[float | None, float] | None = None
         self._round_end = 0.0
+        self._scheduled_rates: list[float] = []
+        self._needs_search = False
+        self._searched_round_end: float | None = None
+        self._watched_schedulers: list[object] = []
         self._replaced_groups: list[dict[str, Any]] = []
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
@@ -166,18 +171,35 @@ class StudySchedule:
 
     def refuse_unattached_schedulers(self) -> None:
         """A step scheduler raises only once it changes a rate, because the script may have finished with it."""
+        self._watch_schedulers(check_unattached_schedulers(self.optimizer, self._list_known_schedulers()))
 
+    def _watch_new_schedulers(self, round_end: float) -> None:
+        """A rate that the schedule has not set may stem from a new scheduler. Search at most once per round.
+
+        The search follows one step later, because Lightning's callback attaches a new scheduler before the next batch.
+        """
+        if self._needs_search:
+            self._needs_search, self._searched_round_end = False, round_end
+            self._watch_schedulers(find_unattached_schedulers(self.optimizer, self._list_known_schedulers()))
+        elif self._scheduled_rates and round_end != self._searched_round_end:
+            self._needs_search = self._get_rates() != self._scheduled_rates
+
+    def _watch_schedulers(self, schedulers: Sequence[object]) -> None:
         @contextmanager
         def check_step(scheduler: object) -> Iterator[None]:
             rates = self._get_rates()
             yield
             if self._get_rates() != rates and not self._is_updating:
-                raise create_unattached_error(scheduler, "total_steps=N")
+                raise create_unattached_error(scheduler)
 
-        parts = [part for track in self._list_all_tracks() for part in list_scheduler_parts(track.scheduler)]
-        attached_schedulers = [*filter(is_step_scheduler, parts), *(track.scheduler for track in self.metric_tracks)]
-        for scheduler in check_unattached_schedulers(self.optimizer, attached_schedulers):
+        self._watched_schedulers += schedulers
+        for scheduler in schedulers:
             self._overrides.enter_context(wrap_method(scheduler, "step", partial(check_step, scheduler)))
+
+    def _list_known_schedulers(self) -> list[object]:
+        parts = [part for track in self._list_all_tracks() for part in list_scheduler_parts(track.scheduler)]
+        metric_schedulers = [track.scheduler for track in self.metric_tracks]
+        return [*filter(is_step_scheduler, parts), *metric_schedulers, *self._watched_schedulers]
 
     def record_hook_rates(self) -> None:
         """A rate that `on_merged_model` has set belongs to the committed round, and not to the open one."""
@@ -198,6 +220,7 @@ class StudySchedule:
 
         `round_end` is the `progress` at the end of the open round, or without an end, its `step_count`.
         """
+        self._watch_new_schedulers(round_end)
         self._round_end = round_end
         self._advance_past_checkpoint(has_end=progress is not None)
         self._update_rates(progress, step_count)
@@ -241,7 +264,8 @@ class StudySchedule:
             group[_SCHEDULED_KEY] = True
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
-        self._last_rates = [] if self._tracks else self._get_rates()
+        self._scheduled_rates = self._get_rates()
+        self._last_rates = [] if self._tracks else list(self._scheduled_rates)
 
     def _discard_undone_rates(self) -> None:
         """A rate that the script has set in a reverted round may contain the reductions of reverted rounds."""
