@@ -536,3 +536,55 @@ def test_swap_in_the_step_of_a_first_permanent_change_is_not_submitted(peer, run
 
     run_trainer(callbacks=[ShiftCallback(), create_swap_callback("on_step_end", "on_save")], save_steps=2)
     assert list_committed_weights(peer) == [0, 2004, 4008, 6012, 8016]
+
+
+def test_small_noise_after_a_first_permanent_change_is_no_partial_restoration(peer, run_trainer):
+    class ShiftCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            model.weight.data -= 0.25 * (state.global_step == 2)
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 2) + 0.25 * (state.global_step == 3)
+
+    run_trainer(callbacks=[ShiftCallback()])
+    assert list_committed_weights(peer) == [0, 14, 18, 22, 26]
+
+
+@pytest.mark.parametrize(
+    ("hook_name", "weight_change", "expected_scale"),
+    [("on_step_begin", 0, 1), ("on_epoch_begin", 0, 1), ("on_train_end", 100, 1), ("on_train_end", 0, 7)],
+)
+def test_hooks_after_the_last_step_do_not_change_its_buffers(
+    peer, tmp_path, serialize_model, hook_name, weight_change, expected_scale
+):
+    """An `on_train_end` that leaves the weights has calibrated the buffer for them."""
+
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 6)
+
+    def change_buffer(self, args, state, control, model, **context):
+        if state.global_step == 6:
+            model.scale = torch.tensor(7.0)
+            model.weight.data += weight_change
+
+    setattr(ShiftCallback, hook_name, change_buffer)
+    (model := Counter()).register_buffer("scale", torch.ones(()))
+    peer.models[0] = serialize_model(model)
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=False), ShiftCallback()]
+    arguments, dataset = create_trainer(tmp_path, [], max_steps=6).args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+    assert list_committed_weights(peer) == [0, 4, 16]
+    assert safetensors.torch.load(peer.models[-1])["scale"] == expected_scale
+
+
+def test_restoration_of_half_of_a_change_raises(run_trainer):
+    class ShiftCallback(TrainerCallback):
+        def on_step_begin(self, args, state, control, model, **context):
+            model.weight.data -= 5 * (state.global_step == 2)
+
+        def on_step_end(self, args, state, control, model, **context):
+            model.weight.data += 10 * (state.global_step == 2)
+
+    with pytest.raises(SwarmLedgerError, match="have undone only part"):
+        run_trainer(callbacks=[ShiftCallback()])

@@ -15,11 +15,13 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.state import is_dense_tensor
+from swarmledger.torch.state import copy_to_cpu, get_state, is_dense_tensor, load_tensors, normalize_name
 
 _SWAP_REMEDY = "swap other weights in during on_step_end, and restore them in on_evaluate"
 # A callback may invert its change by arithmetic. The weights are restored if this fraction of the change remains.
 _MAX_RESTORED_FRACTION = 0.1
+# Noise or a weight decay may reduce a change slightly. Nothing is restored if this fraction of it remains.
+_MIN_UNRESTORED_FRACTION = 0.9
 
 
 class _Extent(IntEnum):
@@ -164,7 +166,7 @@ class SwapTracker:
         remaining_fraction = self._measure_remaining_fraction(previous_differences)
         if change <= remaining_change and remaining_fraction < _MAX_RESTORED_FRACTION:
             self._perturbation = remaining_change = _Extent.NONE
-        if self._perturbation == _Extent.MOST and remaining_fraction < 1:
+        if self._perturbation == _Extent.MOST and remaining_fraction < _MIN_UNRESTORED_FRACTION:
             raise SwarmLedgerError(
                 "callbacks have changed most parameters in on_step_end, and have undone only part of that in "
                 f"on_step_begin, so it is unknown which are the training's; {_SWAP_REMEDY}"
@@ -180,16 +182,28 @@ class SwapTracker:
     def finish_training(self, end_hooks: Iterable[Callable[[], object]]) -> None:
         """A change that neither the omitted hooks nor the pending `end_hooks` undo is permanent."""
         if self._is_postponed:
-            self._finish_if_restored([*self._omitted_hooks, *end_hooks])
+            self._finish_if_restored(self._omitted_hooks, end_hooks)
         if self._is_postponed:
             self._finish_step(_Extent.NONE)
 
-    def _finish_if_restored(self, hooks: Iterable[Callable[[], object]]) -> None:
-        if self._measure_change(self._training_sample) <= self._perturbation or any(map(self._probe_hook, hooks)):
+    def _finish_if_restored(
+        self, hooks: Iterable[Callable[[], object]], end_hooks: Iterable[Callable[[], object]] = ()
+    ) -> None:
+        if (
+            self._measure_change(self._training_sample) <= self._perturbation
+            or any(self._probe_hook(hook, is_omitted=True) for hook in hooks)
+            or any(self._probe_hook(hook, is_omitted=False) for hook in end_hooks)
+        ):
             self._finish_step(_Extent.NONE)
 
-    def _probe_hook(self, hook: Callable[[], object]) -> bool:
-        """Return whether `hook` has restored the training's weights. If not, undo its changes of the parameters."""
+    def _probe_hook(self, hook: Callable[[], object], is_omitted: bool) -> bool:
+        """Return whether `hook` has restored the training's weights. If not, undo its changes of the module.
+
+        A hook that the Trainer would call too keeps its changes of buffers, unless they belong to other weights.
+        """
+        state, sample = get_state(self._module), _WeightSample(self._module)
+        names = {normalize_name(name) for name, _ in self._module.named_buffers(remove_duplicate=False)}
+        buffers = copy_to_cpu({name: state[name] for name in names & state.keys() if is_dense_tensor(state[name])})
         backup = {
             value: value.detach().to("cpu", copy=True) for value in self._module.parameters() if value.requires_grad
         }
@@ -197,6 +211,8 @@ class SwapTracker:
         hook()
         if self._measure_remaining_fraction(previous_differences) < _MAX_RESTORED_FRACTION:
             return True
+        if buffers and (is_omitted or sample.measure_change()):
+            load_tensors(self._module, buffers, allow_resize=True)
         for parameter, value in backup.items():
             parameter.data.copy_(value)
         return False
