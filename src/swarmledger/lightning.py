@@ -21,6 +21,7 @@ from swarmledger.text import format_list
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.evaluation import undo_renormalization, use_mode
+from swarmledger.torch.forward_calls import watch_forward_calls
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
@@ -446,34 +447,20 @@ class _CommittedValidation:
     @contextmanager
     def watch_start_hooks(self) -> Iterator[None]:
         """What a forward pass of the hooks changes counts as a batch's. Only a layer's first pass is compared."""
-        own_layers, compared_layers = set(self._module.modules()), set()
+        compared_layers: set[torch.nn.Module] = set()
         forward_names: set[str] = set()
         entry_names: list[set[str] | None] = []
 
-        def enter_forward(layer: torch.nn.Module, inputs: object) -> None:
-            if layer in own_layers:
-                is_compared = not entry_names and layer not in compared_layers
-                entry_names.append(self._swarm.list_changed_shared_names() if is_compared else None)
+        def enter_forward(layer: torch.nn.Module) -> None:
+            is_compared = not entry_names and layer not in compared_layers
+            entry_names.append(self._swarm.list_changed_shared_names() if is_compared else None)
 
-        def exit_forward(layer: torch.nn.Module, inputs: object, output: object) -> None:
-            if layer in own_layers and (names := entry_names.pop()) is not None:
+        def exit_forward(layer: torch.nn.Module) -> None:
+            if (names := entry_names.pop()) is not None:
                 compared_layers.add(layer)
                 forward_names.update(self._swarm.list_changed_shared_names() - names)
 
-        @contextmanager
-        def watch_direct_forward() -> Iterator[None]:
-            """A direct call of `forward` runs no module hooks."""
-            enter_forward(self._module, None)
-            try:
-                yield
-            finally:
-                exit_forward(self._module, None, None)
-
-        with (
-            wrap_method(self._module, "forward", watch_direct_forward),
-            torch.nn.modules.module.register_module_forward_pre_hook(enter_forward),
-            torch.nn.modules.module.register_module_forward_hook(exit_forward, always_call=True),
-        ):
+        with watch_forward_calls(set(self._module.modules()), enter_forward, exit_forward):
             yield
         self._names_changed_at_start = self._swarm.list_changed_shared_names() - forward_names
 

@@ -566,7 +566,7 @@ def test_late_phase_of_swalr_is_refused_with_an_alternative_that_follows_the_stu
         return optimizer, [lr_scheduler.CosineAnnealingLR(optimizer, 20), swa_utils.SWALR(optimizer, 0.05, 5)]
 
     model = torch.nn.Linear(1, 1)
-    optimizer, phases = create_phases()
+    _, phases = create_phases()
     callback = SwarmCallback(model, peer.site_directory, sample_count=1)
     callback.attach_scheduler(phases[0])
     callback.on_train_begin()

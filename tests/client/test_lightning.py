@@ -1,5 +1,7 @@
 import contextlib
+import copy
 import importlib
+import inspect
 import json
 import os
 import pickle
@@ -590,7 +592,6 @@ def test_direct_forward_call_in_a_start_hook_may_clamp_a_parameter(
     assert list_committed_weights(peer)[-1] == 16
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="a direct call of a submodule's forward runs no hooks")
 def test_direct_forward_call_of_a_submodule_may_clamp_a_parameter(peer, create_trainer, calibrated_module):
     calibrated_module.layer = torch.nn.Identity()
     calibrated_module.layer.forward = lambda: calibrated_module.temperature.data.clamp_(max=0.5)
@@ -622,3 +623,86 @@ def test_scheduler_that_is_replaced_in_the_last_batch_of_an_epoch_is_attached(pe
     trainer.callbacks.insert(0, LambdaCallback(on_train_batch_end=replace_scheduler))
     trainer.fit(module := CounterModule("epoch"), LOADER, LOADER)
     assert module.rates[5:8] == [95, 44, 43]
+
+
+class ClampingLayer(torch.nn.Linear):
+    def forward(self, inputs):
+        self.bias.data.clamp_(max=-5)
+        return super().forward(inputs)
+
+
+@pytest.mark.parametrize("is_calibrated", [False, True])
+def test_direct_forward_call_of_a_layer_exempts_only_its_changes(peer, create_trainer, serialize_model, is_calibrated):
+    def predict(trainer, module):
+        copy.deepcopy(module.layer).forward(torch.ones(1))
+        module.layer.forward(torch.ones(1))
+        module.layer.weight.data += is_calibrated
+
+    module, forward = CounterModule(), ClampingLayer.forward
+    module.layer = ClampingLayer(1, 1)
+    peer.models[0] = serialize_model(module)
+    refusal = pytest.raises(SwarmLedgerError, match=r"parameters layer\.weight and")
+    with refusal if is_calibrated else contextlib.nullcontext():
+        create_trainer([LambdaCallback(on_validation_start=predict)], max_epochs=1).fit(module, LOADER, LOADER)
+    assert ClampingLayer.forward is forward
+
+
+class ScalingLayer(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.linear = torch.nn.Linear(1, 1)
+
+    def forward(self, inputs):
+        return 2 * self.linear(inputs)
+
+
+@pytest.mark.parametrize("tracer", ["compile", "compile_in_place", "trace", "export", "vmap"])
+def test_start_hook_may_trace_a_layer(peer, create_trainer, serialize_model, tracer):
+    """There are more validations than the eight compilations that `fullgraph` allows."""
+
+    def compute_output(parameters):
+        return torch.func.functional_call(layer, parameters, (inputs,)).sum()
+
+    def predict(trainer, module):
+        if tracer == "trace":
+            torch.jit.trace(layer, inputs)
+        elif tracer == "export":
+            torch.export.export(layer, (inputs,))
+        elif tracer == "vmap":
+            torch.vmap(compute_output)({name: value[None] for name, value in layer.named_parameters()})
+        module(inputs)
+        module.layer(inputs)
+
+    module, layer, inputs = CounterModule(), ScalingLayer(), torch.ones(1)
+    module.forward = lambda inputs: module.layer(inputs)
+    torch.compiler.reset()
+    module.layer = torch.compile(layer, backend="eager", fullgraph=True) if tracer == "compile" else layer
+    if tracer == "compile_in_place":
+        layer.compile(backend="eager", fullgraph=True)
+    peer.models[0] = serialize_model(module)
+    trainer = create_trainer([LambdaCallback(on_validation_start=predict)], max_epochs=1, val_check_interval=1)
+    trainer.fit(module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
+
+
+class ScriptableLayer(torch.nn.Linear):
+    def forward(self, inputs):
+        self.bias.data.clamp_(max=5)
+        return torch.relu(inputs @ self.weight + self.bias)
+
+
+class ScriptableModule(CounterModule):
+    def forward(self, inputs):
+        return torch.tanh(self.layer(inputs))
+
+
+def test_start_hook_may_script_the_module(peer, create_trainer, serialize_model):
+    def export_module(trainer, module):
+        assert list(inspect.signature(module.layer.forward).parameters) == ["inputs"]
+        assert module.to_torchscript()(torch.ones(1)) == module(torch.ones(1))
+
+    module = ScriptableModule()
+    module.layer = ScriptableLayer(1, 1)
+    peer.models[0] = serialize_model(module)
+    create_trainer([LambdaCallback(on_validation_start=export_module)], max_epochs=1).fit(module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
