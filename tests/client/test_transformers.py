@@ -588,3 +588,18 @@ def test_restoration_of_half_of_a_change_raises(run_trainer):
 
     with pytest.raises(SwarmLedgerError, match="have undone only part"):
         run_trainer(callbacks=[ShiftCallback()])
+
+
+def test_swap_before_a_first_permanent_change_of_another_layer_is_not_submitted(peer, tmp_path, serialize_model):
+    class ShiftCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            model.others[0].data += 1000 * (state.global_step == 2)
+
+    model = Counter()
+    model.others = torch.nn.ParameterList(torch.zeros(8) for _ in range(20))
+    peer.models[0] = serialize_model(model)
+    swap_callback = create_swap_callback("on_step_end", "on_save")
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), swap_callback, ShiftCallback()]
+    arguments, dataset = create_trainer(tmp_path, [], save_steps=2).args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+    assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 1000)

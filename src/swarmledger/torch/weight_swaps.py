@@ -50,6 +50,9 @@ class _WeightSample:
             return _Extent.NONE
         return _Extent.MOST if have_most_values_changed(self._sampled_parameters, self._sample) else _Extent.SOME
 
+    def compute_change_mask(self) -> torch.Tensor:
+        return ~torch.isclose(self._read_values(), self._values, rtol=0, atol=0, equal_nan=True)
+
     def measure_differences(self) -> torch.Tensor:
         return self._read_values() - self._values
 
@@ -85,8 +88,8 @@ class SwapTracker:
         """What `on_step_begin` has changed, as with noise that `on_step_end` removes."""
         self._permanent_changes: dict[int, _Extent] = {}
         """The most that each callback, by its `id`, has changed in any step without a restoration."""
-        self._new_changes: dict[int, tuple[_Extent, _WeightSample]] = {}
-        """The changes of this step that exceed those, each with the weights before it."""
+        self._new_changes: dict[int, tuple[_Extent, _WeightSample, torch.Tensor]] = {}
+        """The changes of this step that exceed those, each with the weights before it and its change mask."""
         self._is_restored_at_step_begin = False
         self._is_restored_by_actions = False
         self.record_training_weights()
@@ -120,7 +123,7 @@ class SwapTracker:
         if (change := sample.measure_change()) > self._permanent_changes.get(id(callback), _Extent.NONE):
             if not self._new_changes:
                 self._training_sample = sample
-            self._new_changes[id(callback)] = (change, sample)
+            self._new_changes[id(callback)] = (change, sample, sample.compute_change_mask())
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
@@ -229,7 +232,9 @@ class SwapTracker:
         if permanent_change:
             # One callback's swap may have been undone while another's change of the same step remains.
             self._permanent_changes |= {
-                key: change for key, (change, sample) in self._new_changes.items() if sample.measure_change()
+                key: change
+                for key, (change, sample, mask) in self._new_changes.items()
+                if (sample.compute_change_mask() & mask).any()
             }
         self._end_step()
         self.record_training_weights()
