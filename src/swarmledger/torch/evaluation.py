@@ -1,5 +1,6 @@
 """Runs a script's `evaluate_model` and hooks without a side effect on its training."""
 
+import inspect
 import logging
 import math
 import random
@@ -39,18 +40,30 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
 
     Weights are read and written in training mode, where no layer holds values that it has derived from them.
     """
-    training_modes = {submodule: submodule.training for submodule in module.modules()}
-    # A module of `torch.export` has no modes to switch, so its weights can move but it cannot be evaluated.
-    with suppress(NotImplementedError) if is_training else nullcontext():
-        module.train(is_training)
+    # A module of `torch.jit.freeze` has no mode.
+    training_modes = {submodule: submodule.training for submodule in module.modules() if hasattr(submodule, "training")}
+    if not (is_training and all(training_modes.values())):
+        # A module of `torch.export` has no modes to switch, so its weights can move but it cannot be evaluated.
+        with suppress(NotImplementedError) if is_training else nullcontext():
+            _set_mode(module, is_training)
     try:
         yield
     finally:
         # A parent precedes its children, and sets their modes too.
         for submodule, was_training in training_modes.items():
             if submodule.training != was_training:
-                submodule.train(was_training)
+                _set_mode(submodule, was_training)
                 submodule.training = was_training
+
+
+def _set_mode(module: torch.nn.Module, is_training: bool) -> None:
+    """A module may override `train` and `eval` without the `mode` parameter."""
+    if inspect.signature(module.train).parameters:
+        module.train(is_training)
+    elif is_training:
+        module.train()
+    else:
+        module.eval()
 
 
 @contextmanager

@@ -83,7 +83,12 @@ def hash_tensors(state: Mapping[str, Any], names: Collection[str]) -> dict[str, 
 
     dense_names = [name for name in names if is_dense_tensor(state[name])]
     with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
-        return dict(zip(dense_names, executor.map(hash_tensor, dense_names), strict=True))
+        try:
+            digests = executor.map(hash_tensor, dense_names)
+        except RuntimeError:
+            # An executor refuses work once the main thread has returned.
+            digests = map(hash_tensor, dense_names)
+        return dict(zip(dense_names, digests, strict=True))
 
 
 def _get_bytes(tensor: torch.Tensor) -> torch.Tensor:
@@ -160,7 +165,15 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *
             _resize_buffers(module, tensors)
         _make_buffers_writable(module)
         state_dict = replace_values(module.state_dict(), tensors)
-        for key in [key for key in state_dict if normalize_name(key) not in tensors]:
+        # PyTorch's quantized layers require their keys even without `strict`, so they load their own values.
+        quantized_prefixes = tuple(
+            f"{path}."
+            for path, layer in module.named_modules(remove_duplicate=False)
+            if type(layer).__module__.startswith("torch.ao.nn.") and ".quantized." in type(layer).__module__
+        )
+        for key in [
+            key for key in state_dict if normalize_name(key) not in tensors and not key.startswith(quantized_prefixes)
+        ]:
             del state_dict[key]
         result = module.load_state_dict(state_dict, strict=False)
     if ignored_names := getattr(result, "unexpected_keys", None):

@@ -1,0 +1,64 @@
+"""Modules and scripts that train alone also train with the callback."""
+
+import subprocess
+import sys
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from torch import nn  # noqa: E402
+
+from tests.client.model_studies import train_model  # noqa: E402
+
+
+class Student(nn.Module):
+    def __init__(self, teacher):
+        super().__init__()
+        self.body, self.teacher = nn.Linear(4, 1), teacher
+
+    def forward(self):
+        return (self.body(torch.ones(2, 4)) - self.teacher(torch.ones(2, 4))).square().mean()
+
+
+class StudentWithoutMode(Student):
+    def train(self):
+        self.body.train()
+
+    def eval(self):
+        self.body.eval()
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("case", ["frozen_script", "train_without_mode", "quantized"])
+def test_module_trains_and_is_evaluated(start_fake_peer, serialize_model, case):
+    teacher = nn.Sequential(nn.Linear(4, 1)).eval().requires_grad_(False)
+    if case == "frozen_script":
+        teacher = torch.jit.freeze(torch.jit.script(teacher))
+    elif case == "quantized":
+        teacher = torch.ao.quantization.quantize_dynamic(teacher, {nn.Linear})
+    model = (StudentWithoutMode if case == "train_without_mode" else Student)(teacher)
+    patterns, expected_output = ["teacher.*"] if case == "quantized" else [], teacher(torch.ones(2, 4))
+    peer = start_fake_peer(serialize_model(model, patterns), auto_commit=True, max_rounds=2)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    options = {"evaluate_model": lambda module: {"is_training": float(module.body.training)}}
+    train_model(model, peer.site_directory, lambda model: model(), patterns, **options)
+    assert (list(peer.updates), peer.evaluations[2]["metrics"]) == ([1, 2], {"is_training": 0})
+    assert model.body.training and torch.equal(teacher(torch.ones(2, 4)), expected_output)
+
+
+HASH_SCRIPT = """
+import threading, torch
+from swarmledger.torch.state import hash_tensors
+
+def print_digests():
+    threading.main_thread().join()
+    print(hash_tensors(state, ["weight"]) == expected_digests)
+
+expected_digests = hash_tensors(state := {"weight": torch.ones(2)}, ["weight"])
+threading.Thread(target=print_digests).start()
+"""
+
+
+def test_tensors_are_hashed_after_the_main_thread_has_returned():
+    assert subprocess.check_output([sys.executable, "-c", HASH_SCRIPT], text=True).strip() == "True"
