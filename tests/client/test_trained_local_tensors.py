@@ -559,3 +559,44 @@ def test_load_model_requires_the_statistics_of_a_new_normalization_layer(tmp_pat
         load_model(model, path, ["0.*", "1.*"])
     model[1].running_mean.fill_(1)
     load_model(model, path, ["0.*", "1.*"])
+
+
+@pytest.mark.parametrize("site_seeds", [[0], [1], [2, 1]])
+def test_load_model_accepts_the_model_before_the_first_local_training(found_study, tmp_path, site_seeds):
+    """The site scores round 0 with each seed's head, and then trains the last one. The founder's seed is 0."""
+
+    def create_network(seed):
+        torch.manual_seed(seed)
+        return nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 2))
+
+    save_model(create_network(0), tmp_path / "initial", "1.*")
+    site = found_study(tmp_path / "initial")[0].path
+    for seed in site_seeds[:-1]:
+        (callback := SwarmCallback(create_network(seed), site, sample_count=1, local_tensors="1.*")).on_train_begin()
+        callback.close()
+    train_model(create_network(site_seeds[-1]), site, compute_loss, "1.*")
+    run_command("export", site, "--round", 0, "--output", path := tmp_path / "round-0")
+    for seed in range(3):
+        refusal = pytest.raises(SwarmLedgerError, match="were first trained after this model")
+        with contextlib.nullcontext() if seed == site_seeds[-1] else refusal:
+            load_model(create_network(seed), path, "1.*", genesis_path=site / "genesis.json")
+
+
+@pytest.mark.parametrize("next_action", ["train", "skip_head", "finish"])
+def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue(peer, start_trainer, next_action):
+    (model := create_model()).head.requires_grad_(False)
+    callback = start_trainer(model)
+    for step in range(3):
+        train_step(model.requires_grad_(True) if step == 2 else model, callback)
+    (resumed_model := create_model()).load_state_dict(model.state_dict())
+    callback.close()
+    if next_action == "finish":
+        peer.state = "finished"
+    refusal = pytest.raises(SwarmLedgerError, match="has other values than in the study")
+    with contextlib.nullcontext() if next_action == "train" else refusal:
+        callback = start_trainer(resumed_model, evaluate_model=lambda module: {"score": 1})
+        resumed_model.head.requires_grad_(next_action == "train")
+        for _ in range(2):
+            train_step(resumed_model, callback)
+    assert list(peer.updates) == ([1, 2] if next_action == "train" else [1])
+    assert 1 not in peer.evaluations

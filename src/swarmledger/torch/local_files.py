@@ -121,7 +121,14 @@ class LocalFiles:
         The first ones stay. After a restart, a revert or a round without a merge, a model meets later local tensors.
         `digests` are the hashes of local tensors that were not trained yet. `extra_state` is further metadata.
         """
-        if (record := self.read_history(model_hash)) is not None:
+        record = self.read_history(model_hash)
+        # A trainer that restarts before its first update may have other initial values.
+        is_reinitialized = (
+            record is not None
+            and not (tensors or record[0] or extra_state)
+            and json.loads(record[1].get(DIGESTS_KEY, "{}")) != digests
+        )
+        if record is not None and not is_reinitialized:
             recorded_tensors, metadata = record
             is_same = tensors.keys() == recorded_tensors.keys() and all(
                 are_identical(value, recorded_tensors[name]) for name, value in tensors.items()
@@ -142,6 +149,8 @@ class LocalFiles:
             )
             return metrics
         self.history_directory.mkdir(parents=True, exist_ok=True)
+        for outdated_path in self.history_directory.glob(f"{model_hash}-*.safetensors"):
+            outdated_path.unlink(missing_ok=True)
         path = self.history_directory / f"{model_hash}-{round_number}.safetensors"
         write_tensor_file(
             path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)} | extra_state

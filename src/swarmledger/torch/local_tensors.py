@@ -122,7 +122,7 @@ class LocalTensorKeeper:
 
     @property
     def has_unchecked_tensors(self) -> bool:
-        return bool(self._selection.matched_names) and not self._is_classified
+        return bool(self._selection.matched_names) and (not self._is_classified or bool(self._differing_names))
 
     def release(self) -> None:
         self._gradient_hooks.close()
@@ -151,6 +151,8 @@ class LocalTensorKeeper:
 
     def confirm_round(self, local_state: LocalState, round_number: int) -> None:
         """Record that the file is current as of the last round, for a successor that continues from it."""
+        if self._is_classified:
+            check_frozen_tensors(self._module, self._selection, self._catalog, self._differing_names)
         if self._is_classified and self._stored_round < round_number:
             self.save(local_state, local_state.get_current_tensors() | local_state.snapshot, round_number)
 
@@ -166,13 +168,16 @@ class LocalTensorKeeper:
                 round_number,
             )
             return {}
+        if self._is_classified and self._differing_names:
+            # The script's checkpoint has local tensors of a round that was not submitted, or wrong ones.
+            return {}
         names = self._stored_names & local_state.snapshot.keys()
-        if self._files is None or self._dry_run or not (names or self._has_extra_state_history()):
+        if self._files is None or self._dry_run or not (names or self._has_untrained_history()):
             return metrics
         if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
             return {} if names or self._extra_state.create_metadata() else metrics
         tensors = {name: local_state.snapshot[name] for name in names}
-        hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256}
+        hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256} - self._differing_names
         other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
         digests = hash_tensors(local_state.snapshot, other_names)
         extra_state = self._extra_state.create_full_metadata()
@@ -180,12 +185,12 @@ class LocalTensorKeeper:
 
     @property
     def has_history(self) -> bool:
-        return bool(self._stored_names or self._has_extra_state_history()) and not self._dry_run
+        return bool(self._stored_names or self._has_untrained_history()) and not self._dry_run
 
-    def _has_extra_state_history(self) -> bool:
-        """Unchanged extra state may change in a later round, but does not require a writable directory."""
-        extra_state = self._extra_state
-        return bool(extra_state.create_metadata() or (extra_state.create_full_metadata() and self._is_writable()))
+    def _has_untrained_history(self) -> bool:
+        """Unchanged local state may change in a later round, but does not require a writable directory."""
+        has_local_state = bool(self._selection.matched_names or self._extra_state.create_full_metadata())
+        return bool(self._extra_state.create_metadata()) or (has_local_state and self._is_writable())
 
     def prune_history(self, study: dict[str, Any]) -> None:
         if self._files is None:
@@ -201,7 +206,11 @@ class LocalTensorKeeper:
             self._stored_names = restored_names
             return
         frozen_names, comparable_names = list_frozen_names(selection), list_comparable_names(selection)
-        frozen_names |= comparable_names if self._is_classified else set()
+        if self._is_classified:
+            # The script's checkpoint may be from the round that first trains a tensor. The training then shows that.
+            trainable_names = (comparable_names & list_trainable_names(selection)) - restored_names
+            results = compare_with_catalog(module, selection, self._catalog, trainable_names)
+            frozen_names |= {name for name in comparable_names if results.get(name, True)}
         check_frozen_tensors(module, selection, self._catalog, frozen_names - restored_names)
         other_names = selection.matched_names - frozen_names - restored_names
         results = compare_with_catalog(module, selection, self._catalog, other_names)

@@ -140,6 +140,7 @@ def load_model(
                 f"loaded. To use the site's latest ones, first load {files.path} with load_state_dict(strict=False)"
             )
         record = None
+        compared_names: set[str] = set()
         if files and genesis and not keep_local_tensors and not missing_names <= trained_tensors.keys():
             model_hash = ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex()
             record = files.read_history(model_hash, metadata)
@@ -148,11 +149,13 @@ def load_model(
                 trained_tensors = record[0] | trained_tensors
                 later_names, missing_names = missing_names - trained_tensors.keys(), set()
                 _check_untrained_tensors(module, selection, catalog, later_names, record[1])
+                compared_names = later_names
         missing_names -= trained_tensors.keys()
         with attribute_errors(checkpoint_path):
             frozen_names = list_frozen_names(selection) | (
                 set() if keep_local_tensors else list_comparable_names(selection)
             )
+            frozen_names -= compared_names
             check_frozen_tensors(module, selection, catalog, frozen_names - missing_names - trained_tensors.keys())
             if missing_names and not keep_local_tensors:
                 raise SwarmLedgerError(

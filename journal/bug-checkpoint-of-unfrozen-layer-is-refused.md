@@ -1,0 +1,11 @@
+# A trainer that was killed in the round that unfroze a local layer could not resume its checkpoint
+
+**Found by** a model acting as tester of the clients. Every restart raised "frozen local tensor has other values than in the study".
+
+**Cause.** After a site's first update, each local tensor that was not stored had to have the founder's values at the start.
+
+**Fix.** One that is trainable at the start may differ, as in a site's first round. It is compared before the next update unless the training changes it, or at once if the study has finished. The site reports no score until then.
+
+**Cost.** One model has no score of that site. A script that restarts with the layer frozen is still refused, because its checkpoint cannot be told from a wrong backbone.
+
+**Test.** `test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue`.
