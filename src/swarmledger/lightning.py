@@ -135,7 +135,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def on_fit_start(self, trainer: Any, pl_module: Any) -> None:
         """A checkpoint of a study may lie beyond the script's limits, which `configure_optimizers` has seen by now."""
         epoch_index, global_step = self._resumed_position
-        if self._limits is not None and global_step > 0:
+        # The steps of an optimizer without Lightning's wrapper do not count in `global_step`.
+        if self._limits is not None and (global_step > 0 or epoch_index > 0 or trainer.ckpt_path is not None):
             self._limits.allow_next_epoch(epoch_index)
             self._limits.allow_next_step(global_step)
             self._schedule_resets = [save_configuration(config.scheduler) for config in trainer.lr_scheduler_configs]

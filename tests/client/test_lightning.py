@@ -706,3 +706,34 @@ def test_start_hook_may_script_the_module(peer, create_trainer, serialize_model)
     peer.models[0] = serialize_model(module)
     create_trainer([LambdaCallback(on_validation_start=export_module)], max_epochs=1).fit(module, LOADER, LOADER)
     assert list_committed_weights(peer)[-1] == 16
+
+
+def test_overrides_do_not_register_a_subclass_of_the_module(peer, create_trainer):
+    class_names = []
+
+    class RegistryModule(CounterModule):
+        def __init_subclass__(cls):
+            class_names.append(cls.__name__)
+
+    class Module(RegistryModule):
+        pass
+
+    create_trainer(max_epochs=1).fit(module := Module(), LOADER, LOADER)
+    assert (class_names, type(module), list_committed_weights(peer)[-1]) == (["Module"], Module, 16)
+
+
+def test_raw_optimizer_resumes_beyond_the_limit_of_epochs(peer, create_trainer, tmp_path):
+    """Lightning's `global_step` stays 0."""
+
+    class Module(CounterModule):
+        def training_step(self, batch, batch_index):
+            self.zero_grad()
+            self.manual_backward(-self.weight)
+            self.optimizers(use_pl_optimizer=False).step()
+
+    for max_rounds, path in ((4, None), (6, tmp_path / "last.ckpt")):
+        peer.state, peer.max_rounds = "ready", max_rounds
+        (module := Module()).automatic_optimization = False
+        (trainer := create_trainer(max_epochs=1)).fit(module, LOADER, LOADER, ckpt_path=path)
+        trainer.save_checkpoint(tmp_path / "last.ckpt")
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16, 20, 24]

@@ -9,6 +9,13 @@ from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 
+class _UnregisteredSubclass:
+    """As the first base, it hides the `__init_subclass__` with which a script's class may register its subclasses."""
+
+    def __init_subclass__(cls) -> None:
+        pass
+
+
 def replace_class(target: object, **members: object) -> None:
     """Give `target` a subclass of its class, with the same name and with `members`."""
     base_class = type(target)
@@ -22,7 +29,11 @@ def replace_class(target: object, **members: object) -> None:
         "__qualname__": base_class.__qualname__,
         "__module__": base_class.__module__,
     }
-    target.__class__ = type(base_class.__name__, (base_class,), members)
+    bases: tuple[type, ...] = (base_class,)
+    has_subclass_hook = any("__init_subclass__" in vars(base) for base in base_class.__mro__[:-1])
+    if has_subclass_hook and not issubclass(base_class, _UnregisteredSubclass):
+        bases = (_UnregisteredSubclass, base_class)
+    target.__class__ = type(base_class.__name__, bases, members)
 
 
 @contextmanager
