@@ -2,11 +2,16 @@
 
 import itertools
 import random
+from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 pytest.importorskip("torch")
 
+import torch
+
+from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.pacing import GapPredictor
 
 ROUND_SECONDS = 600
@@ -51,3 +56,27 @@ def test_irregular_pause_is_reserved_in_later_rounds():
 def test_compilation_or_suspension_does_not_shorten_later_rounds(first_gaps):
     missed_rounds, shortened_rounds = simulate_rounds(itertools.chain(first_gaps, itertools.repeat(1)))
     assert set(missed_rounds + shortened_rounds) <= {0}
+
+
+@pytest.mark.parametrize(
+    ("stalled_rounds", "expected_step_counts"), [({2}, [4, 4, 4, 4, 4]), ({2, 3}, [4, 4, 4, 1, 1])]
+)
+def test_only_a_repeated_long_preparation_takes_the_whole_round(
+    start_fake_peer, serialize_model, monkeypatch, stalled_rounds, expected_step_counts
+):
+    def evaluate_model(module):
+        if step_counts.get(callback.round) and callback.round in stalled_rounds:
+            clock.seconds += 0.75 * peer.seconds_left
+        return {}
+
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(torch_callback, "time", clock)
+    peer = start_fake_peer(serialize_model(model := torch.nn.Linear(1, 1)), auto_commit=True, max_rounds=5)
+    peer.max_steps, peer.seconds_left, step_counts = 4, 10**6, Counter()
+    callback = torch_callback.SwarmCallback(model, peer.site_directory, sample_count=1, evaluate_model=evaluate_model)
+    callback.on_train_begin()
+    while not callback.should_stop:
+        step_counts[callback.round] += 1
+        callback.on_batch_end()
+    callback.on_train_end()
+    assert list(step_counts.values()) == expected_step_counts

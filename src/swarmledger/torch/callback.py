@@ -42,7 +42,7 @@ from swarmledger.torch.optimization import (
     reset_outdated_checkpoints,
     unwrap_optimizers,
 )
-from swarmledger.torch.pacing import GapPredictor
+from swarmledger.torch.pacing import GapPredictor, predict_preparation
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.schedule import StudySchedule
@@ -56,9 +56,8 @@ logger = logging.getLogger("swarmledger.torch")
 MAX_NON_FINITE_UPDATE_COUNT = 3
 # The steps of a warm-up that a round counts for, in a study without `max_rounds` and without a limit of steps.
 _NOMINAL_STEPS_PER_ROUND = 100
-# The time to evaluate and store the local weights varies, so the longest of the last rounds is reserved, with a margin.
+# The time to evaluate and store the local weights varies, so the reserve for it depends on several rounds.
 _PREPARATION_HISTORY_LENGTH = 8
-_PREPARATION_MARGIN = 1.5
 # After SIGTERM, an unavailable peer may delay the last update by this long.
 _TERMINATION_SUBMIT_SECONDS = 5.0
 
@@ -179,7 +178,7 @@ class SwarmCallback:
         self._load_seconds = 0.0
         self._disk_wait_seconds = 0.0
         """How long the last write of local tensors waited for space. Later rounds need not reserve that time."""
-        self._preparation_seconds = deque([0.0], maxlen=_PREPARATION_HISTORY_LENGTH)
+        self._preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
         self._uses_batch_hook = False
         self._non_finite_count = 0
         self._is_evaluating = False
@@ -395,7 +394,8 @@ class SwarmCallback:
     def _compute_round_fraction(self, training: _Training) -> float:
         """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
         seconds_left = self._get_seconds_left()
-        reserved_seconds = max(self._load_seconds, _PREPARATION_MARGIN * max(self._preparation_seconds))
+        preparation_seconds = predict_preparation(self._preparation_seconds, training.available_seconds)
+        reserved_seconds = max(self._load_seconds, preparation_seconds)
         if seconds_left <= self._gaps.predict_next_gap() + reserved_seconds:
             return 1.0
         step_fraction = 0.0 if self._step_limit is None else training.step_count / self._step_limit

@@ -7,6 +7,7 @@ period, counted in hooks, is reserved only before its next occurrence. See journ
 
 import statistics
 from collections import deque
+from collections.abc import Collection
 from dataclasses import dataclass
 
 _GAP_HISTORY_LENGTH = 128
@@ -17,6 +18,7 @@ _MIN_PAUSE_ROUND_FRACTION = 0.01
 _IRREGULAR_PAUSE_MEMORY_ROUNDS = 20
 # Above half of a round, reserving an irregular pause discards more training than the occasional missed deadline.
 _MAX_IRREGULAR_ROUND_FRACTION = 0.5
+_PREPARATION_MARGIN = 1.5
 
 
 @dataclass
@@ -77,6 +79,17 @@ class GapPredictor:
             if earlier_pause is not None and _are_similar(pause.seconds, earlier_pause.seconds):
                 predecessors += [pause, earlier_pause]
         return predecessors
+
+
+def predict_preparation(durations: Collection[float], round_seconds: float) -> float:
+    """Return the seconds to reserve for evaluating and storing the local weights, given the last rounds' `durations`.
+
+    The longest of several may be a single stall, and so is limited like an irregular pause.
+    """
+    reserves = sorted(_PREPARATION_MARGIN * seconds for seconds in durations)
+    if len(reserves) > 1:
+        reserves[-1] = min(reserves[-1], _MAX_IRREGULAR_ROUND_FRACTION * round_seconds)
+    return max(reserves, default=0.0)
 
 
 def _are_similar(first_seconds: float, second_seconds: float) -> bool:
