@@ -9,6 +9,7 @@ torch = pytest.importorskip("torch")
 
 from torch import nn  # noqa: E402
 
+from swarmledger.torch import SwarmCallback  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 
 
@@ -62,3 +63,25 @@ threading.Thread(target=print_digests).start()
 
 def test_tensors_are_hashed_after_the_main_thread_has_returned():
     assert subprocess.check_output([sys.executable, "-c", HASH_SCRIPT], text=True).strip() == "True"
+
+
+class PrototypeLayer(nn.Linear):
+    def __init__(self):
+        super().__init__(1, 1)
+        self.prototypes = torch.zeros(1)
+
+    def get_extra_state(self):
+        return self.prototypes
+
+    def set_extra_state(self, state):
+        self.prototypes = state
+
+
+def test_extra_state_shares_no_memory_with_the_committed_model(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(model := PrototypeLayer()))
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1)
+    callback.on_train_begin()
+    model.prototypes += 1
+    assert callback.get_committed_state_dict()["_extra_state"] == 0
+    callback.close()
+    assert model.prototypes == 0

@@ -175,6 +175,12 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *
             key for key in state_dict if normalize_name(key) not in tensors and not key.startswith(quantized_prefixes)
         ]:
             del state_dict[key]
+        # Only parameters and buffers are copied. `set_extra_state` may keep its argument, and later modify it.
+        members = (*module.named_parameters(remove_duplicate=False), *module.named_buffers(remove_duplicate=False))
+        member_names = {normalize_name(name) for name, _ in members}
+        for key in state_dict:
+            if normalize_name(key) not in member_names and is_dense_tensor(state_dict[key]):
+                state_dict[key] = state_dict[key].clone()
         result = module.load_state_dict(state_dict, strict=False)
     if ignored_names := getattr(result, "unexpected_keys", None):
         raise SwarmLedgerError(
