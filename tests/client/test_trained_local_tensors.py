@@ -600,3 +600,14 @@ def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue(peer, start
             train_step(resumed_model, callback)
     assert list(peer.updates) == ([1, 2] if next_action == "train" else [1])
     assert 1 not in peer.evaluations
+
+
+def test_load_model_accepts_the_unused_statistics_that_save_model_has_recorded(tmp_path):
+    model = nn.Sequential(nn.Linear(4, 4).requires_grad_(False), nn.BatchNorm1d(4, affine=False), nn.Linear(4, 2))
+    new_model, patterns = copy.deepcopy(model), ["0.*", "1.*"]
+    save_model(model, tmp_path / "initial", patterns)
+    load_model(new_model, tmp_path / "initial", patterns)
+    model(torch.ones(2, 4))
+    save_model(model, tmp_path / "trained", patterns)
+    with pytest.raises(SwarmLedgerError, match="has other values"):
+        load_model(new_model, tmp_path / "trained", patterns)

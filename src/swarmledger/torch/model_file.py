@@ -129,7 +129,10 @@ def load_model(
         # A script may have frozen the module for inference.
         missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()
         missing_names |= list_trainable_names(selection)
-        missing_names |= list_new_statistics_names(selection, get_state(module) | match.backbone_values)
+        new_names = list_new_statistics_names(selection, get_state(module) | match.backbone_values)
+        # The hashes in a file of `save_model` describe that model, and those of a genesis the initial one.
+        results = {} if genesis or not new_names else compare_with_catalog(module, selection, catalog, new_names)
+        missing_names |= {name for name in new_names if not results.get(name)}
         advice = "pass genesis_path=SITE_DIR/genesis.json of the site that trained them"
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:
