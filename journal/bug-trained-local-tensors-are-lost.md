@@ -8,14 +8,16 @@
 
 **Fix.** `LocalState` compares the bytes of every tensor that is not shared with its snapshot. What has changed once is stored, checked for NaN and restored. A change under the committed model becomes part of the committed state, on all ranks. If both the round's training and a validation hook change an element, the training's value continues. A first version kept a hook's whole buffer, and a model acting as tester showed that this dropped the round's training of it. The tester also showed that an EMA loaded inside `use_committed_model` replaced the trained head. A block that leaves other values in most trainable shared parameters has loaded another model, so its local tensors are restored too. That costs one comparison of those parameters per block, in a module with local tensors.
 
-**Rejected.** `_version` misses writes to `.data`. A copy of every tensor would double the host memory of a large backbone, so frozen parameters beyond 256 MiB have only a hash. A gradient hook copies such a parameter before its first step; the hook is registered while `requires_grad` is briefly set, and outlasts the flag.
+**Rejected.** `_version` misses writes to `.data`. A copy of every tensor would double the host memory of a large backbone, so frozen parameters beyond 256 MiB have none in memory. A gradient hook copies one that has only a hash before its first step; the hook is registered while `requires_grad` is briefly set, and outlasts the flag.
 
-**Open.** No hook precedes a direct write, as to a momentum encoder, and a hash cannot restore values. In the round of that first write, `use_committed_model` shows the current value, and a NaN raises. Only a copy of every large backbone on every rank, in memory or on disk, would fix that.
+**Large frozen parameters.** No hook precedes a direct write, as to a momentum encoder, and a hash cannot restore values. In the round of that first write, `use_committed_model` showed the current value, and a NaN raised. Each rank now copies these parameters to an unnamed file in its state directory, and moves a copy into the snapshot once the parameter differs from it. That costs their size on the disk per rank, one write at the start, and a comparison four times per round and twice per validation or checkpoint, instead of one hash per round. For 1 GiB on a heavily loaded machine with four threads, the write took 6 s, a comparison 0.6 to 0.9 s, and the hash 0.9 s.
+
+**Open.** Without a writable state directory, or if the copy would leave less than 1 GiB and three times its size free, the parameters still have only a hash, and the callback warns. Refusing would stop every LoRA trainer on such a machine, and a copy in memory could exhaust it.
 
 **Open.** A model acting as tester of the clients showed that a validation's reset of a buffer is lost in the elements that the training has changed. A block that turns -1 into -2 may have assigned or subtracted, and the training's value must be dropped in one case and kept in the other. Both rules were tried, and each failed a tester's script. Leaving such a buffer out of the committed state would score the committed model with later values. The callback warns if the block changed such an element.
 
 **Extra state.** The same tester showed that a restart reset what a layer keeps in `get_extra_state`. Changed values are now in the file's metadata, which costs their serialization at each write.
 
-**Cost.** Up to 256 MiB of copies per rank, and one SHA-256 pass over a larger backbone per round. Not measured.
+**Cost.** Up to 256 MiB of copies in memory per rank. Not measured.
 
 **Tests.** `tests/client/test_trained_local_tensors.py`, `test_lightning.py::test_validation_hook_sets_a_local_buffer`.

@@ -14,7 +14,7 @@ from torch import nn  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.site.directory import Site  # noqa: E402
-from swarmledger.torch import SwarmCallback, load_model, local_state, save_model  # noqa: E402
+from swarmledger.torch import SwarmCallback, disk_copies, load_model, local_state, save_model  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
 
@@ -62,6 +62,8 @@ def start_trainer(peer):
     return start
 
 
+@pytest.mark.usefixtures("has_disk_space")
+@pytest.mark.parametrize("has_disk_space", [True, False], indirect=True)
 @pytest.mark.parametrize("max_copy_bytes", [0, 1024])
 def test_tensors_that_are_frozen_at_each_submission_are_stored(start_trainer, monkeypatch, max_copy_bytes):
     monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", max_copy_bytes)
@@ -290,7 +292,17 @@ def test_lost_file_of_an_earlier_study_is_noticed_although_the_founder_froze_its
         train_model(create_frozen_model(), peer.site_directory, compute_loss, "head.*")
 
 
-@pytest.mark.xfail(strict=True, reason="no hook precedes a direct write, and a large frozen parameter has no copy")
+@pytest.fixture
+def has_disk_space(request, monkeypatch):
+    monkeypatch.setattr(disk_copies, "_RESERVED_BYTES", 0 if request.param else 2**62)
+
+
+@pytest.mark.usefixtures("has_disk_space")
+@pytest.mark.parametrize(
+    "has_disk_space",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a hash cannot restore the values"))],
+    indirect=True,
+)
 def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(start_trainer, monkeypatch):
     monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
     (model := create_model()).head.requires_grad_(False)
@@ -299,6 +311,8 @@ def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(
     assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)
 
 
+@pytest.mark.usefixtures("has_disk_space")
+@pytest.mark.parametrize("has_disk_space", [True, False], indirect=True)
 def test_committed_state_has_a_large_parameter_that_was_just_unfrozen(start_trainer, monkeypatch):
     monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
     model = create_model()
@@ -611,3 +625,26 @@ def test_load_model_accepts_the_unused_statistics_that_save_model_has_recorded(t
     save_model(model, tmp_path / "trained", patterns)
     with pytest.raises(SwarmLedgerError, match="has other values"):
         load_model(new_model, tmp_path / "trained", patterns)
+
+
+@pytest.mark.usefixtures("has_disk_space")
+@pytest.mark.parametrize("has_disk_space", [True], indirect=True)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_large_frozen_parameter_is_restored_after_a_nan_and_keeps_the_change_of_a_hook(
+    start_fake_peer, serialize_model, monkeypatch, dtype
+):
+    def set_bias(module, round_number):
+        module.head.bias.fill_(7)
+
+    monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
+    (model := create_model()).head.requires_grad_(False).to(dtype)
+    peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=2)
+    peer.max_steps, peer.seconds_left, expected_weight = 1, 10**6, model.head.weight.clone()
+    options = {"sample_count": 1, "local_tensors": PATTERNS, "on_merged_model": set_bias}
+    (callback := SwarmCallback(model, peer.site_directory, **options)).on_train_begin()
+    model.head.weight.data[1, 2] = torch.nan
+    callback.on_batch_end()
+    assert torch.equal(model.head.weight, expected_weight) and not peer.updates
+    callback.on_batch_end()
+    assert callback.get_committed_state_dict()["head.bias"].tolist() == [7, 7]
+    callback.close()

@@ -30,7 +30,7 @@ from swarmledger.torch.evaluation import (
     use_evaluation_mode,
     use_mode,
 )
-from swarmledger.torch.local_files import retry_while_disk_is_full
+from swarmledger.torch.local_files import find_state_directory, retry_while_disk_is_full
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import MetricTrack, RoundScore
 from swarmledger.torch.optimization import (
@@ -221,7 +221,7 @@ class SwarmCallback:
         # Frameworks create the process group after the script has constructed its callbacks.
         self._ranks = RankGroup()
         self._ranks.collective_functions = self.framework.collective_functions
-        self._replica = Replica(self._model, self._local_tensors)
+        self._replica = Replica(self._model, self._local_tensors, find_state_directory(self._site_directory))
         self._continuity = ContinuityCheck(self._model, self._optimizers)
         self._check_schedulers()
         # The script may construct further schedulers from the study's settings.

@@ -8,11 +8,13 @@ import logging
 from collections.abc import Collection
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
+from swarmledger.torch.disk_copies import copy_to_disk
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
@@ -27,14 +29,21 @@ from swarmledger.torch.state import (
 
 logger = logging.getLogger("swarmledger.torch")
 
-# Frozen parameters beyond this total size, such as a large backbone, have only a hash until they are trained.
+# Frozen parameters beyond this total size, such as a large backbone, have a copy on the disk until they
+# change. If that fails, they have only a hash.
 _MAX_FROZEN_COPY_BYTES = 256 * 1024**2
 
 
 class LocalState:
     """Construct it once the module holds the first committed model."""
 
-    def __init__(self, module: torch.nn.Module, shared_names: Collection[str], trained_names: Collection[str]) -> None:
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        shared_names: Collection[str],
+        trained_names: Collection[str],
+        directory: Path | None,
+    ) -> None:
         self._module = module
         self._shared_names = set(shared_names)
         self.snapshot: Tensors = {}
@@ -52,7 +61,8 @@ class LocalState:
             byte_count += tensors[name].nbytes
             if byte_count > _MAX_FROZEN_COPY_BYTES:
                 large_names.append(name)
-        self._digests = hash_tensors(tensors, large_names)
+        self._disk_copies = copy_to_disk({name: tensors[name] for name in large_names}, directory)
+        self._digests = hash_tensors(tensors, large_names - self._disk_copies.keys())
         self._gradient_hooks = ExitStack()
         self._watch_gradients()
         self.take_snapshot()
@@ -66,17 +76,32 @@ class LocalState:
 
     def take_snapshot(self) -> None:
         self._record_trainable_parameters()
-        skipped_names = self._digests.keys() - self.trainable_names
+        # The history of a score needs each trainable tensor.
+        self._disk_copies = {
+            name: value for name, value in self._disk_copies.items() if name not in self.trainable_names
+        }
+        skipped_names = (self._digests.keys() - self.trainable_names) | self._disk_copies.keys()
         tensors = self.get_current_tensors()
         self.snapshot = copy_to_cpu({name: tensors[name] for name in tensors.keys() - skipped_names})
 
     def list_changed_names(self) -> set[str]:
-        """Return the tensors that differ from the snapshot or are new. Those with only a hash are not compared."""
+        """Return the tensors that differ from the snapshot or are new. Large frozen ones are not compared."""
+        large_names = self._digests.keys() | self._disk_copies.keys()
         return {
             name
             for name, value in self.get_current_tensors().items()
-            if (not are_identical(value, self.snapshot[name]) if name in self.snapshot else name not in self._digests)
+            if (not are_identical(value, self.snapshot[name]) if name in self.snapshot else name not in large_names)
         }
+
+    def compare_disk_copies(self) -> None:
+        """Move the copy of each large parameter that has changed into the snapshot."""
+        tensors = self.get_current_tensors() if self._disk_copies else {}
+        names = [
+            name
+            for name in self._disk_copies.keys() & tensors.keys()
+            if not are_identical(tensors[name], self._disk_copies[name])
+        ]
+        self.snapshot |= copy_to_cpu({name: self._disk_copies.pop(name) for name in names})
 
     def compare_hashes(self) -> None:
         """Mark the large frozen parameters that have changed as trained. The next snapshot copies them."""
@@ -104,6 +129,7 @@ class LocalState:
 
     def record_changes(self) -> set[str]:
         """Mark the tensors that differ from the snapshot as trained, and return them. Undo non-finite changes."""
+        self.compare_disk_copies()
         if names := self.list_non_finite_names():
             logger.warning("an evaluation or a hook made local tensors non-finite; restored %s", ", ".join(names[:10]))
             load_tensors(self._module, {name: self.snapshot[name] for name in names}, allow_resize=True)

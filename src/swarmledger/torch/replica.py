@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -40,8 +41,9 @@ class Replica:
 
     local_state: LocalState
 
-    def __init__(self, module: torch.nn.Module, local_tensors: Patterns) -> None:
+    def __init__(self, module: torch.nn.Module, local_tensors: Patterns, state_directory: Path | None) -> None:
         self._module = module
+        self._state_directory = state_directory
         self.selection = TensorSelection(module, local_tensors)
         # Refuses unsupported state now: the first round may open hours later.
         self.selection.select_file_tensors()
@@ -61,7 +63,7 @@ class Replica:
         else:
             self._warn_about_overwritten_buffers(match)
             self.selection.load_file(match, restored_names)
-            self.local_state = LocalState(self._module, match.values, restored_names)
+            self.local_state = LocalState(self._module, match.values, restored_names, self._state_directory)
             self._site_statistics_names = {*restored_names, *list_unused_means(self.local_state.snapshot)}
         self._match = match
         unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
@@ -151,6 +153,7 @@ class Replica:
     def find_non_finite_tensor(self) -> str | None:
         state = self._get_current_state()
         names = [name for name in self._match.shared_names.values() if not is_finite(state[name])]
+        self.local_state.compare_disk_copies()
         return next(iter(names or self.local_state.list_non_finite_names()), None)
 
     def get_proximal_anchors(self) -> dict[torch.Tensor, torch.Tensor]:
@@ -188,6 +191,8 @@ class Replica:
 
     def _get_committed_state(self) -> Tensors:
         """A loss's constants, and a local cache that was resized or removed since the snapshot, keep their state."""
+        if not self._is_holding:
+            self.local_state.compare_disk_copies()
         state = get_state(self._module)
         snapshot = {} if self._is_holding else self.local_state.snapshot
         names = (snapshot.keys() & state.keys()) - self.selection.loss_buffer_names

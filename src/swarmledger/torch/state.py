@@ -74,7 +74,13 @@ def is_dense_tensor(value: object) -> bool:
 
 def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
     """Compare the bytes, so that a NaN equals itself."""
-    return (first.dtype, first.shape) == (second.dtype, second.shape) and _get_bytes(first).equal(_get_bytes(second))
+    if (first.dtype, first.shape) != (second.dtype, second.shape):
+        return False
+    values = [_get_bytes(first), _get_bytes(second)]
+    # `equal` takes about the same time per element, whatever its size.
+    if all(len(value) and not (len(value) | value.storage_offset() | value.data_ptr()) % 8 for value in values):
+        values = [value.view(torch.int64) for value in values]
+    return values[0].equal(values[1])
 
 
 def hash_tensors(state: Mapping[str, Any], names: Collection[str]) -> dict[str, str]:
