@@ -173,12 +173,18 @@ def test_model_keeps_the_score_of_its_first_local_tensors(peer, start_trainer):
     assert (callback.base_model_metrics, peer.evaluations[1]["metrics"]) == ({"batch_count": 4}, {"batch_count": 2})
 
 
-@pytest.mark.parametrize(("target_round", "expected_metrics"), [(1, {"batch_count": 2}), (0, None)])
+@pytest.mark.parametrize(
+    ("target_round", "expected_metrics"), [(1, {"batch_count": 2}), (0, {"batch_count": 0}), (0, None)]
+)
 def test_local_tensors_of_undone_rounds_do_not_score_the_reverted_model(
     peer, start_trainer, target_round, expected_metrics
 ):
+    """Without the history of its target, a revert's model gets no score."""
+
     def revert_model(module, round_number):
         if round_number == 2:
+            if expected_metrics is None:
+                next(peer.site_directory.glob("local-tensor-history/*/*-0.safetensors")).unlink()
             peer.changes, peer.state = {3: [{"type": "revert", "round": target_round}]}, "finished"
             peer.models.append(peer.models[target_round])
 
@@ -648,3 +654,24 @@ def test_large_frozen_parameter_is_restored_after_a_nan_and_keeps_the_change_of_
     callback.on_batch_end()
     assert callback.get_committed_state_dict()["head.bias"].tolist() == [7, 7]
     callback.close()
+
+
+def test_load_model_needs_the_site_file_although_the_founder_froze_all_local_tensors(
+    found_study, tmp_path, monkeypatch
+):
+    def create_frozen_model():
+        (model := create_model()).head.requires_grad_(False)
+        return model
+
+    save_model(create_frozen_model(), tmp_path / "initial", "head.*")
+    site, loaded_model = found_study(tmp_path / "initial")[0].path, create_frozen_model()
+    with monkeypatch.context() as patch:
+        patch.setenv("SWARMLEDGER_STATE_DIRECTORY", str(tmp_path))
+        train_model(model := create_model(), site, compute_loss, "head.*")
+    run_command("export", site, "--output", path := tmp_path / "final")
+    with pytest.raises(SwarmLedgerError, match="set SWARMLEDGER_STATE_DIRECTORY"):
+        load_model(loaded_model, path, "head.*", genesis_path=site / "genesis.json")
+    load_model(loaded_model, path, "head.*", genesis_path=site / "genesis.json", keep_local_tensors=True)
+    monkeypatch.setenv("SWARMLEDGER_STATE_DIRECTORY", str(tmp_path))
+    load_model(loaded_model, path, "head.*", genesis_path=site / "genesis.json")
+    assert_same_state(loaded_model.state_dict(), model.state_dict())

@@ -24,6 +24,8 @@ STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
 HISTORIES_KEY = "histories"
 """In a file's metadata, the history directories of the site. A file that is renamed for a new key keeps them."""
 DIGESTS_KEY = "digests"
+# In a study that was founded with this format, every trainer with `local_tensors` has written a file, even if empty.
+FIRST_REQUIRED_FILE_FORMAT_VERSION = 4
 _HISTORY_DIRECTORY_NAME = "local-tensor-history"
 _IDENTIFIER_LENGTH = 16
 # The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.

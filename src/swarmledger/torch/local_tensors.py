@@ -28,6 +28,7 @@ from swarmledger.torch.frozen_tensors import (
     list_trainable_names,
 )
 from swarmledger.torch.local_files import (
+    FIRST_REQUIRED_FILE_FORMAT_VERSION,
     HISTORIES_KEY,
     STATE_DIRECTORY_VARIABLE,
     LocalFiles,
@@ -49,8 +50,6 @@ _RESET_SUFFIX = ".reset"
 # One with this suffix makes it accept stored tensors that are older than the site's last merged update.
 _ACCEPT_SUFFIX = ".accept"
 _CLASSIFIED_KEY = "is_classified"
-# In a study that was founded with this format, every trainer with `local_tensors` has written a file, even if empty.
-_FIRST_REQUIRED_FILE_FORMAT_VERSION = 4
 
 
 class LocalTensorKeeper:
@@ -245,7 +244,7 @@ class LocalTensorKeeper:
 
     def _read_stored_tensors(self, shared_names: Collection[str]) -> Tensors:
         """A missing file raises now if the site is known to have had one, and else once a tensor changes."""
-        is_always_written = self._study["format_version"] >= _FIRST_REQUIRED_FILE_FORMAT_VERSION
+        is_always_written = self._study["format_version"] >= FIRST_REQUIRED_FILE_FORMAT_VERSION
         # An earlier release wrote a file only for trained tensors, such as those that were trainable for the founder.
         founder_names = list_founder_trainable_names(self._selection, self._catalog)
         expected_names = self._selection.matched_names if is_always_written else founder_names

@@ -39,6 +39,8 @@ from swarmledger.torch.frozen_tensors import (
 )
 from swarmledger.torch.local_files import (
     DIGESTS_KEY,
+    FIRST_REQUIRED_FILE_FORMAT_VERSION,
+    STATE_DIRECTORY_VARIABLE,
     LocalFiles,
     find_state_directory,
     list_member_keys,
@@ -165,10 +167,13 @@ def load_model(
                     f"the file lacks the trained local tensors {format_list(sorted(missing_names))}, and {advice}; "
                     f"{'then' if files else 'or'} {_KEEP_ADVICE}"
                 )
+        omitted_names = selection.matched_names - trained_tensors.keys() - match.backbone_values.keys()
+        if genesis_path and genesis and files is None and not keep_local_tensors and omitted_names:
+            _report_missing_site_file(Path(genesis_path).parent, genesis, checkpoint_path)
         if problem := describe_unrecorded_tensors(selection, catalog, sources):
             logger.warning("%s", problem)
         verified_names = list_frozen_names(selection) if catalog.list_frozen_tensors() else set()
-        unknown_names = selection.matched_names - verified_names - trained_tensors.keys() - match.backbone_values.keys()
+        unknown_names = omitted_names - verified_names
         if unknown_names and files is None and not keep_local_tensors:
             logger.warning(
                 "%s lacks the local tensors %s, so they keep the module's values; to load those that a site has "
@@ -180,6 +185,23 @@ def load_model(
         load_tensors(module, trained_tensors, allow_resize=True)
         if record is not None:
             ExtraState(module, selection).load_metadata(record[1])
+
+
+def _report_missing_site_file(site_directory: Path, genesis: Genesis, checkpoint_path: Path) -> None:
+    """Only a site's file tells whether it has trained a local tensor that was frozen for the founder."""
+    if not (site_directory / MEMBER_NAME).exists():
+        return
+    catalog = read_catalog(checkpoint_path)
+    if catalog.local_tensors and catalog == genesis.tensor_catalog:
+        return
+    problem = (
+        f"{find_state_directory(site_directory)} has no local-tensors-*.safetensors of this site, so it is unknown "
+        f"whether the site has trained local tensors; set {STATE_DIRECTORY_VARIABLE} to the directory that its trainer "
+        "used, or if it has trained none, pass keep_local_tensors=True"
+    )
+    if genesis.format_version >= FIRST_REQUIRED_FILE_FORMAT_VERSION:
+        raise SwarmLedgerError(problem)
+    logger.warning("%s", problem)
 
 
 def _check_untrained_tensors(
