@@ -78,7 +78,7 @@ def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
         return False
     values = [_get_bytes(first), _get_bytes(second)]
     # `equal` takes about the same time per element, whatever its size.
-    if all(len(value) and not (len(value) | value.storage_offset() | value.data_ptr()) % 8 for value in values):
+    if all(len(value) and not (len(value) | int(value.storage_offset()) | value.data_ptr()) % 8 for value in values):
         values = [value.view(torch.int64) for value in values]
     return values[0].equal(values[1])
 
