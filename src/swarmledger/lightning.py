@@ -28,7 +28,17 @@ from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.reverts import is_reverted, select_best_key
 from swarmledger.torch.schedule import is_step_scheduler, save_configuration
-from swarmledger.torch.state import SHARDING_REMEDY, get_class_names, map_parameters_to_state_names
+from swarmledger.torch.state import (
+    SHARDING_REMEDY,
+    Tensors,
+    copy_to_cpu,
+    get_class_names,
+    get_state,
+    group_aliases,
+    is_finite,
+    load_tensors,
+    map_parameters_to_state_names,
+)
 
 __all__ = ["SwarmCallback"]
 
@@ -164,6 +174,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         # The scope encloses the validation hooks of all callbacks, in any order.
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
         validation = _CommittedValidation(swarm, pl_module)
+        swarm.framework.finish_step = validation.apply_fitted_parameters
         adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
         adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
@@ -180,13 +191,17 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             self._last_global_step, self._has_stepped, self._has_stepped_in_epoch = trainer.global_step, False, True
             _exit_if_terminated(trainer, self.swarm)
             owners: list[Any] = []
-            self.swarm.framework.finish_step = lambda: owners.extend(
-                self._run_later_hooks(trainer, outputs, batch, batch_idx)
-            )
+            finish_step = self.swarm.framework.finish_step
+
+            def finish_batch() -> None:
+                owners.extend(self._run_later_hooks(trainer, outputs, batch, batch_idx))
+                finish_step()
+
+            self.swarm.framework.finish_step = finish_batch
             try:
                 self.swarm.on_batch_end()
             finally:
-                self.swarm.framework.finish_step = lambda: None
+                self.swarm.framework.finish_step = finish_step
             for owner in owners:
                 skip_next_call(owner, "on_train_batch_end")
         self._update_stop_conditions(trainer, self.swarm)
@@ -411,7 +426,8 @@ class _CommittedValidation:
     """Runs validations on the committed model, and reports what they change in it.
 
     A hook's change of a parameter raises, since it cannot reach the training. A forward pass may clamp or mask a
-    parameter in place, which the training's own passes repeat.
+    parameter in place, which the training's own passes repeat. What the batches write to a parameter that the round's
+    training leaves unchanged, such as a temperature, enters the update.
     """
 
     def __init__(self, swarm: torch_callback.SwarmCallback, module: torch.nn.Module) -> None:
@@ -420,6 +436,8 @@ class _CommittedValidation:
         self._reported_names: set[str] = set()
         self._names_changed_at_start: set[str] = set()
         self._names_changed_by_batches: set[str] = set()
+        self._fitted_parameters: Tensors = {}
+        self._fitted_model_hash: str | None = None
 
     @contextmanager
     def use_committed_model(self) -> Iterator[None]:
@@ -430,6 +448,7 @@ class _CommittedValidation:
                 yield
             with use_mode(self._module, is_training=True):
                 names = self._swarm.list_changed_shared_names()
+                fitted_names = self._record_fitted_parameters(names)
             hook_names = (names & self._list_parameter_names()) - self._names_changed_by_batches
             if (hook_names or have_most_values_changed(parameters, committed_sample)) and not self._swarm.should_stop:
                 raise SwarmLedgerError(
@@ -437,13 +456,39 @@ class _CommittedValidation:
                     "and has not restored them. Validation runs on the committed model, so restore them in "
                     "on_validation_end, change them in a training hook, or list them in local_tensors"
                 )
-            if new_names := names - self._reported_names:
-                self._reported_names |= new_names
-                logger.warning(
-                    "a validation has changed the shared tensors %s of the committed model, and that change is "
-                    "discarded; make it in a training hook, or list them in local_tensors",
-                    format_list(sorted(new_names)),
-                )
+            self._report_discarded_changes(names - fitted_names)
+
+    def apply_fitted_parameters(self) -> None:
+        """Call before an update is taken. Only then is it known which parameters the training has left unchanged."""
+        tensors, self._fitted_parameters = self._fitted_parameters, {}
+        if tensors and self._fitted_model_hash == self._swarm.model_hash:
+            with use_mode(self._module, is_training=True):
+                trained_names = self._swarm.list_changed_shared_names() & tensors.keys()
+                load_tensors(self._module, {name: tensors[name] for name in tensors.keys() - trained_names})
+            self._report_discarded_changes(trained_names)
+
+    def _record_fitted_parameters(self, changed_names: set[str]) -> set[str]:
+        """Return their names with all aliases. A buffer may hold validation samples, which must not leave the site."""
+        names = changed_names & self._names_changed_by_batches
+        state = get_state(self._module) if names and not self._swarm.should_stop else {}
+        parameter_names = self._list_parameter_names() if state else set()
+        groups = [aliases for aliases in group_aliases(state) if parameter_names.intersection(aliases)]
+        tensors = copy_to_cpu(
+            {name: state[name] for aliases in groups for name in names.intersection(aliases) if is_finite(state[name])}
+        )
+        if self._fitted_model_hash != self._swarm.model_hash:
+            self._fitted_model_hash, self._fitted_parameters = self._swarm.model_hash, {}
+        self._fitted_parameters |= tensors
+        return set(tensors)
+
+    def _report_discarded_changes(self, names: set[str]) -> None:
+        if new_names := names - self._reported_names:
+            self._reported_names |= new_names
+            logger.warning(
+                "a validation has changed the shared tensors %s of the committed model, and that change is "
+                "discarded; make it in a training hook, or list them in local_tensors",
+                format_list(sorted(new_names)),
+            )
 
     @contextmanager
     def watch_start_hooks(self) -> Iterator[None]:

@@ -514,11 +514,11 @@ def test_validation_hook_that_changes_one_shared_parameter_raises(create_trainer
 def test_discarded_change_of_a_validation_is_reported_once(peer, create_trainer, caplog, calibrated_module):
     class Module(CounterModule):
         def validation_step(self, batch, batch_index):
-            self.temperature.data.clamp_(max=0.5)
+            self.weight.data.clamp_(max=0.5)
 
     calibrated_module.__class__ = Module
     create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert (caplog.text.count("shared tensors temperature"), list_committed_weights(peer)[-1]) == (1, 16)
+    assert (caplog.text.count("shared tensors weight"), list_committed_weights(peer)[-1]) == (1, 16)
 
 
 def test_rounding_error_of_a_folded_adapter_does_not_end_the_training(peer, create_trainer, serialize_model):
@@ -535,17 +535,41 @@ def test_rounding_error_of_a_folded_adapter_does_not_end_the_training(peer, crea
     assert list_committed_weights(peer)[-1] == 16
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a validation step's change looks like a clamp in the forward pass"
+@pytest.mark.parametrize(
+    ("interval", "expected_temperatures"), [(1, [1, 3, 7, 11, 15]), (4, [1, 1, 7, 11, 15]), (6, [1, 1, 7, 7, 15])]
 )
-def test_validation_step_calibrates_a_shared_parameter(create_trainer, calibrated_module):
+def test_validation_step_calibrates_a_shared_parameter(
+    peer, create_trainer, calibrated_module, interval, expected_temperatures
+):
+    """With an `interval` of 4, each validation directly follows a merge. `weight` keeps the training's values."""
+
     class Module(CounterModule):
         def validation_step(self, batch, batch_index):
-            self.temperature.data.fill_(3)
+            if batch_index == 0:
+                self.temperature.data.fill_(3 + self.weight)
+                self.weight.data.fill_(-100)
 
     calibrated_module.__class__ = Module
-    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert calibrated_module.temperature == 3
+    trainer = create_trainer(max_epochs=1, val_check_interval=interval, check_val_every_n_epoch=None)
+    trainer.fit(calibrated_module, LOADER, LOADER)
+    assert [safetensors.torch.load(model)["temperature"] for model in peer.models] == expected_temperatures
+    assert (list_committed_weights(peer), calibrated_module.temperature) == ([0, 4, 8, 12, 16], 15)
+
+
+@pytest.mark.parametrize(
+    "is_threshold", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it looks like a sample"))]
+)
+def test_validation_shares_a_threshold_in_a_buffer_but_no_sample(peer, create_trainer, serialize_model, is_threshold):
+    """The two scripts make the same calls."""
+
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.value.copy_(batch.sum() + 5)
+
+    (module := Module()).register_buffer("value", torch.zeros(()))
+    peer.models[0] = serialize_model(module)
+    create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
+    assert safetensors.torch.load(peer.models[-1])["value"] == (5 if is_threshold else 0)
 
 
 def test_second_revert_restores_the_best_checkpoint(peer, create_trainer, tmp_path):
