@@ -10,6 +10,6 @@
 
 **Cost.** If at least half of those updates change their matrices 1,000 times less than the rest, the rest is now excluded, as it always was without BatchNorm.
 
-**Still open.** The outlier rule compares with the median, and the contribution rule with each update. A site just below the ratio therefore still makes the updates below the median negligible. That stops a merge only if `min_updates`, or a group's masked sum, needs them. No fix was tried, and its test is expected to fail.
+A site just below the ratio was [a second bug](bug-site-below-the-outlier-ratio-stops-merges.md).
 
 **Tests.** `tests/ledger/test_outlier_gaps.py`.

@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 import safetensors.numpy
 
+from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
@@ -225,10 +226,26 @@ class Checker:
         if len(changes) >= 3:
             limit = settings.max_distance_ratio * changes[(len(changes) - 1) // 2]
             expected |= {update.signer for update in headers if update.matrix_distance >= limit > 0}
+        expected |= self._find_blocking_keys([update for update in headers if update.signer not in expected])
         if expected != {keys[index] for index, reason in entry.excluded if reason == ExclusionReason.OUTLIER}:
             raise Violation("merge", f"entry {entry.round} does not exclude exactly its {len(expected)} outliers")
         if merged := sorted(update.distance for update in entry.updates):
             self._median_distance = merged[(len(merged) - 1) // 2] or self._median_distance
+
+    def _find_blocking_keys(self, headers: list[UpdateHeader]) -> set[bytes]:
+        settings, members = self.state.settings, self.state.members
+        min_updates, min_group_updates = compute_required_counts(self.state)
+        limits = SumLimits(
+            settings.max_distance_ratio,
+            (settings.merge == "clipped_mean" and settings.clip_distance) or math.inf,
+            min_updates,
+            min_group_updates if settings.secure_aggregation else None,
+        )
+        changes = [
+            UpdateChange(item.signer.hex(), members.get_group_index(item.signer), item.distance, item.matrix_distance)
+            for item in headers
+        ]
+        return set(map(bytes.fromhex, list_blocking_members(changes, limits)))
 
     def _get_submission(self, update: UpdateHeader) -> Submission:
         round_number = self.state.round + 1

@@ -11,6 +11,7 @@ from checker.analysis.timeline import Timeline
 from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
+from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
@@ -51,6 +52,23 @@ def _find_matrix_outliers(entry: dict[str, Any], max_ratio: float) -> set[str]:
     return {name for name, distance in changes.items() if distance >= max_ratio * median > 0}
 
 
+def _find_blocking_members(timeline: Timeline, entry: dict[str, Any], outliers: set[str]) -> set[str]:
+    study = timeline.studies[entry["round"]]
+    distances, matrix_distances = (_read_distances(entry, field) for field in ("distance", "matrix_distance"))
+    changes = [
+        UpdateChange(name, update["group"], distances[name], matrix_distances[name])
+        for update in entry["updates"] + entry["excluded_updates"]
+        if (name := update["member"]) not in outliers and "matrix_distance" in update
+    ]
+    limits = SumLimits(
+        study.get("max_distance_ratio", 1000),
+        study["clip_distance"] if study.get("merge") == "clipped_mean" else math.inf,
+        get_min_updates(timeline, entry),
+        get_min_group_updates(timeline, entry) if study.get("secure_aggregation") else None,
+    )
+    return list_blocking_members(changes, limits)
+
+
 def check_outliers(timeline: Timeline, report: Report) -> None:
     """Apply the rule of docs/configuration.md to the recorded distances."""
     previous_median = 0.0
@@ -64,7 +82,8 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
         if len(distances) < 3 or median == 0:
             median = previous_median and max(median, previous_median)
         distant_names = {name for name, distance in distances.items() if distance >= max_ratio * median > 0}
-        expected = sorted(distant_names | _find_matrix_outliers(entry, max_ratio))
+        distant_names |= _find_matrix_outliers(entry, max_ratio)
+        expected = sorted(distant_names | _find_blocking_members(timeline, entry, distant_names))
         report.coverage["outliers excluded"] += len(expected)
         if list_outliers(entry) != expected:
             message = f"round {round_number} excludes the outliers {list_outliers(entry)}; expected {expected}"

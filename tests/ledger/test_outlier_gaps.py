@@ -1,14 +1,17 @@
-"""Two faulty updates that the outlier rule excludes from ledger format 4 on."""
+"""Faulty updates that the outlier rule excludes from ledger format 4 on."""
 
 import dataclasses
 import math
+import random
 
 import pytest
 from msgspec.structs import replace
 
+from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.outliers import find_blocking_sites
 from tests.ledger.builders import Study
 
 VOXEL_COUNT = 100 * 256**3
@@ -81,10 +84,72 @@ def test_earlier_formats_and_ratios_of_zero_exclude_neither_update(format_versio
     assert not dataclasses.replace(study.state, format_version=format_version).find_outliers(updates)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outlier rule compares only with the median")
-def test_update_just_below_the_ratio_leaves_enough_contributors():
+def create_matrix_updates(study, changes):
+    return create_updates(study, [TRAINED | {"matrix_distance": float(change)} for change in changes])
+
+
+@pytest.mark.parametrize(
+    ("changes", "settings", "outlier_count"),
+    [
+        ([1, 1, 1, 2, 2, 2, 1000], {"min_updates": 5}, 1),
+        ([1, 1, 1, 2, 2, 1000, 1999], {"min_updates": 5}, 2),
+        ([1, 1, 1, 2, 2, 999, 1999], {"min_updates": 5}, 1),
+        ([1, 1, 1, 2, 2, 2, 1000], {"min_updates": 5, "secure_aggregation": True}, 1),
+    ],
+)
+def test_updates_below_the_ratio_are_outliers_if_they_leave_too_few_contributors(changes, settings, outlier_count):
+    study = Study(len(changes), **settings)
+    updates = create_matrix_updates(study, changes)
+    merged, outliers = updates[:-outlier_count], updates[-outlier_count:]
+    assert study.state.find_outliers(updates) == {update.signer for update in outliers}
+    assert study.state.contribution_rule.select_updates(merged).updates == merged
+    assert not dataclasses.replace(study.state, format_version=3).find_outliers(updates)
+
+
+def test_update_that_leaves_too_few_contributors_is_excluded_and_reported():
     study = Study(7, min_updates=5)
-    headers = [TRAINED] * 3 + [TRAINED | {"matrix_distance": 2**-9}] * 3 + [DIVERGED]
-    updates = create_updates(study, headers)
-    outliers = study.state.find_outliers(updates)
-    assert study.state.contribution_rule.select_updates(item for item in updates if item.signer not in outliers).updates
+    updates = create_matrix_updates(study, [1, 1, 1, 2, 2, 2, 1000])
+    entry = study.create_entry(updates[:6])
+    study.commit_entry(replace(entry, excluded=((6, ExclusionReason.OUTLIER),), excluded_updates=(updates[6],)))
+    assert list_warned_sites(study) == ["site-6"]
+
+
+@pytest.mark.parametrize(
+    ("changes", "settings"),
+    [
+        ([1, 1, 1, 2, 2, 2, 1000], {"min_updates": 4}),
+        ([1, 1, 1, 2, 2, 2, 1000], {"min_updates": 7}),
+        ([1, 1, 1, 2, 2, 2, 1000], {"min_updates": 5, "merge": "clipped_mean", "clip_distance": 10}),
+        ([1, 1, 900, 900, 900, 900, 1000], {"min_updates": 6}),
+    ],
+)
+def test_largest_update_stays_if_the_merge_is_possible_with_it_or_it_is_not_the_cause(changes, settings):
+    study = Study(len(changes), **settings)
+    assert not study.state.find_outliers(create_matrix_updates(study, changes))
+
+
+@pytest.mark.parametrize("secure_aggregation", [False, True])
+@pytest.mark.parametrize("field", ["distance", "matrix_distance"])
+def test_blocking_sites_match_the_reference_and_never_shrink_a_merge(secure_aggregation, field):
+    generator, blocked_count = random.Random(0), 0
+    for min_updates, max_group_size in [(3, 64), (7, 64), (10, 64), (3, 11), (5, 11), (10, 11)]:
+        study = Study(12, min_updates=min_updates, max_group_size=max_group_size, secure_aggregation=secure_aggregation)
+        rule, header = study.state.contribution_rule, study.create_update(0)
+        limits = SumLimits(1000, math.inf, min_updates, rule.min_group_updates if secure_aggregation else None)
+        for _ in range(300):
+            sizes = generator.choices([0, 0.01, 0.5, 1, 2, 40, 600, 999], [1, 1, 8, 6, 4, 1, 1, 1], k=12)
+            updates = [
+                replace(header, signer=key, **{"distance": size, field: size})
+                for key, size in zip(study.keys, sizes, strict=True)
+            ]
+            changes = [
+                UpdateChange(name, rule.members.get_group_index(item.signer), item.distance, item.matrix_distance)
+                for item in updates
+                for name in [item.signer.hex()]
+            ]
+            keys = find_blocking_sites(updates, rule)
+            assert {key.hex() for key in keys} == list_blocking_members(changes, limits)
+            merged = rule.select_updates(update for update in updates if update.signer not in keys).updates
+            assert set(map(id, rule.select_updates(updates).updates)) <= set(map(id, merged))
+            blocked_count += bool(keys and merged)
+    assert blocked_count > 100

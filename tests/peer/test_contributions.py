@@ -163,3 +163,13 @@ def test_site_that_counts_voxels_is_excluded_in_its_first_round(create_cluster, 
     cluster.wait_for_round(1)
     assert cluster[0].get_entry(1)["excluded"] == [{"member": cluster[3].name, "reason": "outlier"}]
     assert any("max_sample_count_ratio" in str(warning) for warning in cluster[0].get_status()["warnings"])
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_site_below_max_distance_ratio_does_not_stop_the_merge(create_cluster, is_secure):
+    cluster = create_cluster(5, weights=WEIGHTS, min_updates=4, secure_aggregation=is_secure, **SETTINGS)
+    for peer, step in zip(cluster, [1.5, 1e-3, 1e-3, 2e-3, 2e-3], strict=True):
+        submit_weights(peer, 1, WEIGHTS | {"weight": WEIGHTS["weight"] + np.float32(step)})
+    cluster.wait_for_round(1)
+    assert cluster[0].get_entry(1)["excluded"] == [{"member": cluster[0].name, "reason": "outlier"}]
+    assert load_model(cluster[0], 1)["weight"] - WEIGHTS["weight"] == pytest.approx(1.5e-3, rel=0.05)

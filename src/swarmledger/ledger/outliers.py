@@ -3,12 +3,14 @@
 The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
 """
 
+import collections
 import itertools
 import math
 import statistics
 from collections.abc import Collection, Iterator, Mapping
 from typing import Literal, NamedTuple
 
+from swarmledger.ledger.contributions import ContributionRule, find_contributors
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 
@@ -64,6 +66,41 @@ def find_matrix_outliers(updates: Collection[UpdateHeader], max_ratio: float) ->
         return set()
     reference = statistics.median_low(distances.values())
     return {key for key, distance in distances.items() if distance >= max_ratio * reference}
+
+
+def find_blocking_sites(updates: Collection[UpdateHeader], rule: ContributionRule) -> set[Key]:
+    """Return the sites whose large changes alone leave a sum with too few contributors. `updates` has no outliers.
+
+    Each exceeds the median by the square root of `max_distance_ratio`. Below that, the negligible updates are farther
+    from the median than it is, so they are the faulty ones.
+    """
+    changes = _index_matrix_distances(updates) or {item.signer: item.distance for item in updates if item.distance > 0}
+    if not rule.settings.max_distance_ratio or not changes:
+        return set()
+    limit = math.sqrt(rule.settings.max_distance_ratio) * statistics.median_low(changes.values())
+    if max(changes.values()) <= limit:
+        return set()
+    blocking_keys: set[Key] = set()
+
+    def select_updates(terms: list[UpdateHeader], required_count: int) -> list[UpdateHeader]:
+        """Return `terms` without the fewest large changes that give `required_count` contributors, or none."""
+        selected = terms
+        while len(find_contributors(selected, rule.settings)) < required_count:
+            largest_change = max((changes[update.signer] for update in selected), default=0.0)
+            if largest_change <= limit:
+                return []
+            selected = [update for update in selected if changes[update.signer] < largest_change]
+        blocking_keys.update({update.signer for update in terms} - {update.signer for update in selected})
+        return selected
+
+    changed = [update for update in updates if update.signer in changes]
+    if rule.settings.secure_aggregation:
+        groups = collections.defaultdict(list)
+        for update in changed:
+            groups[rule.members.get_group_index(update.signer)].append(update)
+        changed = [update for terms in groups.values() for update in select_updates(terms, rule.min_group_updates)]
+    select_updates(changed, rule.min_updates)
+    return blocking_keys
 
 
 def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:

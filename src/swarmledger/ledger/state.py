@@ -50,6 +50,7 @@ from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
 from swarmledger.ledger.outliers import (
     compute_median_distance,
+    find_blocking_sites,
     find_dominant_sites,
     find_dominant_unchanged_sites,
     find_matrix_outliers,
@@ -164,6 +165,8 @@ class StudyState:
         if self.format_version >= 4:
             outliers |= find_matrix_outliers(updates, self.settings.max_distance_ratio)
             outliers |= find_dominant_unchanged_sites(updates, self.settings.effective_sample_count_ratio)
+            admitted = [update for update in updates if update.signer not in outliers]
+            outliers |= find_blocking_sites(admitted, self.contribution_rule)
         return outliers
 
     def is_trusted(self, key: Key, incarnation: bytes) -> bool:
