@@ -22,7 +22,7 @@ from harness.withholding import WithholdingLimits, list_withholding_errors
 from simulator.contributions import ContributionChecker, Term, compute_required_counts
 from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
-from simulator.reference import Tensors, compute_distance
+from simulator.reference import Tensors, compute_distance, compute_matrix_distance
 from simulator.site import Site
 from simulator.stored_models import DifferenceChecker, holds_model
 from simulator.unmasking import UnmaskingChecker
@@ -264,16 +264,21 @@ class Checker:
         terms = {update.signer: Term(self._get_submission(update).tensors, update.sample_count) for update in updates}
         self._contributions.check_list(self.state, self.models[-1], terms, withheld_tensors)
 
-    def _recompute_merge(self, entry: Entry) -> Tensors:
-        state, base, updates = self.state, self.models[-1], []
-        for update in entry.updates:
-            submission = self._get_submission(update)
-            distance = compute_distance(submission.tensors, base)
-            if state.settings.secure_aggregation:
+    def _check_distances(self, update: UpdateHeader) -> None:
+        """The outlier rule reads both distances, also those of an excluded update."""
+        tensors = self.submissions[update.update_hash].tensors
+        for name, measure in (("distance", compute_distance), ("matrix_distance", compute_matrix_distance)):
+            distance = measure(tensors, self.models[-1])
+            if self.state.settings.secure_aggregation:
                 distance += -distance % 2.0 ** (math.frexp(distance)[1] - 8)
-            if not math.isclose(update.distance, distance):
-                raise Violation("merge", f"entry {entry.round} records the wrong distance {update.distance}")
-            updates.append(submission.tensors)
+            if not math.isclose(recorded := getattr(update, name), distance):
+                raise Violation("merge", f"entry {update.round} records the wrong {name} {recorded}")
+
+    def _recompute_merge(self, entry: Entry) -> Tensors:
+        state, base = self.state, self.models[-1]
+        updates = [self._get_submission(update).tensors for update in entry.updates]
+        for update in (*entry.updates, *entry.excluded_updates):
+            self._check_distances(update)
         description = self._describe_merge(entry, entry.updates)
         names = {member.key: member.name for member in state.members}
         earlier_rounds = [

@@ -24,6 +24,7 @@ from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.peer import driver, submission
 from swarmledger.protocol import proposals
 from swarmledger.replica import voter
+from swarmledger.round import submit
 from swarmledger.round.reduce import PlainReducer
 from swarmledger.round.secure.aggregation import MaskedAggregation
 from swarmledger.round.secure.reduce import MaskedReducer
@@ -122,6 +123,14 @@ def plant_needless_withholding() -> None:
     @_wrap_function(ExposureRule, "find_withheld_tensors")
     def add_first_matrix(find_tensors: Any, rule: Any, scale: Any, updates: Any, *arguments: Any) -> Any:
         return {updates.layout.matrix_names[0]: "too_few_sites"} | find_tensors(rule, scale, updates, *arguments)
+
+
+def plant_wrong_matrix_distance() -> None:
+    """Every header understates its `matrix_distance` by the same factor, which changes no selection."""
+
+    @_wrap_function(submit, "subtract_vector_distance")
+    def halve_distance(subtract_distance: Any, *arguments: Any) -> Any:
+        return subtract_distance(*arguments) / 4
 
 
 def plant_wiped_voter_trusted() -> None:
@@ -239,6 +248,7 @@ PLANTED_BUGS: dict[str, Callable[[], None]] = {
     "stale_update_merged": plant_stale_update_merged,
     "chunk_from_old_list": plant_chunk_from_old_list,
     "needless_withholding": plant_needless_withholding,
+    "wrong_matrix_distance": plant_wrong_matrix_distance,
     "wiped_voter_trusted": plant_wiped_voter_trusted,
     "rolled_back_disk_trusted": plant_rolled_back_disk_trusted,
     "rebooted_disk_trusted": plant_rebooted_disk_trusted,

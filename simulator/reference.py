@@ -30,6 +30,10 @@ def compute_distance(tensors: Tensors, base: Tensors) -> float:
     return float(np.linalg.norm(_join_parameters(tensors) - _join_parameters(base)))
 
 
+def compute_matrix_distance(tensors: Tensors, base: Tensors) -> float:
+    return compute_distance(tensors | {"bias": base["bias"]}, base)
+
+
 def _join_parameters(tensors: Tensors) -> NDArray[np.float64]:
     return np.concatenate([tensors[name].reshape(-1) for name in ("head", "bias", "weights")], dtype=np.float64)
 

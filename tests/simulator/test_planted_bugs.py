@@ -19,6 +19,7 @@ BROKEN_INVARIANTS = {
     "stale_update_merged": "merge",
     "chunk_from_old_list": "merge",
     "needless_withholding": "withholding",
+    "wrong_matrix_distance": "merge",
     "wiped_voter_trusted": "lost_vote",
     "rolled_back_disk_trusted": "lost_vote",
     "rebooted_disk_trusted": "lost_vote",
