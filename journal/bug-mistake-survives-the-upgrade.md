@@ -12,4 +12,6 @@
 
 **Cost.** Such a proposal must be repeated even if it followed the entry, because nothing shows that. The local snapshot has one more field, and is rebuilt once.
 
+**Follow-up.** Such a proposal now stays pending, and is never applied (`bug-upgrade-ends-protective-proposals.md`).
+
 **Tests.** `tests/ledger/test_restored_settings.py`.

@@ -82,7 +82,6 @@ def test_overlapping_settings_that_agree_are_applied_by_one_entry():
     ("applied_changes", "leftover"),
     [
         ([SetSettings({"max_rounds": 40, "min_updates": 2})], SetSettings({"max_rounds": 40})),
-        ([SetSettings({"retention.keep_last": 10})], SetSettings({"retention.keep_last": 1})),
         ([AddMember(JOINER)], ReplaceMember(MEMBER.name, MEMBER.key, JOINER)),
         ([AddMember(JOINER)], AddMember(replace(OTHER_JOINER, name=JOINER.name))),
         ([AddMember(JOINER), REMOVAL], AddMember(replace(JOINER, address="other:1"))),

@@ -1,16 +1,26 @@
 """A proposal of release 0.3.0 and the marked proposal of the same change count as one."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.governance import Proposal, compute_proposal_id
-from swarmledger.peer.approvals import approve_proposal, withdraw_approval
+from swarmledger.ledger.governance import Proposal, SetSettings, compute_proposal_id
+from swarmledger.peer.approvals import approve_all_proposals, approve_proposal, withdraw_approval
+from swarmledger.peer.view import create_view
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_corrections import list_approved_changes
-from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request, set_rate
+from tests.simulator.test_proposal_requests import (
+    create_revert,
+    list_states,
+    open_round,
+    propose_at_sites,
+    send_request,
+    set_rate,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -92,5 +102,63 @@ def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused()
 
         await study.loop.start_task(second.process, assert_withdrawal_is_refused())
         assert (await send_request(study, second, approve_proposal, response["proposal_id"]))["state"] == "applied"
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def use_format_3_entries():
+    return mock.patch("swarmledger.replica.entry_builder.LEDGER_FORMAT_VERSION", 3)
+
+
+def test_pending_second_revert_keeps_its_model_after_the_upgrade():
+    async def run_scenario(study):
+        first, second, _ = study.sites
+        with use_format_3_entries():
+            await open_round(study)
+            revert = create_revert(study, 1)
+            await propose_at_sites(study, study.sites, create_revert(study, 0))
+            await open_round(study)
+        proposal_id = await approve_unmarked_proposal(study, first, revert)
+        await wait_for_more_rounds(study, 8)
+        assert 2 not in first.peer.history.retained.model_hashes
+        assert (await send_request(study, second, approve_all_proposals))["skipped_proposal_ids"] == [proposal_id]
+        assert list_states(await propose_at_sites(study, [second], revert)) == ["pending"]
+        assert (await send_request(study, first, approve_proposal, proposal_id))["state"] == "approved"
+        await wait_for_more_rounds(study, 2)
+        assert list(first.peer.history.scoreboard.index.reverts.values()) == [0, 1]
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_last": 6})
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize(
+    ("earlier_values", "values"),
+    [
+        ({"retention.keep_last": 2}, {"retention.keep_last": 50}),
+        ({"secure_aggregation": False, "training.rate": 1}, {"secure_aggregation": True}),
+    ],
+)
+def test_rounds_wait_for_an_approved_change_that_may_have_been_overruled(earlier_values, values, is_repeated):
+    async def run_scenario(study):
+        first, second, _ = study.sites
+        with use_format_3_entries():
+            await open_round(study)
+            await propose_at_sites(study, study.sites, SetSettings(earlier_values))
+            await open_round(study)
+        state, retained_rounds = study.checker.state, set(first.peer.history.retained.model_hashes)
+        for site in (first, second):
+            proposal_id = await approve_unmarked_proposal(study, site, SetSettings(values))
+        await asyncio.sleep(60)
+        assert study.checker.state.round == state.round
+        for site in study.sites:
+            (alert,) = check_proposals(create_view(site.peer))
+            assert "no round commits" in alert.message
+        for site in (first, second):
+            await send_request(study, site, approve_proposal if is_repeated else withdraw_approval, proposal_id)
+        await wait_for_more_rounds(study, 2)
+        assert bool(study.checker.entries[state.round + 1].proposals) == is_repeated
+        assert (study.checker.state.settings != state.settings) == is_repeated
+        assert not is_repeated or retained_rounds <= first.peer.history.retained.model_hashes.keys()
+        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
 
     assert_scenario_passes(run_scenario, 3)

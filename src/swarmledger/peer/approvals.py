@@ -32,7 +32,7 @@ from swarmledger.peer.approval_publication import publish_approvals
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum, require_recovery
 from swarmledger.peer.view import PeerView
-from swarmledger.protocol.changes import describe_pruned_target, is_target_pruned, select_changes
+from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_target, is_target_pruned, select_changes
 from swarmledger.protocol.conflicts import (
     find_incompatibility,
     is_combination_valid,
@@ -40,7 +40,7 @@ from swarmledger.protocol.conflicts import (
     list_omitted_retention_keys,
 )
 from swarmledger.protocol.messages import DeferralRequest
-from swarmledger.protocol.proposals import list_proposal_ids
+from swarmledger.protocol.proposals import list_proposal_ids, needs_repetition
 from swarmledger.transport.rpc import RpcError
 
 MAX_PENDING_PROPOSALS = 256
@@ -132,6 +132,9 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if not _has_ended(peer, proposal):
         if proposal_id not in peer.gossip.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
+        if needs_repetition(peer.history, proposal):
+            proposal = Proposal(proposal.change, proposal.generation, is_deliberate=True)
+            proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
         replaced = await _approve_if_compatible(peer, proposal)
     if not _is_applied(peer, proposal_id):
         _check_unfinished(peer)
@@ -209,6 +212,8 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
         required_count = count_required_approvals(change := proposal.change, members)
         if isinstance(change, Revert) and is_target_pruned(view.history, change.round):
             reasons[proposal_id] = describe_pruned_target(change.round)
+        elif needs_repetition(view.history, proposal):
+            reasons[proposal_id] = REPETITION_REASON
         descriptions.append(
             {
                 "proposal_id": proposal_id.hex(),
@@ -258,7 +263,7 @@ def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) ->
     return [
         proposal
         for proposal_id, proposal in pending.proposals.items()
-        if proposal_id in proposal_ids
+        if proposal_id in proposal_ids and not needs_repetition(peer.history, proposal)
         if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
     ]
 

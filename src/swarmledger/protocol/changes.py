@@ -1,5 +1,6 @@
 """Which approved proposals and incarnation claims the next entry may carry, and why the others must wait."""
 
+import contextlib
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -28,7 +29,12 @@ from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.conflicts import is_contradiction
 from swarmledger.protocol.messages import Status
-from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
+
+REPETITION_REASON = (
+    "it precedes the upgrade, and an entry about its subject may have overruled it; "
+    "its approvers must repeat the request or withdraw it"
+)
 
 
 class ChangeSet(NamedTuple):
@@ -75,17 +81,15 @@ def _select_changes(
     configuration, waiting_ids = state.configuration, list[bytes]()
     for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
-            next_configuration = apply_proposal(configuration, proposal, state.configuration)
-            if isinstance(proposal.change, Revert) and is_target_pruned(history, proposal.change.round):
-                raise LedgerError(describe_pruned_target(proposal.change.round))
+            next_configuration = _apply_checked_proposal(history, configuration, proposal)
+            if needs_repetition(history, proposal):
+                raise LedgerError(REPETITION_REASON)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
             continue
         try:
             if other_id := next(_iterate_contradicting_ids(state, pending, proposal), None):
                 raise LedgerError(f"it contradicts the approved proposal {other_id.hex()}; withdraw one of the two")
-            if _may_have_ended(history, proposal):
-                raise LedgerError("it precedes the upgrade, and this peer still fetches entries that may have ended it")
             _check_order(state, pending, proposal.change, waiting_ids)
             if isinstance(proposal.change, AddMember):
                 _check_majorities(pending, next_configuration.members, protected_ids)
@@ -112,12 +116,32 @@ def select_revert(history: History, pending: PendingProposals) -> Revert | None:
         if isinstance(change := proposal.change, Revert):
             is_retained = history.retained.model_hashes.get(change.round) == change.model_hash
             is_current = proposal.generation == state.configuration.get_generation(change)
-            is_deferred = _may_have_ended(history, proposal) or any(
+            is_deferred = needs_repetition(history, proposal) or any(
                 _iterate_contradicting_ids(state, pending, proposal)
             )
             if is_retained and is_current and not is_deferred:
                 return change
     return None
+
+
+def list_blocking_ids(history: History, pending: PendingProposals) -> list[bytes]:
+    """Return the approved proposals of format 3 that the next entry can neither apply nor omit.
+
+    Format 3 would apply them now. An entry without them may prune models, open a plain round or finish the study.
+    """
+    state, blocking_ids = history.state, []
+    if state.format_version >= 4 and history.is_complete:
+        return []
+    for proposal_id, proposal in pending.approved.items():
+        if proposal.is_deliberate or not needs_entries(history.genesis, proposal.change):
+            continue
+        is_repeated = all(item in pending.approved for item in list_proposal_ids(history, proposal))
+        is_contradicted = any(_iterate_contradicting_ids(state, pending, proposal))
+        if is_contradicted or (needs_repetition(history, proposal) and not is_repeated):
+            with contextlib.suppress(LedgerError):
+                _apply_checked_proposal(history, state.configuration, proposal)
+                blocking_ids.append(proposal_id)
+    return blocking_ids
 
 
 def is_target_pruned(history: History, round_number: int) -> bool:
@@ -226,8 +250,11 @@ def _iterate_contradicting_ids(state: StudyState, pending: PendingProposals, pro
             yield other_id
 
 
-def _may_have_ended(history: History, proposal: Proposal) -> bool:
-    return not (history.is_complete or proposal.is_deliberate) and needs_entries(history.genesis, proposal.change)
+def _apply_checked_proposal(history: History, configuration: Configuration, proposal: Proposal) -> Configuration:
+    next_configuration = apply_proposal(configuration, proposal, history.state.configuration)
+    if isinstance(proposal.change, Revert) and is_target_pruned(history, proposal.change.round):
+        raise LedgerError(describe_pruned_target(proposal.change.round))
+    return next_configuration
 
 
 def _is_own_removal(pending: PendingProposals, proposal: Proposal) -> bool:

@@ -153,10 +153,12 @@ class PendingProposals:
         self.add_records(self.select_new_records([*entry.approvals, *entry.pending_proposals]))
 
     def select_proposal(self, change: Change) -> Proposal:
-        """Return the proposal of `change` that format 3 has left pending, or else that of `create_proposal`."""
+        """Return the applicable proposal of `change` that format 3 has left pending, or else a new one."""
         proposal = create_proposal(self._history, change)
-        unmarked_id = compute_proposal_id(self._history.state.study_id, Proposal(change, proposal.generation))
-        return self.proposals.get(unmarked_id, proposal)
+        unmarked = Proposal(change, proposal.generation)
+        if needs_repetition(self._history, unmarked):
+            return proposal
+        return self.proposals.get(compute_proposal_id(self._history.state.study_id, unmarked), proposal)
 
     def select_approved_by(self, key: Key) -> dict[bytes, Proposal]:
         return {proposal_id: item for proposal_id, item in self.proposals.items() if key in self.approvers[proposal_id]}
@@ -172,6 +174,7 @@ class PendingProposals:
             for proposal_id, proposal in self.proposals.items()
             if not proposal.is_deliberate and needs_entries(history.genesis, proposal.change)
             if key not in self.approvers[proposal_id]
+            and not needs_repetition(history, proposal)
             and any(key in self.approvers.get(item, ()) for item in list_proposal_ids(history, proposal))
         }
 
@@ -223,8 +226,6 @@ class PendingProposals:
         generation = history.state.configuration.get_generation(change)
         if proposal.generation != generation or proposal.is_deliberate:
             return proposal.generation >= generation
-        if needs_entries(history.genesis, change) and may_precede_change(change, history.format_3_changes):
-            return False
         return not _is_leftover(history, change)
 
     def _has_new_metric(self, evaluation: Evaluation, others: Iterable[Evaluation]) -> bool:
@@ -299,6 +300,16 @@ def create_proposal(history: History, change: Change) -> Proposal:
     """
     generation = history.state.configuration.get_generation(change)
     return Proposal(change, generation, needs_entries(history.genesis, change) or _is_leftover(history, change))
+
+
+def needs_repetition(history: History, proposal: Proposal) -> bool:
+    """Return whether `proposal` is of format 3, and may precede an entry that has changed one of its subjects.
+
+    It may as well be the members' last decision. So it stays pending, but only its marked duplicate can be applied.
+    """
+    if proposal.is_deliberate or not needs_entries(history.genesis, proposal.change):
+        return False
+    return not history.is_complete or may_precede_change(proposal.change, history.format_3_changes)
 
 
 def list_proposal_ids(history: History, proposal: Proposal) -> list[bytes]:

@@ -11,6 +11,7 @@ from swarmledger.planning.planner import Planner
 from swarmledger.protocol.changes import (
     ChangeSet,
     has_voting_majority,
+    list_blocking_ids,
     select_approvals,
     select_changes,
     select_claims,
@@ -62,6 +63,8 @@ class EntryBuilder:
         state = self._history.state
         if not self.has_all_approvals:
             self._compare_approvals()
+        if list_blocking_ids(self._history, self._environment.get_pending()):
+            return self._build_decision(is_all_member, now)
         # No entry follows the last round's, so a revert replaces that round's merge.
         is_last_round = state.settings.max_rounds == state.round + 1
         is_merging = state.masked_list or (self.planner.plan.updates and not is_last_round)

@@ -10,7 +10,9 @@ from swarmledger.ledger.governance import apply_change
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_change
 from swarmledger.peer.view import PeerView
+from swarmledger.protocol.changes import list_blocking_ids
 from swarmledger.protocol.messages import TrainerState
+from swarmledger.protocol.proposals import list_proposal_ids, needs_repetition
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.storage.compression_advice import describe_advice
 from swarmledger.text import format_bytes, format_change, format_duration, format_list, format_rate
@@ -100,6 +102,26 @@ def check_link_rate(view: PeerView) -> Iterator[Alert]:
         )
 
 
+def _check_format_3_proposals(view: PeerView) -> Iterator[Alert]:
+    pending, blocking_ids = view.pending, list_blocking_ids(view.history, view.pending)
+    for proposal_id, proposal in ({} if view.state.is_finished else pending.proposals).items():
+        if proposal_id in blocking_ids:
+            cause = "may have been overruled, so no round commits until its approvers decide"
+        elif view.key in pending.approvers[proposal_id] and needs_repetition(view.history, proposal):
+            if all(view.key in pending.approvers.get(key, ()) for key in list_proposal_ids(view.history, proposal)):
+                continue
+            cause = "may have been overruled, so this site's approval does not count"
+        else:
+            continue
+        yield Alert(
+            "proposal_waiting",
+            f"the proposal to {format_change(describe_change(proposal.change))} precedes the upgrade and {cause}; "
+            f"run `swarmledger proposal approve SITE_DIR {proposal_id.hex()[:12]}` if it still holds, or else "
+            f"`swarmledger proposal withdraw SITE_DIR {proposal_id.hex()[:12]}`",
+            [proposal_id.hex()],
+        )
+
+
 def check_proposals(view: PeerView) -> Iterator[Alert]:
     """A batch of proposals is one warning."""
     pending = view.pending
@@ -121,8 +143,13 @@ def check_proposals(view: PeerView) -> Iterator[Alert]:
                 f"`swarmledger proposal withdraw SITE_DIR {proposal_id.hex()[:12]}`",
                 [proposal_id.hex()],
             )
-    proposal_ids = [key for key in pending.proposals if key not in pending.approved]
-    proposal_ids = [key for key in proposal_ids if view.key not in pending.approvers[key]]
+    yield from _check_format_3_proposals(view)
+    proposal_ids = [
+        key
+        for key, proposal in pending.proposals.items()
+        if key not in pending.approved and view.key not in pending.approvers[key]
+        if not needs_repetition(view.history, proposal)
+    ]
     if not proposal_ids or view.key not in view.state.members:
         return
     if len(proposal_ids) == 1:
