@@ -13,4 +13,4 @@
 
 **Cost.** `SignedApprovals` has one more field, which entries store while a correction lasts. A site signs one more record when a correction ends, and two for a correction to the value in effect. An offline site can pin one model until it returns, is removed, or another revert is applied. Not measured.
 
-**Tests.** The last three of `tests/simulator/test_corrections.py`. The simulator's seeds from 200000 on now require renewals after damaged disks too.
+**Tests.** `test_correction_is_renewed_after_the_loss_of_the_disk` and the next two. The simulator's seeds from 200000 on now require renewals after damaged disks too.
