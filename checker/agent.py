@@ -187,7 +187,8 @@ class Agent:
                 await self.scoring.wait_for_min_round()
         await asyncio.gather(*windows)
         if len(self.settings.hosts) == 1:
-            await machine.wait_for_rounds(0 if machine.is_finished else 4)
+            if not machine.is_finished:
+                await self.run_undisturbed_rounds()
             await poll_until(self.is_settled, self.settings.stall_limit_seconds)
             if self.settings.scores_every_model:
                 await self.scoring.record_final_scores(self.clients)
@@ -197,6 +198,17 @@ class Agent:
             await asyncio.sleep(self.end_time + self.settings.stall_limit_seconds - get_time())
             machine.record("finish")
             await asyncio.sleep(5)
+
+    async def run_undisturbed_rounds(self) -> None:
+        """Run four rounds, and more if a slow machine has not yet given the check of inclusion three updates."""
+        machine = self.machine
+        first_round = machine.latest_round + 3
+
+        def has_timely_updates() -> bool:
+            return sum(first_round <= number <= machine.latest_round for number in machine.timely_rounds) >= 3
+
+        if await machine.wait_for_rounds(4):
+            await poll_until(has_timely_updates, self.settings.stall_limit_seconds)
 
     async def run_lifecycle(self) -> None:
         """The selected faults run once, after the growth."""

@@ -290,7 +290,10 @@ class SiteClient:
             status_code, answer = await self.put_update(path, body, "0" * 64 if kind == "wrong_token" else None)
         if status_code not in (NO_ANSWER, 500):
             fields = {"status": status_code, "error": answer.get("error")}
-            self.record("answer", update_hash=update_hash, seconds_left=self.get_seconds_left(round_number), **fields)
+            seconds_left = self.get_seconds_left(round_number)
+            self.record("answer", update_hash=update_hash, seconds_left=seconds_left, **fields)
+            if status_code == 202 and (seconds_left or 0) > 0 and may_diverge and update_seed < FIRST_OUTLIER_SEED:
+                self.machine.timely_rounds.append(round_number)
             if status_code == 202 and not answer["update_hash"].startswith(update_hash):
                 self.record("error", message=f"update {update_hash} was acknowledged as {answer['update_hash']}")
         if status_code == 202 and update_seed % REPEAT_PERIOD == 0:

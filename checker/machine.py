@@ -50,6 +50,8 @@ class Machine:
         # Limits the number of model-sized buffers.
         self.transfer_semaphore = asyncio.Semaphore(2 * job_count)
         self.latest_round = -1
+        # The rounds in which a peer accepted a trained update with training time left, once for each update.
+        self.timely_rounds: list[int] = []
         self.member_names: list[str] = []
         # The last known round that applied each type of change, and that recorded each member's data directory.
         self.change_rounds: dict[str, int] = defaultdict(int)

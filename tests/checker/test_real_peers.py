@@ -95,9 +95,11 @@ def test_keep_best_passes(tmp_path):
     ("bug_name", "check"), [("evaluation_replaces_metrics", "lost_evaluation"), ("worst_model_kept", "final_copies")]
 )
 def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
+    """About half of the models still await a score at the end, so the best three could all survive by chance."""
     command = f"{sys.executable} -m simulator.planted_bugs {bug_name} --"
+    policy = ["--study", 'retention.keep_best={metric="score",mode="max",count=20}', "--interval", 0.5]
     options = ["--peers", 3, *KEEP_BEST_DURATION, "--faults", "", "--peer-command", command]
-    assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 1
+    assert run_checker("run", "--directory", tmp_path, *policy, *options) == 1
     assert f"VIOLATION {check} " in capfd.readouterr().out
 
 
