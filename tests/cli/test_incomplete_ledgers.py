@@ -20,7 +20,7 @@ from swarmledger.site.audit import create_bundle, find_model_round
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME
-from swarmledger.storage.database import Database
+from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import load_history, store_snapshot
 from tests.cli.test_records import entries, finished_study  # noqa: F401
@@ -148,3 +148,26 @@ def test_admission_of_a_learner_changes_no_earlier_description():
     study.commit_change(AddMember(study.records[3]))
     expected = ["site-1", format_fingerprint(study.keys[3])]
     assert describe_entry(study.history, committed)["deadline_extended_for"] == expected
+
+
+def test_bit_flip_in_a_page_header_hides_no_entry_without_an_error(cli):
+    study = Study()
+    site = write_site(cli, study, lambda: (study.create_entry([study.create_update(0)]) for _ in range(12)))
+    path = site.data_path / "ledger.sqlite3"
+    content, hiding_count = path.read_bytes(), 0
+    # The second page is the root of the entries, and its header ends with the number of their last page.
+    assert content[4096] == 5
+    last_page_offset = 4096 * (int.from_bytes(content[4104:4108]) - 1)
+    for offset in (*range(4096, 4108), *range(last_page_offset, last_page_offset + 8)):
+        for bit_index in range(8):
+            path.write_bytes(content[:offset] + bytes([content[offset] ^ 1 << bit_index]) + content[offset + 1 :])
+            with SiteReader(site) as reader:
+                hiding_count += reader.committed_round < 12
+                assert reader.committed_round == 12 or reader.database_error, (offset, bit_index)
+                if reader.committed_round == 12:
+                    continue
+            # A peer's start runs this check.
+            disk = LocalDisk(site.data_path, read_only=True)
+            with pytest.raises(CorruptDatabaseError), closing(Database(disk, read_only=True)) as database:
+                database.check_integrity()
+    assert hiding_count

@@ -34,7 +34,7 @@ _NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or
 
 
 class SiteReader:
-    """Opening it reads a snapshot and the entries after it. `is_thorough` also checks the whole database."""
+    """Opening it reads a snapshot and the later entries, and checks the pages. `is_thorough` adds all checksums."""
 
     def __init__(self, site: Site, *, is_thorough: bool = False) -> None:
         self.site = site
@@ -69,6 +69,8 @@ class SiteReader:
             self.lost_hashes = self._database.read_value(LOST_MODELS_NAME, list[bytes]) or []
             if is_thorough:
                 self._database.check_integrity()
+            else:
+                self._database.check_pages()
             if self.voter is None:
                 self.database_error = _NO_LEDGER_ERROR
         except CorruptDatabaseError as error:

@@ -84,11 +84,15 @@ class Database:
         with self._lock:
             self._connection.close()
 
-    def check_integrity(self) -> None:
-        """Read every page and verify every checksum and the index of the names, in constant memory."""
+    def check_pages(self) -> None:
+        """Read every page. A damaged page header can hide the newest entries, which no checksum or read shows."""
         result = self._query("PRAGMA integrity_check(1)")
         if result and result[0][0] != "ok":
             raise CorruptDatabaseError(repr(result[0][0]))
+
+    def check_integrity(self) -> None:
+        """Read every page and verify every checksum and the index of the names, in constant memory."""
+        self.check_pages()
         statement = "SELECT 'entry ' || round, content FROM entries UNION ALL SELECT name, content FROM named_values"
         with self._lock, self._detect_corruption():
             for subject, content in self._connection.execute(statement) if self._has_schema else ():
