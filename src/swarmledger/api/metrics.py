@@ -83,7 +83,8 @@ class _PeerCollector(Collector):
         yield GaugeMetricFamily("swarmledger_members", "The number of members of the open round.", len(members))
         online = {member.name: self._view.is_reachable(member.key) for member in members}
         yield _create_gauge("member_online", "1 if this peer reaches the member.", "member", online)
-        rounds = {member.name: merged_rounds.get(member.key, 0) for member in members}
+        known_members = (member for member in members if self._view.history.is_complete or member.key in merged_rounds)
+        rounds = {member.name: merged_rounds.get(member.key, 0) for member in known_members}
         yield _create_gauge("member_last_merged_round", "The member's last merged round, or 0.", "member", rounds)
 
 

@@ -48,7 +48,12 @@ def describe_missing_consent(history: History, successor: StudyState) -> str | N
     """
     consent, keys = UnmaskingConsent(history), {member.name: member.key for member in history.state.members}
     names = [founder.name for founder in successor.members if consent.is_missing(keys.get(founder.name, b""))]
-    if not names or successor.settings.secure_aggregation:
+    if successor.settings.secure_aggregation:
+        return None
+    has_secure_round = any(history.get_settings(number).secure_aggregation for number in history.settings_rounds)
+    if consent.needs_history and not has_secure_round:
+        return f"unmasked updates with unknown consent, without the entries before round {history.first_round}"
+    if not names:
         return None
     return f"unmasked updates of {format_list(names)}, who did not approve turning secure_aggregation off"
 

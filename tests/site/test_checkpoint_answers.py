@@ -1,0 +1,48 @@
+"""A history that starts at a checkpoint reports what it does not know as unknown."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from swarmledger.api.metrics import _PeerCollector
+from swarmledger.ledger.governance import SetSettings
+from swarmledger.ledger.history import History
+from swarmledger.site.successor import describe_missing_consent
+from tests.ledger.builders import Study
+
+
+def create_incomplete_history(study):
+    history = History(study.genesis)
+    history.start_at_state(study.state, {})
+    return history
+
+
+@pytest.mark.parametrize("has_change_entry", [False, True])
+def test_consent_is_unknown_without_the_entry_that_turned_secure_aggregation_off(has_change_entry):
+    study = Study(secure_aggregation=True)
+    study.commit_entry(study.create_entry())
+    history = create_incomplete_history(study)
+    proposal = study.create_proposal(SetSettings({"secure_aggregation": False}))
+    study.commit_entry(entry := study.create_entry((), [proposal], (0, 1, 2)))
+    if has_change_entry:
+        history.append_entry(entry)
+    else:
+        history = create_incomplete_history(study)
+    assert describe_missing_consent(study.history, study.state) is None
+    assert ("unknown" in (describe_missing_consent(history, study.state) or "")) != has_change_entry
+
+
+def test_unknown_last_merged_round_has_no_sample():
+    study = Study()
+    study.commit_entry(study.create_entry([study.create_update(0)]))
+    history = create_incomplete_history(study)
+    study.commit_entry(entry := study.create_entry([study.create_update(1)]))
+    history.append_entry(entry)
+
+    def list_samples(history):
+        view = SimpleNamespace(history=history, state=history.state, is_reachable=bool)
+        *_, metric = _PeerCollector(view, {}, {})._collect_members()
+        return {sample.labels["member"]: sample.value for sample in metric.samples}
+
+    assert list_samples(study.history) == {"site-0": 1, "site-1": 2, "site-2": 0}
+    assert list_samples(history) == {"site-1": 2}
