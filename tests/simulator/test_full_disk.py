@@ -15,6 +15,7 @@ from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
 from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_differences import stop_trainers
+from tests.simulator.test_stalled_majority import wipe_site
 
 
 def use_up_reserve(site):
@@ -136,32 +137,33 @@ def test_full_peer_votes_for_a_retention_policy_after_an_undecided_merge():
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
 
 
+def list_undecidable_subjects(site):
+    return [alert.subjects for alert in find_warnings(create_view(site.peer)) if alert.code == "undecidable_round"]
+
+
 @pytest.mark.parametrize("frees_space", [False, True])
 def test_undecided_merge_on_a_full_disk_has_a_warning_whose_remedies_work(frees_space):
-    def list_subjects(site):
-        return [alert.subjects for alert in find_warnings(create_view(site.peer)) if alert.code == "undecidable_round"]
-
     async def run_scenario(study):
         full_site, stopped_site, voter_site = study.sites
         change = await stop_site_after_a_vote(study)
         await asyncio.sleep(30)
         for _ in range(30):
             await asyncio.sleep(1)
-            assert list_subjects(full_site) == list_subjects(voter_site) == [[full_site.name]]
+            assert list_undecidable_subjects(full_site) == list_undecidable_subjects(voter_site) == [[full_site.name]]
         if frees_space:
             full_site.disk.capacity_bytes += create_view(full_site.peer).model_bytes + FREE_SPACE_MARGIN_BYTES
         else:
             study.start_site(stopped_site)
         await wait_until(study, change.done, "the change")
-        assert list_subjects(full_site) == list_subjects(voter_site) == []
+        assert list_undecidable_subjects(full_site) == list_undecidable_subjects(voter_site) == []
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
 
 
-async def fill_disk_and_stop_trainers(study):
-    """Leave the first site without the newest model, and no merge in progress."""
+async def fill_disk_and_stop_trainers(study, full_index=0):
+    """Leave the site at `full_index` without the newest model, and no merge in progress."""
     await wait_for_more_rounds(study, 6)
-    full_site = study.sites[0]
+    full_site = study.sites[full_index]
     full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
     await wait_for_more_rounds(study, 3)
     stop_trainers(study)
@@ -169,7 +171,6 @@ async def fill_disk_and_stop_trainers(study):
     study.is_healed = True
 
 
-@pytest.mark.xfail(strict=True, reason="a member that cannot vote counts toward the majority that can store the model")
 def test_full_peer_votes_for_a_retention_policy_after_another_site_reboots():
     async def run_scenario(study):
         await fill_disk_and_stop_trainers(study)
@@ -183,5 +184,103 @@ def test_full_peer_votes_for_a_retention_policy_after_another_site_reboots():
         await asyncio.sleep(30)
         change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
         await wait_until(study, lambda: change.done() and earlier_change.done(), "both changes")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+@pytest.mark.parametrize("is_secure", [False, True], ids=["plain", "secure"])
+def test_rounds_continue_with_a_full_disk_after_another_site_is_wiped(is_secure):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        wiped_site = study.sites[-1]
+        for site in study.sites[: len(study.sites) // 2]:
+            site.disk.capacity_bytes = site.disk.get_used_bytes()
+        await wait_for_more_rounds(study, 3)
+        await asyncio.sleep(1)
+        wipe_site(study, wiped_site)
+        await wait_until(study, lambda: wiped_site.peer, "the start")
+        # The download of older models takes several rounds in a real study.
+        wiped_site.peer.model_handover.may_claim_incarnation = lambda incarnation: False
+        await asyncio.sleep(30)
+        del wiped_site.peer.model_handover.may_claim_incarnation
+        study.is_healed = True
+        await wait_for_more_rounds(study, 3)
+        assert wiped_site.peer.replica.voter.is_trusted
+
+    assert_scenario_passes(run_scenario, 5 if is_secure else 3, parameter_count=150_000, secure_aggregation=is_secure)
+
+
+@pytest.mark.parametrize("full_index", [0, 1, 2])
+@pytest.mark.parametrize("offset", [1, 2])
+def test_change_that_is_due_after_an_undetected_failure_does_not_block_a_retention_policy(full_index, offset):
+    async def run_scenario(study):
+        await fill_disk_and_stop_trainers(study, full_index)
+        await apply_change(study, SetSettings({"round_interval_seconds": 10.0}))
+        earlier_change = asyncio.ensure_future(apply_change(study, SetSettings({"round_interval_seconds": 5.0})))
+        failed_site = study.sites[full_index - offset]
+        peer = failed_site.peer
+        await wait_until(study, lambda: peer.gossip.pending.approved, "the approval")
+        await asyncio.sleep(peer.replica.clock.deadline - peer.now - 0.5)
+        assert not earlier_change.done()
+        failed_site.stop_process(loses_power=True)
+        await asyncio.sleep(30)
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, lambda: change.done() and earlier_change.done(), "both changes")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_merge_that_is_sealed_after_an_undetected_failure_does_not_block_a_retention_policy():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 6)
+        full_site = study.sites[0]
+        full_site.disk.capacity_bytes = full_site.disk.get_used_bytes()
+        await wait_for_more_rounds(study, 3)
+        failed_site = next(site for site in study.sites[1:] if site.key != study.checker.state.next_leader)
+        await asyncio.sleep(1)
+        peer = failed_site.peer
+        await asyncio.sleep(peer.replica.clock.deadline - peer.now - 0.2)
+        assert peer.create_status().merge_result
+        failed_site.stop_process(loses_power=True)
+        study.is_healed = True
+        await asyncio.sleep(30)
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_undecided_merge_on_a_full_disk_commits_when_the_absent_site_returns_rebooted():
+    async def run_scenario(study):
+        change = await stop_site_after_a_vote(study)
+        await asyncio.sleep(30)
+        study.sites[1].disk.marker = b""
+        study.start_site(study.sites[1])
+        await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+@pytest.mark.xfail(strict=True, reason="a wiped disk votes only after a decision, which must follow the voted merge")
+def test_undecided_merge_on_a_full_disk_commits_when_the_absent_site_returns_wiped():
+    async def run_scenario(study):
+        change = await stop_site_after_a_vote(study)
+        wipe_site(study, study.sites[1])
+        await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_undecided_merge_on_a_full_disk_keeps_its_warning_when_the_absent_site_returns_wiped():
+    async def run_scenario(study):
+        full_site, wiped_site, voter_site = study.sites
+        change = await stop_site_after_a_vote(study)
+        wipe_site(study, wiped_site)
+        await asyncio.sleep(60)
+        for _ in range(30):
+            await asyncio.sleep(1)
+            assert list_undecidable_subjects(voter_site) == [[full_site.name]]
+        full_site.disk.capacity_bytes += create_view(full_site.peer).model_bytes + FREE_SPACE_MARGIN_BYTES
+        await wait_until(study, change.done, "the change")
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)

@@ -107,7 +107,7 @@ def test_member_that_missed_the_sealed_list_gets_it_while_the_directive_keeps_ch
         await asyncio.sleep(0.1)
         del election.handle_directive
         leadership = leader.peer.replica.election.leadership
-        leadership.builder.build_value = lambda is_all_member, deadline, now: None
+        leadership.builder.build_value = lambda deadline, now: None
         for _ in range(8):
             leadership.directive = replace(leadership.directive, sequence=leadership.directive.sequence + 1)
             await asyncio.sleep(0.5)

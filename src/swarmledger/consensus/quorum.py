@@ -66,13 +66,19 @@ class QuorumCounter:
             return {}
         if not self._has_all_member_quorum:
             return None
-        untrusted_keys = [key for key in self._reports if key not in self.trusted_keys]
-        return {key: self._reports[key].incarnation for key in untrusted_keys or self._reports}
+        return self._find_untrusted_incarnations() or {key: report.incarnation for key, report in self._reports.items()}
+
+    def find_rebooted_incarnations(self) -> dict[Key, bytes]:
+        """Return the untrusted incarnations, if every member is online and no disk was replaced."""
+        return self._find_untrusted_incarnations() if self._has_all_member_quorum and not self._replaced_keys else {}
 
     def list_possible_originals(self) -> list[Key]:
         """Return the trusted members that ordinary ballots leave out, because a copy of their disk may have voted."""
         voters = set(map(id, self._list_ordinary_voters()))
         return [key for key, report in self._reports.items() if key in self.trusted_keys and id(report) not in voters]
+
+    def _find_untrusted_incarnations(self) -> dict[Key, bytes]:
+        return {key: report.incarnation for key, report in self._reports.items() if key not in self.trusted_keys}
 
     def _list_ordinary_voters(self) -> list[VoterReport]:
         return select_ordinary_voters(self._state, {key: self._reports[key] for key in self.trusted_keys})

@@ -166,7 +166,7 @@ class UpdateCollector:
         self.outliers = self._state.find_outliers(updates.values())
 
     def _can_merge(self, update_count: int) -> bool:
-        has_space = len(self._table.storing) >= self._state.members.majority
+        has_space = len(self._table.storing & self._table.voter_keys) >= self._state.members.majority
         return has_space and update_count >= self._state.min_updates and not self._state.configuration.is_paused
 
     def _offer_base_model(self, *, is_closed: bool, is_complete: bool) -> None:

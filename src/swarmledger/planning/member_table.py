@@ -1,7 +1,7 @@
 """The statuses of a round's online members, indexed for the planner."""
 
 import logging
-from collections.abc import Container
+from collections.abc import Container, Set
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
@@ -24,6 +24,8 @@ class MemberTable:
         self.candidates: set[Key] = set()
         """The members that can own chunks."""
         self.storing: set[Key] = set()
+        self.voter_keys: Set[Key] = state.members.indices.keys()
+        """The members whose votes count in the leader's ballot."""
         self.expected: set[Key] = set()
         """The members that can still announce an update."""
         self.training: set[Key] = set()

@@ -11,7 +11,7 @@
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from swarmledger import tuning
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
@@ -102,6 +102,9 @@ class Planner:
 
     def adopt_extension(self, awaited_keys: tuple[Key, ...], extended_at: float) -> None:
         self._collector.adopt_extension(awaited_keys, extended_at)
+
+    def set_voter_keys(self, keys: Set[Key]) -> None:
+        self._table.voter_keys = keys
 
     def request_resignation(self, reason: str) -> None:
         self._draft.request_resignation(reason)

@@ -92,6 +92,10 @@ class DataStatus(Record, frozen=True):
     has_disk_failed: bool = False
     """Whether the stalled disk refuses its writes. Unlike a slow one, it cannot store a vote that the quorum needs."""
 
+    def has_space_for(self, model_hash: bytes) -> bool:
+        has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
+        return self.can_store_model or has_merged or model_hash in self.model_hashes
+
 
 class LeaderFailure(Record, frozen=True):
     """A majority of a group has confirmed that the leader of `ballot` failed. A later heartbeat refutes that."""

@@ -1,5 +1,7 @@
 """The statuses of the online peers, indexed for the open Paxos instance."""
 
+from collections.abc import Iterable
+
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
@@ -42,6 +44,18 @@ class StatusTable:
             if observation is not None:
                 self._index_status(key, observation.status)
         self._version = detector.version
+
+    def list_storing_keys(self, keys: Iterable[Key], model_hash: bytes) -> list[Key]:
+        """Return those of `keys` that are online, and hold the model or have space for it."""
+        online = self.detector.online
+        return [key for key in keys if key in online and online[key].status.has_space_for(model_hash)]
+
+    def can_majority_store(self, keys: Iterable[Key], model_hash: bytes) -> bool:
+        return len(self.list_storing_keys(keys, model_hash)) >= self._history.state.members.majority
+
+    def is_model_held(self, model_hash: bytes) -> bool:
+        members, online = self._history.state.members, self.detector.online
+        return any(model_hash in seen.status.model_hashes for key, seen in online.items() if key in members)
 
     def _index_status(self, key: Key, status: Status) -> None:
         state = self._state

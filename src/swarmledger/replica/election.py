@@ -204,7 +204,24 @@ class Election:
             return None
         self._table.counter.set_report(self._key, self._voter.create_report())
         named_incarnations = self._table.counter.find_quorum_incarnations()
+        if named_incarnations == {} and self._needs_untrusted_disks():
+            named_incarnations = self._table.counter.find_rebooted_incarnations()
         return named_incarnations if self._voter.is_trusted or named_incarnations else None
+
+    def _needs_untrusted_disks(self) -> bool:
+        """Return whether a voted model has space on a majority of the members, but not on a majority of voters.
+
+        No decision can record their disks before that vote's instance ends, so they must vote in an all-member ballot.
+        """
+        table, state = self._table, self._history.state
+        reports = (status.voter for status in table.current.values())
+        votes = (report.acceptance for report in reports if report.position == state.position)
+        return any(
+            not table.can_majority_store(table.counter.trusted_keys, model_hash)
+            and table.can_majority_store(state.members.keys, model_hash)
+            and table.is_model_held(model_hash)
+            for model_hash in {vote.model_hash for vote in votes if vote and vote.model_hash}
+        )
 
     def _has_all_heartbeats(self, now: float) -> bool:
         """An all-member ballot blocks its instance until it ends, so it waits for a new heartbeat of every member."""

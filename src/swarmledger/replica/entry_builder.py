@@ -1,5 +1,7 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
+from collections.abc import Set
+
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
@@ -18,7 +20,7 @@ from swarmledger.protocol.changes import (
     select_revert,
 )
 from swarmledger.protocol.corrections import list_renewable_reverts
-from swarmledger.protocol.messages import ModelId, Status
+from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.proposals import has_read_quorum
 from swarmledger.protocol.status_table import StatusTable
@@ -41,6 +43,8 @@ class EntryBuilder:
         now: float,
     ) -> None:
         self.planner = planner
+        self.is_all_member = False
+        """Whether the ballot's open instance includes the untrusted members."""
         self.required_model: ModelId | None = None
         """The model that the next members must store, or the target of a revert, which the members must verify."""
         self.has_all_approvals = False
@@ -58,13 +62,14 @@ class EntryBuilder:
         self._handover_started_at: float | None = None
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
+        self._entry_ready_at: float | None = None
 
-    def build_value(self, is_all_member: bool, deadline: float, now: float) -> Entry | Decision | None:
+    def build_value(self, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
         if not self.has_all_approvals:
             self._compare_approvals()
         if list_blocking_ids(self._history, self._environment.get_pending()):
-            return self._build_decision(is_all_member, now)
+            return self._build_decision(now)
         # No entry follows the last round's, so a revert replaces that round's merge.
         is_last_round = state.settings.max_rounds == state.round + 1
         is_merging = state.masked_list or (self.planner.plan.updates and not is_last_round)
@@ -77,7 +82,8 @@ class EntryBuilder:
             entry = self._run_merge(deadline, now)
             if self.planner.plan.masked_list and not state.masked_list:
                 return Decision(*state.position, state.head_hash, masked_list=self.planner.plan.masked_list)
-        return entry or self._build_decision(is_all_member, now)
+        self._entry_ready_at = None if entry is None else self._entry_ready_at or now
+        return entry if entry and self._has_live_storing_majority(entry) else self._build_decision(now)
 
     def record_approval_source(self, key: Key) -> None:
         """This peer has pulled the approval records of `key`, one of `approval_sources`."""
@@ -85,9 +91,8 @@ class EntryBuilder:
         self.approval_sources = [source for source in self.approval_sources if source != key]
 
     def is_model_available(self, model_hash: bytes) -> bool:
-        """Return whether an online member holds the model, and a majority holds it or has space for it."""
-        is_held = any(model_hash in status.model_hashes for status in self._list_member_statuses())
-        return is_held and self._can_majority_store(model_hash)
+        """Return whether an online member holds the model, and a majority of voters holds it or has space for it."""
+        return self._table.is_model_held(model_hash) and self._can_majority_store(model_hash)
 
     def choose_successor(self) -> Key:
         """With several groups, only the leader knows which members can vote. Those on its host may fail with it."""
@@ -108,13 +113,26 @@ class EntryBuilder:
             is_dialable_voter,
         )
 
-    def _list_member_statuses(self) -> list[Status]:
-        return [seen.status for key, seen in self._detector.online.items() if key in self._history.state.members]
+    def _get_voter_keys(self) -> Set[Key]:
+        """An ordinary ballot without a trusted majority proposes anyway, so that its timeout ends it."""
+        members, trusted_keys = self._history.state.members, self._table.counter.trusted_keys
+        return members.indices.keys() if self.is_all_member or len(trusted_keys) < members.majority else trusted_keys
 
     def _can_majority_store(self, model_hash: bytes) -> bool:
-        statuses = self._list_member_statuses()
-        capable_count = sum(model_hash in status.model_hashes or status.can_store_model for status in statuses)
-        return capable_count >= self._history.state.members.majority
+        return self._table.can_majority_store(self._get_voter_keys(), model_hash)
+
+    def _has_live_storing_majority(self, entry: Entry) -> bool:
+        """If a voter's disk is full, the voters with space must have reported since `entry` became ready.
+
+        One of them may have failed without being detected yet, and the entry would then block a change of `retention`.
+        """
+        online, majority = self._detector.online, self._history.state.members.majority
+        voter_keys = self._get_voter_keys() & online.keys()
+        keys = self._table.list_storing_keys(voter_keys, entry.model_hash)
+        if not entry.needs_stored_model or len(keys) == len(voter_keys) or len(keys) < majority:
+            return True
+        ready_at = self._entry_ready_at or 0.0
+        return sum(key == self._detector.key or online[key].received_at > ready_at for key in keys) >= majority
 
     def _compare_approvals(self) -> None:
         """A heartbeat with a promise has a digest from after that promise. Equal digests need no pull."""
@@ -133,7 +151,7 @@ class EntryBuilder:
         if has_read_quorum(members, self._compared_members):
             self.has_all_approvals, self.approval_sources = True, []
 
-    def _build_decision(self, is_all_member: bool, now: float) -> Decision | None:
+    def _build_decision(self, now: float) -> Decision | None:
         """Wait one tick, so that claims share a decision, and a merge that is about to end carries them instead.
 
         An all-member ballot does not wait, because it stalls if any member fails before it ends.
@@ -144,7 +162,7 @@ class EntryBuilder:
             self._claims_seen_at = None
             return None
         self._claims_seen_at = self._claims_seen_at or now
-        if not is_all_member and now - self._claims_seen_at < self._detector.tick_seconds:
+        if not self.is_all_member and now - self._claims_seen_at < self._detector.tick_seconds:
             return None
         self._claims_seen_at = None
         return Decision(*state.position, state.head_hash, claims)
@@ -172,6 +190,7 @@ class EntryBuilder:
             return None
         if self._has_unseen_members(now, is_collecting=is_collecting):
             return None
+        self.planner.set_voter_keys(self._get_voter_keys())
         plan = self.planner.update_plan(deadline, now)
         if plan.updates != previous.updates:
             log_phase(round_number, f"sealed {len(plan.updates)} updates")
@@ -203,11 +222,18 @@ class EntryBuilder:
             return None
         state, pending, online = self._history.state, self._environment.get_pending(), self._detector.online
         statuses = {key: seen.status for key, seen in online.items()}
-        if revert is None and not self.planner.plan.updates and not self._can_majority_store(model.model_hash):
-            # One vote for an entry that cannot commit would bind every later ballot, and so block `retention`.
-            changes = select_changes(self._history, pending, statuses, allows_membership=False)
-            entry = self._create_entry(model, changes, is_revert=False)
-            return None if entry.needs_stored_model else entry
+        # One vote for an entry that cannot commit would bind every later ballot, and block `retention` and decisions.
+        if revert is None and not self._can_majority_store(model.model_hash):
+            if not self.planner.plan.updates:
+                changes = select_changes(self._history, pending, statuses, allows_membership=False)
+                entry = self._create_entry(model, changes, is_revert=False)
+                return None if entry.needs_stored_model else entry
+            if state.masked_list is None:
+                self.planner.discard_list()
+                return None
+            # No other entry may replace a decided list, so it waits only for a decision that records a disk with space.
+            if self._table.can_majority_store(state.members.keys, model.model_hash):
+                return None
         changes = select_changes(self._history, pending, statuses, revert=revert)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):

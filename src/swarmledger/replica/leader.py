@@ -75,6 +75,7 @@ class Leader:
 
     def open_instance(self, prepare: Prepare) -> None:
         self.prepare = prepare
+        self.builder.is_all_member = bool(prepare.named_incarnations)
         self.is_first_ballot_required = False
         """Makes a ballot that is not the first end its instance with an empty decision. It is the first in the next."""
         self._proposer = Proposer(self._history.state, prepare)
@@ -135,7 +136,7 @@ class Leader:
             elif holders and not self._is_fetching:
                 self._is_fetching = True
                 self._actions.append(Call(holders[0], AcceptedValueRequest()))
-        elif value := self.builder.build_value(bool(self.prepare.named_incarnations), deadline, now):
+        elif value := self.builder.build_value(deadline, now):
             self._proposer.propose_value(value)
             log_phase(value.round, "proposed")
         elif reason := self.builder.planner.plan.resignation_reason:

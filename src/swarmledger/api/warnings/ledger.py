@@ -60,8 +60,8 @@ def check_undecidable_round(view: PeerView) -> Iterator[Alert]:
     if names := view.list_names(_find_full_voters(view)):
         yield Alert(
             "undecidable_round",
-            f"round {view.state.round + 1} stalls, because the absent members may have committed its merge, and the "
-            f"disk is too full for that model at {format_list(names)}; start the absent members, or free "
+            f"round {view.state.round + 1} stalls, because an absent or lost disk may have voted for its merge, and "
+            f"the disk is too full for that model at {format_list(names)}; start any absent members, or free "
             f"{format_bytes(view.model_bytes + FREE_SPACE_MARGIN_BYTES)} there outside the data directory; a change of "
             "`retention` waits too",
             names,
@@ -72,13 +72,16 @@ def _find_full_voters(view: PeerView) -> list[Key]:
     """Return the members whose full disks keep a voted model from a majority. Only a leader hears several groups."""
     members, directive = view.state.members, view.directive
     statuses = {key: observation.status for key, observation in view.get_online_members().items()}
-    if directive is None or not view.has_quorum or len(statuses) == len(members):
+    if directive is None or not view.has_quorum:
+        return []
+    # If every member is online and no disk was replaced, an all-member ballot lets the rebooted ones vote.
+    if len(statuses) < len(members) or any(status.voter.is_replaced for status in statuses.values()):
+        statuses = {key: status for key, status in statuses.items() if view.can_vote(key) is not False}
+    if len(statuses) == len(members):
         return []
     if members.group_count == 1 or directive.prepare.ballot.proposer == view.key:
         for model_hash in directive.voted_model_hashes:
-            keys = [
-                key for key, item in statuses.items() if not (item.can_store_model or model_hash in item.model_hashes)
-            ]
+            keys = [key for key, status in statuses.items() if not status.has_space_for(model_hash)]
             if len(statuses) - len(keys) < members.majority:
                 return keys
     return []
