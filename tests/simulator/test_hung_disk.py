@@ -64,6 +64,27 @@ def test_paused_study_with_several_groups_resumes_while_two_disks_hang(offset):
     assert_scenario_passes(run_scenario, 5, max_group_size=2, min_updates=2)
 
 
+@pytest.mark.parametrize("is_hung", [False, True], ids=["failed", "hung"])
+def test_outbound_only_sites_replace_relays_whose_disks_have_stalled(is_hung):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        for site in study.sites[:2]:
+            site.hardware.is_disk_hung = is_hung
+            site.disk.write_error_probability = float(not is_hung)
+        await asyncio.sleep(4 * TIMEOUT_SECONDS)
+        for site in study.sites[3:]:
+            site.stop_process(loses_power=False)
+            await asyncio.sleep(3)
+            study.start_site(site)
+            await wait_for_more_rounds(study, 3)
+        last_round = study.checker.state.round
+        await wait_until(
+            study, lambda: all(site.peer.store.newest_round >= last_round for site in study.sites[2:]), "the model"
+        )
+
+    assert_scenario_passes(run_scenario, 7, outbound_only_indices=(3, 4, 5, 6), max_group_size=3, min_updates=2)
+
+
 def test_long_job_on_a_healthy_disk_is_no_stall():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)

@@ -255,12 +255,18 @@ class Peer:
         return keys
 
     def _list_shared_relays(self) -> tuple[Key, ...]:
-        """Return the first members with an address. One that cannot be dialed stays in the list, but does not count."""
+        """Return the first members with an address. One that cannot be dialed or may not relay does not count.
+
+        A stalled disk suffices, because other sites may suspect that member, and all must choose the same relays.
+        """
         keys, usable_count, get_address = list[Key](), 0, self.gossip.pending.get_address
+        detector = self.replica.detector
         for key in itertools.islice(filter(get_address, self.history.state.members.keys), DEFAULT_MAX_GROUP_SIZE):
             dial = self.dialer.states.get(get_address(key) or "")
             keys.append(key)
-            usable_count += key in self.links.by_key or dial is None or dial.error is None
+            is_stalled = key in detector.observations and detector.observations[key].status.is_disk_stalled
+            if not is_stalled and key not in detector.suspected_keys:
+                usable_count += key in self.links.by_key or dial is None or dial.error is None
             if usable_count == tuning.SHARED_RELAY_COUNT:
                 break
         return tuple(keys)
