@@ -247,6 +247,9 @@ class SimulatedDisk:
             connection.deserialize(self.database)
         return connection
 
+    def check_database_writable(self) -> None:
+        """The commit draws the write errors."""
+
     def discard_database(self) -> None:
         self.commit_database(b"")
 

@@ -172,6 +172,7 @@ class Database:
         attempt_numbers = itertools.count()
 
         def run_transaction() -> None:
+            self._disk.check_database_writable()
             if next(attempt_numbers):
                 # A log that grew into the reserve would need the same space again to be copied at the next start.
                 self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()

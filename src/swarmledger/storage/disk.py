@@ -106,6 +106,9 @@ class Disk(Protocol):
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
 
+    def check_database_writable(self) -> None:
+        """Raise `PermissionError` if the file system no longer accepts writes to the open database."""
+
     def discard_database(self) -> None:
         """Move a corrupt database aside, so that `connect_database` starts an empty one."""
 
@@ -301,6 +304,12 @@ class LocalDisk:
             _checkpoint_log(connection)
             stack.pop_all()
         return connection
+
+    def check_database_writable(self) -> None:
+        # SQLite maps the log's index, so a refused write to it raises SIGBUS. Opening it would release SQLite's locks.
+        path = self._root / f"{DATABASE_NAME}-shm"
+        if not os.access(path, os.W_OK) and path.exists():
+            raise PermissionError(errno.EPERM, "the database is not writable", str(path))
 
     def discard_database(self) -> None:
         for suffix in ("-wal", "-shm", ""):
