@@ -9,6 +9,8 @@ from simulator.disk import SimulatedDisk, SimulatedFile
 from simulator.loop import get_current_process
 from simulator.runner import run_seeds
 from swarmledger.storage.database import Database
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+from tests.simulator.test_evaluations import report_score
 
 # `get_size` and the counters come from the kernel's memory. tests/storage/test_row_reads.py covers `read_row`.
 BLOCKING_METHODS = {
@@ -58,3 +60,14 @@ def test_access_in_a_step_is_found(monkeypatch):
     monkeypatch.setattr("swarmledger.peer.peer.Peer._check_disk", lambda peer: peer.database.get_reserve_bytes())
     (result,) = run_seeds([100_000])
     assert "calls Database.get_reserve_bytes on its event loop" in result.message
+
+
+@pytest.mark.xfail(strict=True, reason="signing a score and applying an entry read saved rows synchronously")
+def test_saved_rows_are_not_read_on_the_event_loop(monkeypatch):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        await report_score(study.sites[0], 0.5)
+        await wait_for_more_rounds(study, 2)
+
+    monkeypatch.setattr(Database, "read_row", forbid_on_event_loop(Database.read_row))
+    assert_scenario_passes(run_scenario, 3, checkpoint_round_count=2)
