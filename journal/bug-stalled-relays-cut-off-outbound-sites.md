@@ -6,3 +6,11 @@
 - **Fix:** a suspected member, or one that reports a stalled disk, does not count as a shared relay.
 - **Cost:** one more link per outbound-only site for each such relay.
 - **Test:** `test_outbound_only_sites_replace_relays_whose_disks_have_stalled`. The tester's script passed once with frozen and once with failed volumes.
+
+## The only member with a port
+
+- **Found by** the same tester, as a lead.
+- **Symptom:** if that member's disk hung or failed, rounds stalled although all others were online and reported `ready`.
+- **Cause:** the others suspected it and so stopped using it as a relay, although relaying needs no disk.
+- **Fix:** a member that is suspected only for its disk relays if no other neighbor can. The cost is none.
+- **Test:** `test_only_member_with_a_port_relays_while_its_disk_is_stalled`; all six cases fail without the fix.

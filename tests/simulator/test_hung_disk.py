@@ -85,6 +85,21 @@ def test_outbound_only_sites_replace_relays_whose_disks_have_stalled(is_hung):
     assert_scenario_passes(run_scenario, 7, outbound_only_indices=(3, 4, 5, 6), max_group_size=3, min_updates=2)
 
 
+@pytest.mark.parametrize("is_hung", [False, True], ids=["failed", "hung"])
+@pytest.mark.parametrize(("member_count", "max_group_size"), [(3, 64), (5, 64), (5, 3)])
+def test_only_member_with_a_port_relays_while_its_disk_is_stalled(member_count, max_group_size, is_hung):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        study.sites[0].hardware.is_disk_hung = is_hung
+        study.sites[0].disk.write_error_probability = float(not is_hung)
+        await asyncio.sleep(4 * TIMEOUT_SECONDS)
+        await wait_for_more_rounds(study, 8)
+        assert len(get_latest_entry(study).updates) == member_count - 1
+
+    settings = {"max_group_size": max_group_size, "min_updates": 2}
+    assert_scenario_passes(run_scenario, member_count, outbound_only_indices=range(1, member_count), **settings)
+
+
 def test_long_job_on_a_healthy_disk_is_no_stall():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)

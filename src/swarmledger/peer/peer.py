@@ -390,7 +390,7 @@ class Peer:
         self.replica.handle_tick(activities, self.now)
         for key in detector.pings.due_keys:
             links.send_ping(links.by_key[key])
-        links.set_late_keys(detector.suspected_keys, detector.delayed_keys)
+        links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, detector.delayed_keys)
         seeds = () if quorum.has_quorum and quorum.is_recovered else self.config.seeds
         self.dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)
 

@@ -10,6 +10,8 @@ A peer is offline while one of these holds:
 | Late | Its heartbeats arrive, but queue up on a link that cannot carry them | Three failure timeouts |
 | Stalled | Its disk completes no write (`peer/disk_watchdog.py`), and most disks are far faster | The failure timeout |
 
+A peer that is only stalled still relays if no other neighbor can.
+
 These are the other terms for a slow peer, here and in `planning/`:
 
 | Term | Meaning | Effect |
@@ -77,6 +79,8 @@ class FailureDetector:
         self.online: dict[Key, Observation] = {}
         self.observations: dict[Key, Observation] = {}
         self.suspected_keys: set[Key] = set()
+        self.unreachable_keys: set[Key] = set()
+        """`suspected_keys` without those that are suspected only for their disks, which relaying does not need."""
         self.delayed_keys: set[Key] = set()
         """The peers on slow routes, which should neither relay nor be relayed."""
         self.link_delay_seconds = 0.0
@@ -299,6 +303,7 @@ class FailureDetector:
             return
         suspected_keys = self._find_suspected_keys(state.members, confirmed_keys)
         changed_keys, self.suspected_keys = suspected_keys ^ self.suspected_keys, suspected_keys
+        self.unreachable_keys = {key for key in suspected_keys if key in confirmed_keys or self._senders[key].is_late}
         for key in sorted(changed_keys):
             self._update_online(key)
 

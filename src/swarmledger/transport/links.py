@@ -63,6 +63,7 @@ class Link:
     """Whether the link was ever silent with unacknowledged bytes. A paused or busy peer's kernel acknowledges them."""
     call_count: int = 0
     is_suspected: bool = False
+    is_unreachable: bool = False
     is_late: bool = False
     """Whether messages wait so long on this link that the other end relays only as a last resort."""
     was_late: bool = False
@@ -164,8 +165,13 @@ class Links:
         for link in self._all_links:
             self._authorize_link(link)
 
-    def set_late_keys(self, suspected_keys: Container[Key], delayed_keys: Set[Key]) -> None:
-        """A suspected peer does not relay, and its calls fail. A delayed one relays last, and is dialed directly."""
+    def set_late_keys(
+        self, suspected_keys: Container[Key], unreachable_keys: Container[Key], delayed_keys: Set[Key]
+    ) -> None:
+        """A suspected peer's calls fail. It relays last, or never if it is unreachable.
+
+        A delayed peer relays last too, and is dialed directly.
+        """
         for key in sorted(delayed_keys - self.by_key.keys()):
             self.request_link(key, True)
         for key, link in self.by_key.items():
@@ -173,8 +179,10 @@ class Links:
             is_late = is_suspected or key in delayed_keys
             if is_suspected and not link.is_suspected:
                 self.on_link_lost(link)
-            if link.is_suspected != is_suspected or link.is_late != is_late:
-                link.is_suspected, link.is_late, link.was_late = is_suspected, is_late, True
+            flags = is_suspected, key in unreachable_keys, is_late
+            if (link.is_suspected, link.is_unreachable, link.is_late) != flags:
+                link.is_suspected, link.is_unreachable, link.is_late = flags
+                link.was_late = True
                 self._record_change()
 
     def check_links(self, failure_timeout_seconds: float) -> None:

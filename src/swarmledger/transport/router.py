@@ -45,7 +45,7 @@ class Router:
             self._relays = [
                 link
                 for key, link in self.links.by_key.items()
-                if link.is_live and not link.is_suspected and self._is_delivering(link) and may_relay(key)
+                if link.is_live and not link.is_unreachable and self._is_delivering(link) and may_relay(key)
             ]
             self._relays.sort(key=self._rank_relay)
         if key not in self._routes:
