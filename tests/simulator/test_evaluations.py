@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 
 import pytest
 
@@ -163,3 +164,42 @@ def test_majority_of_a_study_with_small_groups_stores_each_acknowledged_score(of
         assert len(study.checker.history.scoreboard.get_values(1, "auc")) == 6 - len(offline_indices)
 
     assert_scenario_passes(run_scenario, 6, max_group_size=3)
+
+
+async def stop_second_site_after_a_score(study):
+    await wait_for_more_rounds(study, 2)
+    site, other_site = study.sites
+    await study.loop.start_task(site.process, report_score(site, 0.1))
+    other_site.stop_process(loses_power=False)
+    return site
+
+
+def test_score_without_a_majority_is_refused_after_one_failure_timeout_that_shrinks():
+    async def run_scenario(study):
+        site = await stop_second_site_after_a_score(study)
+        detector, start_time = site.peer.replica.detector, study.loop.time()
+        # The next update of the detector undoes this, as when a delay of the event loop is forgotten.
+        detector.timeout_seconds *= 1.2
+        timeout_seconds = detector.timeout_seconds
+        with pytest.raises(RequestError, match="not yet on a majority"):
+            await study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 40, {"auc": 0.2}))
+        assert study.loop.time() - start_time <= timeout_seconds
+        study.start_site(study.sites[1])
+
+    assert_scenario_passes(run_scenario, 2)
+
+
+def test_refusal_for_a_disconnected_client_is_no_unhandled_exception():
+    async def run_scenario(study):
+        site, reports = await stop_second_site_after_a_score(study), []
+        study.loop.call_exception_handler = reports.append
+        request = study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 40, {"auc": 0.2}))
+        await asyncio.sleep(0.5)
+        assert request.cancel()
+        await asyncio.sleep(3 * site.peer.replica.detector.timeout_seconds)
+        del request
+        gc.collect()
+        assert reports == []
+        study.start_site(study.sites[1])
+
+    assert_scenario_passes(run_scenario, 2)

@@ -1,6 +1,5 @@
 """The operator's endpoints: /v1/proposals and /v1/disk."""
 
-import asyncio
 from collections.abc import Coroutine
 from typing import Annotated, Any, Literal
 
@@ -15,6 +14,7 @@ from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
+from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
 
 
@@ -61,8 +61,7 @@ async def confirm_disk(request: web.Request) -> web.Response:
 
 
 async def _run_shielded(operation: Coroutine[Any, Any, object]) -> web.Response:
-    """A client that disconnects must not interrupt a write between the disk and the peer's memory."""
-    return create_json_response(await asyncio.shield(operation))
+    return create_json_response(await run_shielded_request(operation))
 
 
 def _create_change(peer: Peer, body: _ProposalBody) -> Change:

@@ -1,6 +1,5 @@
 """This site's evaluations of committed models, and the scores that the peer knows of."""
 
-import asyncio
 import functools
 from typing import Any
 
@@ -12,6 +11,7 @@ from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import get_round, require_history, require_membership, require_recovery
+from swarmledger.runtime.tasks import run_shielded_request
 
 MAX_PENDING_EVALUATIONS = 256
 """How many models one site may have evaluated without an entry, which no evaluation after the final round gets."""
@@ -36,8 +36,7 @@ async def submit_evaluation(
     require_recovery(peer)
     await require_scores(peer, round_number)
     key, name = peer.key, peer.config.name
-    # A client that disconnects must not interrupt a write between the disk and the peer's memory.
-    await asyncio.shield(_store_evaluation(peer, round_number, sample_count, metrics))
+    await run_shielded_request(_store_evaluation(peer, round_number, sample_count, metrics))
     reports = create_scoreboard(peer).list_site_reports(key, round_number)
     scores = index_reports(report for report in reports if report.is_evaluation)
     return describe_site_scores(name, scores)
@@ -54,8 +53,13 @@ async def _store_evaluation(peer: Peer, round_number: int, sample_count: int | N
     records = await peer.own_records.sign_evaluation(round_number, sample_count, metrics, check_limits)
     # This peer may see a change of the members after a majority's reports, and the calls are then repeated.
     end_time = peer.now + peer.replica.detector.timeout_seconds
-    while not quorum.has_majority(await quorum.collect_reports(records, quorum.has_majority)):
-        if peer.now >= end_time:
+    while True:
+        membership_hash = peer.history.state.membership_hash
+        if quorum.has_majority(reports := await quorum.collect_reports(records, quorum.has_majority)):
+            return
+        state = peer.history.state
+        is_outdated = state.membership_hash != membership_hash or len(reports) >= state.members.majority
+        if not is_outdated or peer.now >= end_time:
             message = "the evaluation is not yet on a majority of the members; repeat the request"
             raise RequestError("no_quorum", message)
 

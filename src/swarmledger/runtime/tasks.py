@@ -10,7 +10,7 @@ import sqlite3
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from swarmledger.errors import TransientError
+from swarmledger.errors import RequestError, TransientError
 
 ResultT = TypeVar("ResultT")
 
@@ -66,6 +66,23 @@ async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
     finally:
         while tasks:
             tasks.pop().cancel()
+
+
+async def run_shielded_request(operation: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """A client that disconnects must not interrupt a write between the disk and the peer's memory.
+
+    `operation` then still ends, and its RequestError is discarded instead of logged as an unhandled exception.
+    """
+
+    async def capture_refusal() -> ResultT | RequestError:
+        try:
+            return await operation
+        except RequestError as error:
+            return error
+
+    if isinstance(result := await asyncio.shield(capture_refusal()), RequestError):
+        raise result
+    return result
 
 
 class Job:
