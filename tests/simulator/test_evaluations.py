@@ -175,14 +175,17 @@ async def stop_second_site_after_a_score(study):
 
 
 def test_score_without_a_majority_is_refused_after_one_failure_timeout_that_shrinks():
+    async def expect_refusal(site):
+        with pytest.raises(RequestError, match="not yet on a majority"):
+            await submit_evaluation(site.peer, 1, 40, {"auc": 0.2})
+
     async def run_scenario(study):
         site = await stop_second_site_after_a_score(study)
         detector, start_time = site.peer.replica.detector, study.loop.time()
         # The next update of the detector undoes this, as when a delay of the event loop is forgotten.
         detector.timeout_seconds *= 1.2
         timeout_seconds = detector.timeout_seconds
-        with pytest.raises(RequestError, match="not yet on a majority"):
-            await study.loop.start_task(site.process, submit_evaluation(site.peer, 1, 40, {"auc": 0.2}))
+        await study.loop.start_task(site.process, expect_refusal(site))
         assert study.loop.time() - start_time <= timeout_seconds
         study.start_site(study.sites[1])
 
