@@ -8,7 +8,7 @@
 
 **Fix.** The flags also depend on a secret of the site and the round. Index codes cover every lane, and a site outside `index_sites` sends 0. No merged model changes.
 
-**What remains.** Booleans and counts are merged by a vote for each element, so the sum shows an element that one site changed, though not which site. A site cannot know before its upload whether a majority changes that element. That takes a second masked sum in each round, which was not tried.
+**What remains.** Booleans and counts are merged by a vote for each element, so the sum shows an element that one site changed, though not which site. A site cannot know before its upload whether a majority changes that element. See bug-one-sites-booleans-are-readable.md.
 
 **Cost.** In a round in which all of 40 sites change the index tensors, each computes for 0.2 s per 100,000 int64 elements.
 

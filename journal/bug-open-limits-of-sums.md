@@ -38,14 +38,6 @@ A site with 52% of the samples outweighs the rest of its group this many times, 
 
 The group's owners would read that site's update to within 2%, so no merge with it is safe. Merging only the other groups would drop over half of the data in every round while the study seems to advance. So the round merges no such layer, and the warning names the remedy, which is equal steps.
 
-## Successors
+## Other open leaks
 
-A successor's sites have new keys, so they can read neither the hashes nor the sketches of the predecessor's headers, which a site with a lost directory does not hold either. Comparing the public distances is no substitute: independent steps of a large model have equal norms.
-
-## No forward secrecy
-
-This has no prototype. Pair seeds and share keys are derived from the identity keys. Forward secrecy needs a secret that is deleted, and that every pair of a group has agreed on before the upload. A member that is offline cannot agree on one, so the masks and shares would depend on a set of online members, which takes one more decision in every round. The holders must also keep the secret across a restart, to recover a decided list, and then a backup keeps it too. Ephemeral share keys alone do not help, because the released self seed and the derived pair seeds unmask a listed upload. The thief also needs a member's record of the masked chunks, since the transport has forward secrecy and peers delete them at the commit.
-
-## A former member keeps relays and large frames
-
-A removed site hands over models and scores, through relays if it is outbound-only, and may do so at any later time. The ledger does not record the end of that handover, so a member cannot tell when to withdraw the rights. The key reads nothing after its last round.
+See bug-successor-repeats-a-masked-sum.md, bug-stolen-key-reveals-recorded-uploads.md and bug-one-sites-booleans-are-readable.md.

@@ -1,15 +1,12 @@
 """The open weaknesses of the merge and of secure aggregation that the README lists."""
 
 import itertools
-from unittest import mock
 
 import numpy as np
 import pytest
 
-from swarmledger.ledger.governance import RemoveMember
 from swarmledger.masking.earlier_sums import _WIDE_WEIGHT_FACTORS
 from swarmledger.masking.seeds import Keyring
-from swarmledger.peer.gateway import Gateway
 from tests.ledger.builders import Study
 from tests.ledger.test_contributions import TRAINED, create_updates, repeat_updates
 from tests.merge.test_withheld_tensors import create_study
@@ -88,13 +85,3 @@ def test_identity_key_does_not_reproduce_past_pair_masks():
     study = Study(3, secure_aggregation=True)
     original, recovered = (Keyring(study.signers[0], study.state, bytes).list_pair_masks() for _ in range(2))
     assert recovered != original
-
-
-@pytest.mark.xfail(strict=True, reason="a removed site needs relays for its handover, whose end the ledger lacks")
-def test_former_member_loses_relays_and_large_frames_after_200_rounds():
-    study = Study(4)
-    study.commit_change(RemoveMember("site-3", study.keys[3]))
-    for _ in range(200):
-        study.commit_entry(study.create_entry())
-    replica = mock.Mock(history=study.history, is_participant=study.state.members.__contains__)
-    assert not Gateway(replica, *(mock.Mock() for _ in range(4)), lambda key: False).is_authorized(study.keys[3])

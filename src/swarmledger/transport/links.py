@@ -31,7 +31,13 @@ from swarmledger.transport.frames import (
     encode_frame,
     find_mismatch,
 )
-from swarmledger.transport.network import MAX_FRAME_BYTES, Buffer, Connection, InternalError
+from swarmledger.transport.network import (
+    MAX_FRAME_BYTES,
+    MAX_UNAUTHORIZED_FRAME_BYTES,
+    Buffer,
+    Connection,
+    InternalError,
+)
 
 # RFC 8446, section 5.5, allows one AES-GCM key 2^24.5 records of 16 KiB, which is 389 GB.
 _MAX_ENCRYPTED_BYTES = 2**38
@@ -43,6 +49,7 @@ _MAX_SAMPLED_LINK_COUNT = 16
 
 class LinkDelegate(Protocol):
     def is_authorized(self, key: Key) -> bool: ...
+    def is_former_member(self, key: Key) -> bool: ...
     def may_relay(self, key: Key) -> bool: ...
     def create_handshake_payload(self, key: Key) -> bytes: ...
     def handle_link_opened(self, key: Key, handshake_payload: bytes) -> None: ...
@@ -69,11 +76,18 @@ class Link:
     was_late: bool = False
     """Whether `is_late` was ever set. Such a link is timely while it is idle, so it is the last choice of relay."""
     is_authorized: bool = False
+    is_participant: bool = False
+    """Whether the key is authorized and no former member's. Only then is it relayed, and may send large frames."""
     neighbors: frozenset[Key] = frozenset()
     announced_neighbors: frozenset[Key] | None = None
     pinged_at: float = 0.0
     round_trips: collections.deque[float] = dataclasses.field(default_factory=lambda: collections.deque(maxlen=8))
     bulk_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+
+    def update_frame_limit(self) -> None:
+        """The reply to a call may be large, whatever the key's rights."""
+        is_large = self.is_participant or self.call_count
+        self.connection.max_frame_bytes = MAX_FRAME_BYTES if is_large else MAX_UNAUTHORIZED_FRAME_BYTES
 
     @property
     def needs_replacement(self) -> bool:
@@ -234,12 +248,17 @@ class Links:
             self.next_check_at = -math.inf
         else:
             self._announced_version = self.version
-        live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
+        live_keys = (key for key, link in self.by_key.items() if link.is_participant and link.is_live)
         keys = frozenset(live_keys) - self._recently_closed
         headers: dict[frozenset[Key] | None, bytes] = {}
         self._recently_closed.clear()
         for link in self.by_key.values():
-            if link.is_authorized and link.announced_neighbors != keys:
+            if not link.is_participant:
+                if link.announced_neighbors:
+                    # The other end would otherwise keep routing its packets through this peer.
+                    link.announced_neighbors = None
+                    link.connection.send_frame(encode_frame(create_neighbors(None, frozenset())))
+            elif link.announced_neighbors != keys:
                 previous_keys, link.announced_neighbors = link.announced_neighbors, keys
                 if previous_keys not in headers:
                     headers[previous_keys] = encode_frame(create_neighbors(previous_keys, keys))
@@ -257,9 +276,10 @@ class Links:
                 self.on_link_lost(link)
 
     def _authorize_link(self, link: Link) -> None:
-        link.is_authorized = self.delegate.is_authorized(link.connection.remote_key)
-        if link.is_authorized:
-            link.connection.max_frame_bytes = MAX_FRAME_BYTES
+        key = link.connection.remote_key
+        link.is_authorized = self.delegate.is_authorized(key)
+        link.is_participant = link.is_authorized and not self.delegate.is_former_member(key)
+        link.update_frame_limit()
 
     def _handle_frame(self, link: Link, header: bytes, payload: Buffer) -> None:
         try:

@@ -20,7 +20,7 @@ from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.transport.frames import Packet, PacketKind
 from swarmledger.transport.links import Link
-from swarmledger.transport.network import MAX_FRAME_BYTES, MAX_UNAUTHORIZED_FRAME_BYTES, Buffer, Payload
+from swarmledger.transport.network import Buffer, Payload
 from swarmledger.transport.router import Router
 
 ReplyT = TypeVar("ReplyT")
@@ -90,8 +90,8 @@ class Rpc:
         if link is None:
             self._router.request_link(destination, True)
             raise RpcError(f"no route to peer {format_fingerprint(destination)}")
-        link.connection.max_frame_bytes = MAX_FRAME_BYTES
         link.call_count += 1
+        link.update_frame_limit()
         call = self._calls[call_id] = _Call(destination, link, self._loop.time(), self._loop.create_future())
         try:
             self._router.send_packet((destination,), PacketKind.REQUEST, call_id, request)
@@ -104,8 +104,7 @@ class Rpc:
         finally:
             del self._calls[call_id]
             link.call_count -= 1
-            if not link.is_authorized and not link.call_count:
-                link.connection.max_frame_bytes = MAX_UNAUTHORIZED_FRAME_BYTES
+            link.update_frame_limit()
 
     def get_deadline(self, failure_timeout_seconds: float) -> float:
         """Return when `check_calls` can first fail a call."""

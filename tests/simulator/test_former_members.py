@@ -1,0 +1,92 @@
+"""A former member has no relays and no large frames, and needs neither for its handover."""
+
+import asyncio
+
+import pytest
+
+from simulator.operators import apply_change
+from swarmledger.archive.backfill import Backfill
+from swarmledger.ledger.entry import MAX_METRIC_COUNT, MAX_METRIC_NAME_BYTES, Evaluation
+from swarmledger.ledger.governance import RemoveMember
+from swarmledger.peer.evaluation_handover import MAX_BATCH_EVALUATION_COUNT
+from swarmledger.peer.gateway import Gateway
+from swarmledger.peer.view import get_peer_state
+from swarmledger.protocol.messages import ProposalRecords
+from swarmledger.transport.frames import Packet, PacketKind, create_packet, encode_frame
+from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.test_model_copies import destroy_initial_model
+
+
+def select_sites(study):
+    """Return an outbound-only leaver, the only site with an address, and the other sites."""
+    relay, leaver, *others = study.sites
+    return leaver, relay, others
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_only_a_member_can_send_through_a_relay(monkeypatch, is_removed):
+    sources, handle_request = [], Gateway.handle_request
+
+    async def record_request(gateway, source, body):
+        if bytes(body) == bytes(create_packet(PacketKind.REQUEST, 0, "probe").body):
+            sources.append(source)
+        return await handle_request(gateway, source, body)
+
+    monkeypatch.setattr(Gateway, "handle_request", record_request)
+
+    async def run_scenario(study):
+        leaver, relay, (target, _) = select_sites(study)
+        if is_removed:
+            await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await wait_for_more_rounds(study, 2)
+        packet = Packet(PacketKind.REQUEST, 0, create_packet(PacketKind.REQUEST, 0, "probe").body, (target.key,))
+        leaver.peer.links.by_key[relay.key].connection.send_frame(encode_frame(packet))
+        await asyncio.sleep(5)
+        assert sources == ([] if is_removed else [leaver.key])
+        assert (target.key in leaver.peer.links.by_key[relay.key].neighbors) != is_removed
+
+    assert_scenario_passes(run_scenario, 4, outbound_only_indices=(1, 2, 3))
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_only_a_member_can_send_a_large_frame_unrequested(is_removed):
+    async def run_scenario(study):
+        leaver, relay, _ = select_sites(study)
+        if is_removed:
+            await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await wait_for_more_rounds(study, 2)
+        link = relay.peer.links.by_key[leaver.key]
+        header = encode_frame(create_packet(PacketKind.REPLY, 0, None))
+        leaver.peer.links.by_key[relay.key].connection.send_frame(header, bytes(MAX_UNAUTHORIZED_FRAME_BYTES))
+        await asyncio.sleep(5)
+        assert (relay.peer.links.by_key.get(leaver.key) is link) != is_removed
+
+    assert_scenario_passes(run_scenario, 4, outbound_only_indices=(1, 2, 3))
+
+
+def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypatch):
+    start_downloads = Backfill.start_downloads
+    monkeypatch.setattr(Backfill, "start_downloads", lambda backfill, retry_seconds: None)
+
+    async def run_scenario(study):
+        leaver, relay, others = select_sites(study)
+        await destroy_initial_model(study, [relay, *others])
+        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await asyncio.sleep(20)
+        assert get_peer_state(leaver.peer) == "leaving"
+        monkeypatch.setattr(Backfill, "start_downloads", start_downloads)
+        await wait_until(study, lambda: get_peer_state(leaver.peer) == "removed", "the state `removed`")
+        assert sum(study.genesis.model_hash in site.peer.store.held for site in (relay, *others)) >= 2
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=600_000, outbound_only_indices=(1, 2, 3))
+
+
+def test_largest_batch_of_evaluations_fits_into_a_frame_of_a_former_member():
+    metrics = {f"{index:0{MAX_METRIC_NAME_BYTES}}": 0.1 for index in range(MAX_METRIC_COUNT)}
+    counts = dict.fromkeys(("round", "sequence", "sample_count"), 2**62)
+    evaluation = Evaluation(signer=bytes(32), signature=bytes(64), model_hash=bytes(32), metrics=metrics, **counts)
+    packet = create_packet(
+        PacketKind.REQUEST, 2**62, ProposalRecords((), (), (evaluation,) * MAX_BATCH_EVALUATION_COUNT)
+    )
+    assert len(encode_frame(packet)) < MAX_UNAUTHORIZED_FRAME_BYTES
