@@ -214,6 +214,22 @@ def test_matrix_that_misses_the_error_bound_is_withheld_until_the_codes_are_exte
     assert RoundRing(state, secure_round.arithmetic.layout).codec.code_bits == 16
 
 
+def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse():
+    """The codes must hold the dither of the large column."""
+    weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
+    weight[:, 7] = 2.0**20
+    study, state, results = create_study(3), None, []
+    with mock.patch.dict(BASE, {"body.weight": weight}):
+        updates = [*map(create_update, range(3))]
+        for update in updates:
+            update["body.weight"] = update["body.weight"].astype(weight.dtype)
+        for _ in range(3):
+            secure_round = SecureRound(study, updates, [100] * 3, state)
+            state = secure_round.next_state
+            results.append((secure_round.scale.code_bits, secure_round.scale.withheld_tensors))
+    assert results == [(24, {})] * 3
+
+
 def estimate_relative_error(estimate, expected):
     return np.linalg.norm(estimate - expected) / np.linalg.norm(expected)
 

@@ -149,6 +149,8 @@ class RoundRing:
             repeated_names = find_repeated_matrices([*updates], self._members, weighted_updates.layout, rule)
             withheld = rule.find_withheld_tensors(scale, weighted_updates, repeated_names)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
+            if scale.code_bits == EXTENDED_CODE_BITS:
+                needs_extended_codes = needs_extended_codes or self._exceeds_narrow_codes(weighted_updates)
             scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
             scale = replace(scale, index_sites=self._list_index_sites(updates))
         return encode_scale(scale)

@@ -28,8 +28,8 @@ _WITHHOLDING_CAUSES = {
         "would expose a site; if this repeats, derive the trainers' random seeds from the round"
     ),
     "inaccurate": (
-        "no scale bounds their error by 5%; the next round has 24-bit codes, and if this repeats, make the sites' "
-        "sample counts less unequal"
+        "no scale bounds their error by 5%; later rounds have 24-bit codes, and if this repeats, make the sites' "
+        "sample counts less unequal, or store a 16-bit matrix as float32"
     ),
 }
 
