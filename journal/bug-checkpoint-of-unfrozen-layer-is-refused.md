@@ -6,6 +6,8 @@
 
 **Fix.** One that is trainable at the start may differ, as in a site's first round. It is compared before the next update unless the training changes it, or at once if the study has finished. The site reports no score until then.
 
-**Cost.** One model has no score of that site. A script that restarts with the layer frozen is still refused, because its checkpoint cannot be told from a wrong backbone.
+**Cost.** One model has no score of that site.
+
+**Open.** A script that restarts with the layer frozen is still refused. Nothing was stored in that round, so its module and files are those of a site that has loaded a wrong backbone, which `on_train_begin` must refuse. Recording the first change would need a comparison and a write before each of the script's checkpoints, which the callback does not see.
 
 **Test.** `test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue`.

@@ -4,8 +4,8 @@
 
 **Cause.** An override gives the object a subclass, which ran the script's `__init_subclass__`.
 
-**Fix.** That subclass gets a first base with an empty `__init_subclass__`. A metaclass still sees it.
+**Fix.** That subclass gets a first base with an empty `__init_subclass__`. It is also created without the constructor of the script's metaclass.
 
 **Cost.** None.
 
-**Test.** `test_overrides_do_not_register_a_subclass_of_the_module`.
+**Tests.** `test_overrides_do_not_register_a_subclass_of_the_module`, `test_override_does_not_reach_a_metaclass`.

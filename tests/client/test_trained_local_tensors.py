@@ -675,3 +675,15 @@ def test_load_model_needs_the_site_file_although_the_founder_froze_all_local_ten
     monkeypatch.setenv("SWARMLEDGER_STATE_DIRECTORY", str(tmp_path))
     load_model(loaded_model, path, "head.*", genesis_path=site / "genesis.json")
     assert_same_state(loaded_model.state_dict(), model.state_dict())
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the checkpoint looks like a wrong backbone")
+def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue_with_that_layer_frozen(start_trainer):
+    (model := create_model()).head.requires_grad_(False)
+    callback = start_trainer(model)
+    for step in range(3):
+        train_step(model.requires_grad_(True) if step == 2 else model, callback)
+    (resumed_model := create_model()).load_state_dict(model.state_dict())
+    callback.close()
+    resumed_model.head.requires_grad_(False)
+    start_trainer(resumed_model).close()

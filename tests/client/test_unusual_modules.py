@@ -1,5 +1,6 @@
 """Modules and scripts that train alone also train with the callback."""
 
+import abc
 import subprocess
 import sys
 
@@ -10,6 +11,7 @@ torch = pytest.importorskip("torch")
 from torch import nn  # noqa: E402
 
 from swarmledger.torch import SwarmCallback  # noqa: E402
+from swarmledger.torch.overrides import override_members  # noqa: E402
 from tests.client.model_studies import train_model  # noqa: E402
 
 
@@ -85,3 +87,21 @@ def test_extra_state_shares_no_memory_with_the_committed_model(start_fake_peer, 
     assert callback.get_committed_state_dict()["_extra_state"] == 0
     callback.close()
     assert model.prototypes == 0
+
+
+@pytest.mark.parametrize("base_metaclass", [type, abc.ABCMeta])
+def test_override_does_not_reach_a_metaclass(base_metaclass):
+    class_names = []
+
+    class Registry(base_metaclass):
+        def __new__(cls, name, *arguments):
+            class_names.append(name)
+            return super().__new__(cls, name, *arguments)
+
+    class Layer(nn.Identity, metaclass=Registry):
+        pass
+
+    with override_members(layer := Layer(), forward=lambda self: 1), override_members(layer, value=2):
+        assert (layer(), layer.value) == (1, 2)
+        assert isinstance(layer, Layer) and not isinstance(Layer(), type(layer))
+    assert (class_names, type(layer)) == (["Layer"], Layer)

@@ -4,6 +4,7 @@ An override replaces the object's class by a subclass. An instance attribute wou
 make checkpoints unpicklable. A pickle or a copy of the object has the original class.
 """
 
+from abc import ABCMeta
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
@@ -33,7 +34,14 @@ def replace_class(target: object, **members: object) -> None:
     has_subclass_hook = any("__init_subclass__" in vars(base) for base in base_class.__mro__[:-1])
     if has_subclass_hook and not issubclass(base_class, _UnregisteredSubclass):
         bases = (_UnregisteredSubclass, base_class)
-    target.__class__ = type(base_class.__name__, bases, members)
+    # A metaclass may register its classes too, so its own `__new__` and `__init__` are omitted.
+    metaclass: Any = type(base_class)
+    create_class: Any = ABCMeta.__new__ if issubclass(metaclass, ABCMeta) else type.__new__
+    try:
+        target.__class__ = create_class(metaclass, base_class.__name__, bases, members)
+    except TypeError:
+        # A metaclass of a C extension requires its own constructor.
+        target.__class__ = type(base_class.__name__, bases, members)
 
 
 @contextmanager
