@@ -3,6 +3,7 @@
 import abc
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -105,3 +106,32 @@ def test_override_does_not_reach_a_metaclass(base_metaclass):
         assert (layer(), layer.value) == (1, 2)
         assert isinstance(layer, Layer) and not isinstance(Layer(), type(layer))
     assert (class_names, type(layer)) == (["Layer"], Layer)
+
+
+EXIT_SCRIPT = """
+import atexit, sys, weakref
+atexit.register(lambda: print([reference() for reference in references]))
+import torch.distributed as distributed
+from swarmledger.torch.ranks import RankGroup
+
+distributed.init_process_group("gloo", init_method=sys.argv[1], rank=int(sys.argv[2]), world_size=2)
+rank_groups = [RankGroup(), RankGroup()]
+references = [weakref.ref(item._group) for item in rank_groups]
+assert [item.broadcast_number(int(sys.argv[2])) for item in rank_groups] == [0, 0]
+rank_groups.pop()
+if sys.argv[3] == "True":
+    distributed.destroy_process_group()
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("destroys_groups", [False, True])
+def test_process_groups_end_before_the_interpreter(tmp_path, destroys_groups):
+    """A group's destructor joins its threads, which would otherwise abort the process if they need the GIL."""
+
+    def run_rank(rank):
+        arguments = [(tmp_path / "store").as_uri(), str(rank), str(destroys_groups)]
+        return subprocess.check_output([sys.executable, "-c", EXIT_SCRIPT, *arguments], text=True, timeout=300)
+
+    with ThreadPoolExecutor(2) as executor:
+        assert [output.splitlines()[-1] for output in executor.map(run_rank, range(2))] == ["[None, None]"] * 2

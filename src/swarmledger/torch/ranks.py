@@ -4,7 +4,11 @@ Construction and every method are collective: all ranks call them in the same or
 own, because waiting for a round or through an outage takes longer than the timeout of the job's group.
 """
 
+import atexit
+import os
+import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any, NamedTuple, TypeVar
 
@@ -18,6 +22,9 @@ from swarmledger.torch.termination import WaitInterrupted
 _GROUP_TIMEOUT = timedelta(days=20)
 
 Result = TypeVar("Result")
+
+_open_groups: "list[tuple[int, weakref.ref[RankGroup], weakref.ref[Any]]]" = []
+"""The ID of the process that has created each process group, its owner, and the group."""
 
 
 class _Call(NamedTuple):
@@ -37,6 +44,8 @@ class RankGroup:
         self._group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT) if is_distributed else None
         self.collective_functions: dict[str, Callable[..., Any]] = {}
         self._is_alone = False
+        if self._group is not None:
+            _open_groups.append((os.getpid(), weakref.ref(self), weakref.ref(self._group)))
 
     def run_on_rank_zero(self, function: Callable[[], Result]) -> Result:
         """Return the result of `function` on every rank, or raise on every rank."""
@@ -97,6 +106,23 @@ class RankGroup:
         values = [value]
         distributed.broadcast_object_list(values, src=0, group=self._group, device=torch.device("cpu"))
         return values[0]
+
+
+@atexit.register
+def _destroy_groups() -> None:
+    """Join the groups' threads. One that frees a tensor while the interpreter finalizes aborts the process.
+
+    It is registered at the import, and so runs after the script's handlers. A forked child lacks the threads.
+    """
+    for process_id, get_owner, get_group in _open_groups:
+        if process_id != os.getpid():
+            continue
+        if (owner := get_owner()) is not None:
+            owner._group = None
+        if get_group() is not None:
+            # The script may have destroyed all groups.
+            with suppress(ValueError):
+                distributed.destroy_process_group(get_group())
 
 
 def _is_distributed() -> bool:
