@@ -1,8 +1,10 @@
-"""The outliers of docs/configuration.md that leave a sum too few contributors. It imports nothing from swarmledger."""
+"""The outliers of docs/configuration.md that would stop a sum from merging. It imports nothing from swarmledger."""
 
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
+
+MAX_DOMINANCE_RATIO = 40
 
 
 class UpdateChange(NamedTuple):
@@ -10,6 +12,7 @@ class UpdateChange(NamedTuple):
     group: int
     distance: float
     matrix_distance: float
+    sample_count: int = 1
 
 
 class SumLimits(NamedTuple):
@@ -51,3 +54,44 @@ def list_blocking_members(changes: Sequence[UpdateChange], limits: SumLimits) ->
     if selected := select_members(summed, limits.min_updates):
         excluded |= set(summed) - set(selected)
     return excluded
+
+
+def list_dominant_members(changes: Sequence[UpdateChange], limits: SumLimits) -> set[str]:
+    """`changes` are the round's updates without the other outliers, and without the blocking members."""
+    changed = [item for item in changes if item.matrix_distance]
+    if limits.min_group_updates is None or not limits.max_ratio or not changed:
+        return set()
+    median = sorted(item.matrix_distance for item in changed)[(len(changed) - 1) // 2]
+    sizes = {
+        item: item.matrix_distance
+        * (limits.clip_distance / item.distance if item.distance > limits.clip_distance else 1)
+        for item in changed
+    }
+
+    def count_contributors(items: list[UpdateChange]) -> int:
+        largest = min(max((item.matrix_distance for item in items), default=0), limits.clip_distance)
+        return sum(item.matrix_distance > largest / limits.max_ratio for item in items)
+
+    excluded, summed = set[str](), list[UpdateChange]()
+    for group in {item.group for item in changed}:
+        items = sorted((item for item in changed if item.group == group), key=sizes.__getitem__, reverse=True)
+        index = 0
+        while (others := items[index + 1 :]) and (
+            (largest := items[index]).matrix_distance > math.sqrt(limits.max_ratio) * median
+            and sizes[largest] > MAX_DOMINANCE_RATIO * math.fsum(sizes[item] for item in others)
+            and sizes[largest] * largest.sample_count
+            > MAX_DOMINANCE_RATIO * math.fsum(sizes[item] * item.sample_count for item in others)
+        ):
+            index += 1
+        if count_contributors(items[index:]) >= limits.min_group_updates:
+            excluded |= {item.member for item in items[:index]}
+            summed += items[index:]
+        elif index:
+            return set()
+    return excluded if count_contributors(summed) >= limits.min_updates else set()
+
+
+def list_sum_outliers(changes: Sequence[UpdateChange], limits: SumLimits) -> set[str]:
+    """Return the blocking and the dominant members. `changes` are the round's updates without the other outliers."""
+    blocking = list_blocking_members(changes, limits)
+    return blocking | list_dominant_members([item for item in changes if item.member not in blocking], limits)

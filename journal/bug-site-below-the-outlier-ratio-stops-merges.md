@@ -12,6 +12,6 @@
 
 **Cost.** Such a site is now an `outlier` in a round that had merged nothing, or had left out its group. Whether it is one can depend on how many sites submit.
 
-**Not changed.** If a secure sum has enough contributors with such a site, its matrices are withheld as `dominant_site`, with a warning.
+A secure sum that has enough contributors with such a site was [a third bug](bug-diverged-site-stops-secure-merges.md).
 
 **Tests.** `tests/ledger/test_outlier_gaps.py`, and `test_site_below_max_distance_ratio_does_not_stop_the_merge` in `tests/peer/test_contributions.py`.

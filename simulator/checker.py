@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import safetensors.numpy
 
-from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
+from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
@@ -242,10 +242,16 @@ class Checker:
             min_group_updates if settings.secure_aggregation else None,
         )
         changes = [
-            UpdateChange(item.signer.hex(), members.get_group_index(item.signer), item.distance, item.matrix_distance)
+            UpdateChange(
+                item.signer.hex(),
+                members.get_group_index(item.signer),
+                item.distance,
+                item.matrix_distance,
+                item.sample_count,
+            )
             for item in headers
         ]
-        return set(map(bytes.fromhex, list_blocking_members(changes, limits)))
+        return set(map(bytes.fromhex, list_sum_outliers(changes, limits)))
 
     def _get_submission(self, update: UpdateHeader) -> Submission:
         round_number = self.state.round + 1

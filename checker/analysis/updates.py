@@ -11,7 +11,7 @@ from checker.analysis.timeline import Timeline
 from checker.history import Event
 from checker.machine import HASH_PREFIX_LENGTH
 from checker.workload import INITIAL_MODEL_SEED, LazyUpdate, Tensors, Workload, hash_model
-from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
+from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
@@ -56,7 +56,7 @@ def _find_blocking_members(timeline: Timeline, entry: dict[str, Any], outliers: 
     study = timeline.studies[entry["round"]]
     distances, matrix_distances = (_read_distances(entry, field) for field in ("distance", "matrix_distance"))
     changes = [
-        UpdateChange(name, update["group"], distances[name], matrix_distances[name])
+        UpdateChange(name, update["group"], distances[name], matrix_distances[name], update["sample_count"])
         for update in entry["updates"] + entry["excluded_updates"]
         if (name := update["member"]) not in outliers and "matrix_distance" in update
     ]
@@ -66,7 +66,7 @@ def _find_blocking_members(timeline: Timeline, entry: dict[str, Any], outliers: 
         get_min_updates(timeline, entry),
         get_min_group_updates(timeline, entry) if study.get("secure_aggregation") else None,
     )
-    return list_blocking_members(changes, limits)
+    return list_sum_outliers(changes, limits)
 
 
 def check_outliers(timeline: Timeline, report: Report) -> None:

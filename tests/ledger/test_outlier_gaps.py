@@ -7,11 +7,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members
+from harness.outlier_rules import SumLimits, UpdateChange, list_blocking_members, list_dominant_members
 from swarmledger.api.warnings.training import check_divergences
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import ExclusionReason
-from swarmledger.ledger.outliers import find_blocking_sites
+from swarmledger.ledger.outliers import find_blocking_sites, find_dominant_changes
 from tests.ledger.builders import Study
 
 VOXEL_COUNT = 100 * 256**3
@@ -153,3 +153,66 @@ def test_blocking_sites_match_the_reference_and_never_shrink_a_merge(secure_aggr
             assert set(map(id, rule.select_updates(updates).updates)) <= set(map(id, merged))
             blocked_count += bool(keys and merged)
     assert blocked_count > 100
+
+
+@pytest.mark.parametrize(
+    ("changes", "sample_counts", "settings", "outlier_count"),
+    [
+        ([1, 1, 1, 1, 400], [100] * 5, {}, 1),
+        ([1, 1, 1, 1, 161], [100] * 5, {}, 1),
+        ([1, 1, 1, 1, 159], [100] * 5, {}, 0),
+        ([1, 1, 1, 1, 170, 9000], [100] * 6, {"max_distance_ratio": 10_000}, 2),
+        ([1, 1, 1, 1, 400], [100, 100, 100, 100, 10], {}, 0),
+        ([1, 1, 1, 1, 100], [100, 100, 100, 100, 10_000], {}, 0),
+        ([1, 1, 400], [100] * 3, {}, 0),
+        ([1, 1, 1, 1, 400], [100] * 5, {"min_updates": 5}, 0),
+        ([1, 1, 1, 1, 400], [100] * 5, {"max_distance_ratio": 0}, 0),
+        ([1, 1, 1, 1, 400], [100] * 5, {"max_distance_ratio": 10**6}, 0),
+        ([1, 1, 1, 1, 400], [100] * 5, {"merge": "clipped_mean", "clip_distance": 10}, 0),
+        ([1, 1, 1, 1, 400], [100] * 5, {"secure_aggregation": False}, 0),
+    ],
+)
+def test_change_that_dominates_a_masked_sum_is_an_outlier(changes, sample_counts, settings, outlier_count):
+    study = Study(len(changes), **{"secure_aggregation": True} | settings)
+    headers = [
+        {"distance": float(change), "matrix_distance": float(change), "sample_count": sample_count}
+        for change, sample_count in zip(changes, sample_counts, strict=True)
+    ]
+    updates = create_updates(study, headers)
+    assert study.state.find_outliers(updates) == {item.signer for item in updates[len(updates) - outlier_count :]}
+    assert not dataclasses.replace(study.state, format_version=3).find_outliers(updates)
+
+
+@pytest.mark.parametrize("clip_distance", [None, 700.0])
+def test_dominant_changes_match_the_reference_and_leave_the_other_updates_mergeable(clip_distance):
+    generator, dominated_count = random.Random(0), 0
+    clipping = {"merge": "clipped_mean", "clip_distance": clip_distance} if clip_distance else {}
+    for min_updates, max_group_size in [(3, 64), (10, 64), (3, 11), (5, 11), (10, 11)]:
+        study = Study(12, min_updates=min_updates, max_group_size=max_group_size, secure_aggregation=True, **clipping)
+        rule, header = study.state.contribution_rule, study.create_update(0)
+        limits = SumLimits(1000, clip_distance or math.inf, min_updates, rule.min_group_updates)
+        for _ in range(300):
+            sizes = generator.choices([0, 0.5, 1, 2, 40, 600, 999], [2, 8, 6, 4, 1, 1, 1], k=12)
+            counts = generator.choices([1, 100, 300], [1, 8, 1], k=12)
+            updates = [
+                replace(header, signer=key, distance=size + 1, matrix_distance=size, sample_count=count)
+                for key, size, count in zip(study.keys, sizes, counts, strict=True)
+            ]
+            changes = [
+                UpdateChange(key.hex(), rule.members.get_group_index(key), size + 1, size, count)
+                for key, size, count in zip(study.keys, sizes, counts, strict=True)
+            ]
+            keys = find_dominant_changes(updates, rule)
+            assert {key.hex() for key in keys} == list_dominant_members(changes, limits)
+            merged = rule.select_updates(update for update in updates if update.signer not in keys).updates
+            assert {item.signer for item in rule.select_updates(updates).updates} - keys <= {i.signer for i in merged}
+            dominated_count += bool(keys)
+    assert dominated_count > 50
+
+
+def test_divergent_update_is_not_reported_as_merged_if_the_model_is_unchanged():
+    study = Study(3)
+    entry = study.create_entry(create_updates(study, [TRAINED, TRAINED, TRAINED | {"distance": 400.0}]))
+    study.commit_entry(replace(entry, model_hash=study.state.model_hash))
+    (alert,) = check_divergences(study.history)
+    assert "not merged" in alert.message and "revert" not in alert.message

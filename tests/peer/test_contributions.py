@@ -173,3 +173,12 @@ def test_site_below_max_distance_ratio_does_not_stop_the_merge(create_cluster, i
     cluster.wait_for_round(1)
     assert cluster[0].get_entry(1)["excluded"] == [{"member": cluster[0].name, "reason": "outlier"}]
     assert load_model(cluster[0], 1)["weight"] - WEIGHTS["weight"] == pytest.approx(1.5e-3, rel=0.05)
+
+
+def test_site_that_dominates_the_masked_sum_does_not_stop_the_merge(create_cluster):
+    cluster = create_cluster(5, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
+    for peer, step in zip(cluster, [0.4, 1e-3, 1e-3, 1e-3, 1e-3], strict=True):
+        submit_weights(peer, 1, WEIGHTS | {"weight": WEIGHTS["weight"] + np.float32(step)})
+    cluster.wait_for_round(1)
+    assert cluster[0].get_entry(1)["excluded"] == [{"member": cluster[0].name, "reason": "outlier"}]
+    assert load_model(cluster[0], 1)["weight"] - WEIGHTS["weight"] == pytest.approx(1e-3, rel=0.05)

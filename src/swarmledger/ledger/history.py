@@ -224,6 +224,9 @@ class History:
         if entry.updates or entry.excluded_updates:
             max_ratio = self.previous_state.settings.effective_sample_count_ratio
             divergences = find_divergences(entry.updates, entry.excluded_updates, self.sample_counts, max_ratio)
+            if entry.model_hash == self.previous_state.model_hash:
+                # A secure round has withheld every tensor.
+                divergences = (item._replace(is_merged=False) for item in divergences)
             self.recent_divergences.append(list(divergences))
         for update in entry.updates:
             self.last_merged_rounds[update.signer] = entry.round

@@ -7,7 +7,7 @@ import collections
 import itertools
 import math
 import statistics
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from swarmledger.ledger.contributions import ContributionRule, find_contributors
@@ -22,6 +22,8 @@ DIVERGENT_SAMPLE_COUNT_RATIO = 100
 _MIN_MEDIAN_UPDATE_COUNT = 3
 # A dominant sample count causes a warning from this fraction of the ratio that excludes it.
 _DOMINANCE_WARNING_FRACTION = 0.01
+# A secure round withholds a matrix from a ratio of 50 between norms that are rounded down by up to 16%.
+_MAX_MASKED_SUM_DOMINANCE_RATIO = 40
 
 
 class Divergence(NamedTuple):
@@ -101,6 +103,51 @@ def find_blocking_sites(updates: Collection[UpdateHeader], rule: ContributionRul
         changed = [update for terms in groups.values() for update in select_updates(terms, rule.min_group_updates)]
     select_updates(changed, rule.min_updates)
     return blocking_keys
+
+
+def find_dominant_changes(updates: Collection[UpdateHeader], rule: ContributionRule) -> set[Key]:
+    """Return the sites whose changes make a secure round withhold the matrices. `updates` has no other outliers.
+
+    As in `find_blocking_sites`, each exceeds the median by the square root of `max_distance_ratio`. The result is empty
+    unless the other updates have enough contributors, in each affected group and in the model.
+    """
+    settings, changes = rule.settings, _index_matrix_distances(updates)
+    if not (settings.secure_aggregation and settings.max_distance_ratio and changes):
+        return set()
+    limit = math.sqrt(settings.max_distance_ratio) * statistics.median_low(changes.values())
+    if max(changes.values()) <= limit:
+        return set()
+    groups = collections.defaultdict(list)
+    for update in updates:
+        if update.signer in changes:
+            groups[rule.members.get_group_index(update.signer)].append(update)
+    dominant_keys: set[Key] = set()
+    summed: list[UpdateHeader] = []
+    clip_distance = settings.effective_clip_distance
+    for terms in groups.values():
+        term_count = len(terms)
+        terms.sort(key=lambda update: _compute_clipped_change(update, clip_distance))
+        while len(terms) > 1 and terms[-1].matrix_distance > limit and _is_last_change_dominant(terms, clip_distance):
+            dominant_keys.add(terms.pop().signer)
+        if len(find_contributors(terms, settings)) >= rule.min_group_updates:
+            summed += terms
+        elif len(terms) < term_count:
+            return set()
+    return dominant_keys if len(find_contributors(summed, settings)) >= rule.min_updates else set()
+
+
+def _is_last_change_dominant(terms: Sequence[UpdateHeader], clip_distance: float) -> bool:
+    """It must also dominate with equal weights, so that a correct site is not excluded for its `sample_count`."""
+    changes = [_compute_clipped_change(update, clip_distance) for update in terms]
+    weighted_changes = [change * update.sample_count for change, update in zip(changes, terms, strict=True)]
+    return all(
+        values[-1] > _MAX_MASKED_SUM_DOMINANCE_RATIO * math.fsum(values[:-1]) for values in (changes, weighted_changes)
+    )
+
+
+def _compute_clipped_change(update: UpdateHeader, clip_distance: float) -> float:
+    is_clipped = update.distance > clip_distance
+    return update.matrix_distance * (clip_distance / update.distance if is_clipped else 1.0)
 
 
 def find_dominant_sites(updates: Collection[UpdateHeader], max_ratio: float) -> set[Key]:

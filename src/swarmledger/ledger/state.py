@@ -51,6 +51,7 @@ from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
 from swarmledger.ledger.outliers import (
     compute_median_distance,
     find_blocking_sites,
+    find_dominant_changes,
     find_dominant_sites,
     find_dominant_unchanged_sites,
     find_matrix_outliers,
@@ -167,6 +168,8 @@ class StudyState:
             outliers |= find_dominant_unchanged_sites(updates, self.settings.effective_sample_count_ratio)
             admitted = [update for update in updates if update.signer not in outliers]
             outliers |= find_blocking_sites(admitted, self.contribution_rule)
+            admitted = [update for update in admitted if update.signer not in outliers]
+            outliers |= find_dominant_changes(admitted, self.contribution_rule)
         return outliers
 
     def is_trusted(self, key: Key, incarnation: bytes) -> bool:

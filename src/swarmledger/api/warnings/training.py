@@ -21,7 +21,8 @@ _WITHHOLDING_CAUSES = {
     ),
     "dominant_site": (
         "the weighted change of one site is over {ratio} times that of the rest of its group, so their sum would "
-        "expose it; lower the sample_count that its trainer reports, or set max_steps_per_round"
+        "expose it; if divergent_update names a site, check its trainer; otherwise lower the sample_count that the "
+        "largest site reports, or set max_steps_per_round"
     ),
     "repeated_update": (
         "sites repeated their updates from an earlier round with this base model, so the difference of the two sums "

@@ -1,0 +1,17 @@
+# A diverged site below the outlier ratio stopped all secure merges
+
+**Found by** a model acting as tester of the encodings.
+
+**Symptom.** Of five equal sites with secure aggregation, one took steps 400 times the others'. Every round withheld all tensors as `dominant_site`. `divergent_update` called the update merged and suggested a revert, and `withheld_tensors` advised only a lower `sample_count`.
+
+**Cause.** The step was below `max_distance_ratio` and left enough contributors, so no outlier rule excluded it, but it exceeded the exposure rule's limit of 50 in every matrix. The warning took every listed update as merged.
+
+**Fix.** `find_dominant_changes` excludes a change that is over 40 times the rest of its group, if the others have enough contributors. The limit is below 50 because the exposure rule compares rounded norms. The change must dominate both with and without the weights, and exceed the median by the square root of `max_distance_ratio`. `harness/outlier_rules.py` has the rule for the simulator and the history checker. An update is reported as not merged if the entry keeps the model hash, and `withheld_tensors` now also points to the trainer.
+
+**Rejected.** Comparing only the weighted changes would drop a correct site that has half of the samples, and train the model without them.
+
+**Cost.** It is one more rule of ledger format 4. A change of 40 to 50 times the rest of its group was often merged, and is now excluded.
+
+**Not changed.** The tensors are still withheld, with a warning, if too few other sites remain, if the site dominates only through its `sample_count`, or only in some matrices.
+
+**Tests.** `test_change_that_dominates_a_masked_sum_is_an_outlier` and the two tests after it in `tests/ledger/test_outlier_gaps.py`, and `test_site_that_dominates_the_masked_sum_does_not_stop_the_merge` in `tests/peer/test_contributions.py`.
