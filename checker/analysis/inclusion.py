@@ -2,8 +2,8 @@
 
 An update is timely if its peer accepted it while the last status still left training time, and the site was
 undisturbed from the start of the previous round to the commit. Outliers are not expected to be merged, and neither is
-any update of a round that reverts. A round with fewer than `min_updates` timely contributors must wait for late ones,
-unless an outlier or an idle trainer's update completes its count, or it has a change to commit.
+any update of a round that reverts. A round with fewer than `min_updates` timely contributors may merge nothing if it
+has an outlier, a timely idle trainer or a change to commit, or if the late updates that it awaited were idle.
 With secure aggregation, that minimum also applies to each group.
 """
 
@@ -29,11 +29,24 @@ MIN_INCLUSION = 0.9
 MIN_UPDATE_COUNT = 7
 
 
-def find_idle_rounds(timeline: Timeline) -> set[int]:
-    """Return the rounds with an accepted update that changes no matrix. A late one also ends the wait."""
+def collect_accepted_contents(timeline: Timeline) -> dict[tuple[int, str], str]:
+    """Return the content of each accepted update, late ones included, by its round and site."""
     submissions = index_by_update_hash(timeline, "submit")
     accepted = (submissions[item["update_hash"]] for item in timeline.get_events("answer") if item["status"] == 202)
-    return {submission["round"] for submission in accepted if get_content(submission) != "trained"}
+    return {(submission["round"], submission["site"]): get_content(submission) for submission in accepted}
+
+
+def has_awaited_contributors(timeline: Timeline, entry: dict[str, Any], contents: dict[tuple[int, str], str]) -> bool:
+    """Return whether enough updates had too few contributors, after the round had waited for the other members.
+
+    The wait ends an interval after the deadline. Half of that is allowed for a late report of the previous round.
+    """
+    round_number, min_updates = entry["round"], get_min_updates(timeline, entry)
+    sites = [timeline.members[round_number].get(update["member"], "") for update in entry["excluded_updates"]]
+    contributor_count = sum(contents.get((round_number, site)) == "trained" for site in sites)
+    seconds = timeline.commit_times[round_number] - timeline.commit_times[round_number - 1]
+    has_waited = len(sites) == len(entry["members"]) or seconds >= 1.5 * timeline.settings.interval_seconds
+    return has_waited and contributor_count < min_updates <= len(sites)
 
 
 def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
@@ -68,13 +81,14 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
     # Each list holds the sample count of every timely update, and whether it was merged.
     samples: dict[str, list[tuple[int, bool]]] = defaultdict(list)
     timely_counts: Counter[str] = Counter()
-    merged_sites, idle_rounds = set(), find_idle_rounds(timeline)
+    merged_sites, contents = set(), collect_accepted_contents(timeline)
     for round_number, submissions in collect_timely_updates(timeline).items():
         if not 2 <= round_number < len(timeline.members) - 1:
             continue
         entry = timeline.entries[round_number]
         trained_count = sum(get_content(submission) == "trained" for submission in submissions)
-        may_close = list_outliers(entry) or round_number in idle_rounds or entry["changes"]
+        has_noncontributors = list_outliers(entry) or trained_count < len(submissions)
+        may_close = has_noncontributors or entry["changes"] or has_awaited_contributors(timeline, entry, contents)
         lacks_contributors = may_close and trained_count < get_min_updates(timeline, entry)
         if not entry["updates"] and (find_revert(entry) or lacks_contributors):
             continue

@@ -511,21 +511,32 @@ def test_dropped_timely_updates_fail():
 
 
 @pytest.mark.parametrize(
-    ("cause", "late_site_count", "is_exempt"),
-    [("change", 2, True), ("idle_update", 2, True), (None, 2, False), ("change", 1, False), ("idle_update", 1, False)],
+    ("has_change", "late_count", "idle_count", "announced_count", "is_exempt"),
+    [
+        (True, 2, 0, 0, True),
+        (True, 1, 0, 0, False),
+        (False, 2, 0, 0, False),
+        (False, 2, 2, 3, True),
+        # The round did not wait for the last member.
+        (False, 2, 2, 2, False),
+        # A late contributor completed `min_updates`.
+        (False, 2, 1, 3, False),
+    ],
 )
-def test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cause(cause, late_site_count, is_exempt):
-    """`min_updates` is 2. The last three rounds merge nothing, and their first `late_site_count` sites are late."""
+def test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cause(
+    has_change, late_count, idle_count, announced_count, is_exempt
+):
+    """`min_updates` is 2. The last three rounds merge nothing. Their first sites are late, and some of those idle."""
     history = History()
     for entry in history.entries[-3:]:
         submissions = history.find("submit", round=entry["round"])
-        for submission in submissions[:late_site_count]:
+        for submission in submissions[:late_count]:
             history.find("answer", update_hash=submission["update_hash"])[0]["seconds_left"] = -1
-        entry["updates"] = []
-        if cause == "change":
+        for submission in submissions[:idle_count]:
+            submission["content"] = "counter"
+        entry["updates"], entry["excluded_updates"] = [], entry["updates"][3 - announced_count :]
+        if has_change:
             history.add_change(entry["round"], {"type": "set", "settings": {"training.note": entry["round"]}})
-        elif cause == "idle_update":
-            submissions[0]["content"] = "counter"
     assert ("inclusion" not in history.get_failed_checks()) == is_exempt
 
 

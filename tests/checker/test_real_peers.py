@@ -69,7 +69,9 @@ def test_planted_chain_of_differences_fails(tmp_path, capfd):
     assert "VIOLATION model_durability " in capfd.readouterr().out
 
 
-KEEP_BEST_OPTIONS = ["--study", 'retention.keep_best={metric="score",mode="max",count=3}', "--interval", 0.5]
+def list_keep_best_options(count):
+    """About half of the models still await a score at the end, so three can survive a wrong ranking by chance."""
+    return ["--study", f'retention.keep_best={{metric="score",mode="max",count={count}}}', "--interval", 0.5]
 
 
 # `keep_best` holds a model for up to 100 merges, so only a run with twice as many prunes most models.
@@ -77,7 +79,8 @@ KEEP_BEST_DURATION = ["--seconds", 120]
 
 
 @pytest.mark.slow
-def test_keep_best_passes(tmp_path):
+@pytest.mark.parametrize("count", [3, 20])
+def test_keep_best_passes(tmp_path, count):
     options = [
         "--peers",
         3,
@@ -87,19 +90,18 @@ def test_keep_best_passes(tmp_path):
         "--study",
         "retention.keep_last=2",
     ]
-    assert run_checker("run", "--directory", tmp_path, *KEEP_BEST_OPTIONS, *options) == 0
+    assert run_checker("run", "--directory", tmp_path, *list_keep_best_options(count), *options) == 0
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("bug_name", "check"), [("evaluation_replaces_metrics", "lost_evaluation"), ("worst_model_kept", "final_copies")]
+    ("bug_name", "check", "count"),
+    [("evaluation_replaces_metrics", "lost_evaluation", 3), ("worst_model_kept", "final_copies", 20)],
 )
-def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check):
-    """About half of the models still await a score at the end, so the best three could all survive by chance."""
+def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check, count):
     command = f"{sys.executable} -m simulator.planted_bugs {bug_name} --"
-    policy = ["--study", 'retention.keep_best={metric="score",mode="max",count=20}', "--interval", 0.5]
     options = ["--peers", 3, *KEEP_BEST_DURATION, "--faults", "", "--peer-command", command]
-    assert run_checker("run", "--directory", tmp_path, *policy, *options) == 1
+    assert run_checker("run", "--directory", tmp_path, *list_keep_best_options(count), *options) == 1
     assert f"VIOLATION {check} " in capfd.readouterr().out
 
 

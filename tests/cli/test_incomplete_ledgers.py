@@ -19,10 +19,11 @@ from swarmledger.ledger.views import describe_entry
 from swarmledger.site.audit import create_bundle, find_model_round
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME
+from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME, check_directory_markers
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import load_history, store_snapshot
+from swarmledger.storage.votes import read_voter, write_voter
 from tests.cli.test_records import entries, finished_study  # noqa: F401
 from tests.ledger.builders import Study
 
@@ -171,3 +172,45 @@ def test_bit_flip_in_a_page_header_hides_no_entry_without_an_error(cli):
             with pytest.raises(CorruptDatabaseError), closing(Database(disk, read_only=True)) as database:
                 database.check_integrity()
     assert hiding_count
+
+
+def test_bit_flip_in_the_schema_is_damage(cli):
+    study = Study()
+    site = write_site(cli, study, lambda: (study.create_entry([study.create_update(0)]) for _ in range(2)))
+    path = site.data_path / "ledger.sqlite3"
+    path.write_bytes(path.read_bytes().replace(b"INTEGER PRIMARY", b"INTEGER QRIMARY"))
+    with SiteReader(site) as reader:
+        assert "the definition of a table is damaged" in reader.database_error
+    # A peer's start runs this check.
+    with pytest.raises(CorruptDatabaseError), closing(Database(LocalDisk(site.data_path))) as database:
+        database.check_integrity()
+
+
+def damage_log_of_a_vote():
+    """Store a vote and its marker, and then flip a bit in the only transaction of the write-ahead log."""
+    with closing(sqlite3.connect("site/data/ledger.sqlite3")) as connection:
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    disk = LocalDisk(Path("site/data"))
+    with closing(Database(disk)) as database:
+        check_directory_markers(disk, database)
+        voter = read_voter(database)
+        write_voter(disk, database, replace(voter, sequence=voter.sequence + 1))
+        contents = {path: bytearray(path.read_bytes()) for path in Path("site/data").glob("ledger.sqlite3*")}
+    contents[Path("site/data/ledger.sqlite3-wal")][2000] ^= 1
+    for path, content in contents.items():
+        path.write_bytes(content)
+
+
+def test_successor_needs_the_votes_that_a_damaged_log_hides(cli):
+    damage_log_of_a_vote()
+    Path("study.toml").write_text('name = "successor"\n')
+    cli.get_output("init", "founder", "--name", "founder", "--address", "127.0.0.1:7400")
+    arguments = "genesis", "study.toml", "founder/member.json", "--continue-from", "site", "--round", 4
+    error = cli.get_error(*arguments, "--output", "genesis.json")
+    assert "lacks later votes of this site, so the settings after round 5 are unknown" in error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged log looks like a restored directory")
+def test_verify_fails_on_a_damaged_log(cli):
+    damage_log_of_a_vote()
+    assert cli.invoke("verify", "site")[0] == 1

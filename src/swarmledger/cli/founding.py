@@ -213,11 +213,12 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
     """Return the changed settings, or refuse those that need `--allow-setting-changes`."""
     latest = reader.history.state
     changes = [change.format_change() for change in list_setting_changes(latest.settings, genesis.settings)]
-    if reader.database_error is not None:
-        changes.append(f"unknown after round {latest.round}, because {reader.database_error}")
+    if reader.database_error is not None or reader.is_rolled_back:
+        cause = reader.database_error or "the database lacks later votes of this site"
+        changes.append(f"unknown after round {latest.round}, because {cause}")
         if not allow_setting_changes:
             raise SwarmLedgerError(
-                f"{reader.site.data_path}: {reader.database_error}, so the settings after round {latest.round} are "
+                f"{reader.site.data_path}: {cause}, so the settings after round {latest.round} are "
                 "unknown. Continue from another site, or check study.toml and pass --allow-setting-changes"
             )
     successor = create_initial_state(genesis)

@@ -8,6 +8,7 @@ import sqlite3
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
+from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.entry import CommittedEntry, Entry, Evaluation
 from swarmledger.ledger.governance import SignedApprovals
@@ -21,8 +22,8 @@ from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     EVALUATION_PREFIX,
     FORK_NAME,
+    check_directory_markers,
     check_study,
-    is_directory_current,
 )
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
@@ -45,6 +46,8 @@ class SiteReader:
         self.voter = None
         self.is_current = False
         """Whether the volatile marker shows that the directory holds all of its votes."""
+        self.is_rolled_back = False
+        """Whether the marker has a later vote, as after a restore or after damage to the write-ahead log."""
         self.lost_hashes: list[bytes] = []
         """The models that the peer found on no member's disk."""
         self.fork: Fork | None = None
@@ -60,7 +63,8 @@ class SiteReader:
             self.fork = self._database.read_value(FORK_NAME, Fork)
             self._database.check_index_size()
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
-            self.is_current = is_directory_current(self.disk, self._database)
+            cause = check_directory_markers(self.disk, self._database)
+            self.is_current, self.is_rolled_back = cause is None, cause is DistrustCause.ROLLED_BACK
             self.voter = read_voter(self._database)
             self.pending_evaluations = self._database.read_values(EVALUATION_PREFIX, Evaluation)
             approval_records = self._database.read_values(APPROVALS_PREFIX, SignedApprovals)

@@ -77,12 +77,17 @@ def initialize_data_directory(disk: Disk, key: Key, incarnation: bytes) -> None:
         write_voter(disk, database, VoterState(incarnation), {_INITIAL_KEY_NAME: key}, is_start=True)
 
 
-def is_directory_current(disk: Disk, database: Database) -> bool:
-    """The marker is read before the voter, so that a vote of a running peer does not look like a rollback."""
+def check_directory_markers(disk: Disk, database: Database) -> DistrustCause | None:
+    """Return the markers' evidence against the directory's votes.
+
+    The marker is read before the voter, so that a vote of a running peer does not look like a rollback.
+    """
     owner, voter = database.read_value(_OWNER_NAME, tuple[bytes, Key]), read_voter(database)
     disk.open_marker(_read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
     marker, voter = read_marker(disk), read_voter(database)
-    return voter is not None and check_marker(voter, marker) is None and check_unknown_markers(disk, database) is None
+    if voter is None:
+        return DistrustCause.EMPTY
+    return check_marker(voter, marker) or check_unknown_markers(disk, database)
 
 
 def check_study(database: Database, genesis: Genesis) -> None:

@@ -19,10 +19,13 @@ from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes, refill
 DATA_FORMAT_VERSION = 4
 _CHECKSUM_SIZE = 16
 _PAGE_ENTRY_COUNT = 8
+_TABLE_STATEMENTS = (
+    "CREATE TABLE entries (round INTEGER PRIMARY KEY, content BLOB NOT NULL)",
+    "CREATE TABLE named_values (name TEXT PRIMARY KEY, content BLOB NOT NULL)",
+)
 _SCHEMA = f"""
 BEGIN;
-CREATE TABLE entries (round INTEGER PRIMARY KEY, content BLOB NOT NULL);
-CREATE TABLE named_values (name TEXT PRIMARY KEY, content BLOB NOT NULL);
+{";".join(_TABLE_STATEMENTS)};
 PRAGMA user_version = {DATA_FORMAT_VERSION};
 COMMIT;
 """
@@ -85,7 +88,10 @@ class Database:
             self._connection.close()
 
     def check_pages(self) -> None:
-        """Read every page. A damaged page header can hide the newest entries, which no checksum or read shows."""
+        """Read every page. A damaged page header or schema can hide entries, which no checksum or read shows."""
+        statements = {row[0] for row in self._query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL")}
+        if self._has_schema and not statements.issuperset(_TABLE_STATEMENTS):
+            raise CorruptDatabaseError("the definition of a table is damaged")
         result = self._query("PRAGMA integrity_check(1)")
         if result and result[0][0] != "ok":
             raise CorruptDatabaseError(repr(result[0][0]))
