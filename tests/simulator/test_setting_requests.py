@@ -22,6 +22,9 @@ RETENTION = {"keep_last": 6, "keep_best": {"metric": "auc", "mode": "max"}}
         ({KEEP_LAST: 1, KEEP_EVERY: 5}, {KEEP_LAST: 10}, {"keep_every": 10}, True),
         ({KEEP_LAST: 60, "training.rate": 10}, {"training.rate": 1}, RETENTION, True),
         ({"retention": None, "training.rate": 10}, {"training.rate": 1}, RETENTION, True),
+        ({KEEP_EVERY: 2, "training.rate": 10}, {"training.rate": 1}, {}, True),
+        ({KEEP_LAST: 60, "training.rate": 10}, {"training.rate": 1}, {}, True),
+        ({KEEP_LAST: None, "training.rate": 10}, {"training.rate": 1}, RETENTION, True),
         ({KEEP_LAST: 1, KEEP_EVERY: 10}, {KEEP_LAST: 10}, {"keep_every": 5}, False),
         ({KEEP_LAST: 1, "training.rate": 10}, {"training.rate": 1}, RETENTION, False),
         ({KEEP_LAST: 1, "training.rate": 10}, {"training.rate": 1}, {}, False),
@@ -83,3 +86,14 @@ def test_float_that_an_earlier_release_has_proposed_keeps_its_proposal():
         assert type(change.values["max_distance_ratio"]) is float
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def test_correction_must_repeat_retention_keys_if_its_other_keys_exclude_those_of_the_mistake():
+    async def run_scenario(study):
+        await open_round(study)
+        mistake = SetSettings({"merge": "median", KEEP_EVERY: 2, "training.rate": 10})
+        await propose_at_sites(study, study.sites[:1], mistake)
+        correction = SetSettings({"compression": "int8", "training.rate": 1})
+        assert list_states(await propose_at_sites(study, study.sites[:1], correction)) == ["invalid_proposal"]
+
+    assert_scenario_passes(run_scenario, 3, retention=RETENTION)

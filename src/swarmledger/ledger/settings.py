@@ -40,9 +40,13 @@ class Retention(_Table, frozen=True):
         return self == Retention()
 
     def includes_policy(self, other: "Retention") -> bool:
-        """Return whether each rule of `other` selects only models that this policy selects too."""
-        if self.keeps_everything or other.keeps_everything:
-            return self.keeps_everything
+        """Return whether this policy keeps the models of `other`, also after a change of other rules in both.
+
+        A policy without rules keeps everything only until it gets one, and a removal of rules can result in it.
+        """
+        rule_pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        if any(own_rule is not None and other_rule is None for own_rule, other_rule in rule_pairs):
+            return False
         if other.keep_every and not (self.keep_every and other.keep_every % self.keep_every == 0):
             return False
         if (best := other.keep_best) is not None:

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Collection
+from typing import Any
 
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
@@ -51,13 +52,17 @@ def list_omitted_retention_keys(settings: StudySettings, replaced: Change, corre
         return []
     if not is_contradiction(settings, replaced, correction):
         return []
-    try:
-        combined = update_settings(update_settings(settings, replaced.values), correction.values).retention
-        if update_settings(settings, correction.values).retention.includes_policy(combined):
-            return []
-    except LedgerError:
-        return []
-    return sorted(key for key in replaced.values.keys() - correction.values.keys() if key.split(".")[0] == "retention")
+    replaced_values, values = _select_retention_values(replaced), _select_retention_values(correction)
+    if omitted_keys := sorted(replaced_values.keys() - values.keys()):
+        with contextlib.suppress(LedgerError):
+            combined = update_settings(update_settings(settings, replaced_values), values).retention
+            if update_settings(settings, values).retention.includes_policy(combined):
+                return []
+    return omitted_keys
+
+
+def _select_retention_values(change: SetSettings) -> dict[str, Any]:
+    return {key: value for key, value in change.values.items() if key.split(".")[0] == "retention"}
 
 
 def is_contradiction(settings: StudySettings, first: Change, second: Change) -> bool:
