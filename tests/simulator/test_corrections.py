@@ -1,6 +1,7 @@
 """A site's correction outlasts its mistake and a restart, but not a later decision of the site or of the members."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -9,7 +10,8 @@ from simulator.operators import apply_change
 from simulator.requests import FIRST_CORRECTION_SEED
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer import approvals
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from swarmledger.peer.own_records import OwnRecords
+from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_checkpoints import suspend_entry_backfill
 from tests.simulator.test_proposal_requests import (
     create_revert,
@@ -256,3 +258,48 @@ def test_last_correction_outlasts_each_earlier_value_once(applied_rates, is_rene
         assert list_approved_changes(site) == [set_rate(3)] * is_renewed
 
     assert_scenario_passes(run_scenario, 3)
+
+
+async def apply_corrected_revert(study):
+    """Return the applied mistake and its ID. The first site has corrected it, and is then offline."""
+    await open_round(study)
+    await open_round(study)
+    site, *others = study.sites
+    mistake, correction = (create_revert(study, study.checker.state.round - offset) for offset in (1, 2))
+    for change in (mistake, correction):
+        await propose_at_sites(study, [site], change)
+    site.stop_process(loses_power=False)
+    response, _ = await propose_at_sites(study, others, mistake)
+    await wait_for_more_rounds(study, 3)
+    study.start_site(site)
+    await wait_until(study, lambda: site.peer, "the restart")
+    return mistake, response["proposal_id"]
+
+
+def test_repeated_revert_ends_a_correction_that_awaits_its_renewal():
+    async def run_scenario(study):
+        site = study.sites[0]
+        with mock.patch.object(OwnRecords, "_is_approval_record_outdated", return_value=False):
+            mistake, _ = await apply_corrected_revert(study)
+            await wait_for_more_rounds(study, 3)
+            assert not list_approved_changes(site)
+            assert list_states(await propose_at_sites(study, [site], mistake)) == ["applied"]
+        await wait_for_more_rounds(study, 3)
+        assert not list_approved_changes(site)
+
+    assert_scenario_passes(run_scenario, 3, min_updates=2)
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_repeated_revert_is_refused_until_a_majority_has_its_withdrawal(is_by_id):
+    async def run_scenario(study):
+        site = study.sites[0]
+        mistake, proposal_id = await apply_corrected_revert(study)
+        await wait_for_more_rounds(study, 3)
+        assert list_approved_changes(site)
+        request = (approvals.approve_proposal, proposal_id) if is_by_id else (approvals.propose_change, mistake)
+        isolate_site(study, site)
+        assert list_states([await send_request(study, site, *request) for _ in range(2)]) == ["no_quorum"] * 2
+        assert not list_approved_changes(site)
+
+    assert_scenario_passes(run_scenario, 3, min_updates=2)

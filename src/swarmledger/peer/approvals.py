@@ -96,10 +96,8 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
     while True:
         if isinstance(change, Revert) and (applied_id := _find_applied_id(peer, change)):
             await require_history(peer, change.round)
-            if not history.state.is_finished and _find_contradiction(
-                peer, change, pending.select_approved_by(peer.key)
-            ):
-                replaced |= await _change_approvals(peer, confirm=[change])
+            if not history.state.is_finished and peer.key in history.state.members:
+                replaced |= await _confirm_change(peer, change)
             applied_round = history.applied_proposal_rounds[applied_id]
             return {**_describe_state(peer, applied_id, replaced), "applied_round": applied_round}
         _check_may_approve(peer)
@@ -234,7 +232,7 @@ async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[byte
     entry = (await read_entry(peer, peer.history.applied_proposal_rounds[proposal_id])).entry
     state = peer.history.state
     change = next(item.change for item in entry.proposals if compute_proposal_id(state.study_id, item) == proposal_id)
-    if state.is_finished or peer.key not in state.members or not peer.own_records.may_contradict(change):
+    if state.is_finished or peer.key not in state.members:
         return {}
     with contextlib.suppress(LedgerError):
         if isinstance(change, Revert) or is_in_effect(state.configuration, state.model_hash, change):
@@ -243,6 +241,8 @@ async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[byte
 
 
 async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
+    """Publish a record even if no approval contradicts `change`: a withdrawal of one may not be on a majority yet."""
+
     def select_proposals() -> list[Proposal]:
         _check_replaced_retention(peer, change)
         return []

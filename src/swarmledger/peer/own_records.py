@@ -103,15 +103,6 @@ class OwnRecords:
             await self._sign_approval_record(approved, corrections)
             return approve, replaced
 
-    def may_contradict(self, change: Change) -> bool:
-        """Return whether an approval or a correction of this site contradicts `change`, or this disk cannot know."""
-        approved = self._pending.select_approved_by(self._signer.key).values()
-        proposals = (*approved, *(correction.proposal for correction in self._get_corrections()))
-        settings = self._history.state.settings
-        return not self._gossip.has_records or any(
-            is_contradiction(settings, item.change, change) for item in proposals
-        )
-
     def get_approval_records(self) -> ProposalRecords:
         record = self._pending.approval_records.get(self._signer.key)
         proposals = self._pending.select_approved_by(self._signer.key).values()
