@@ -260,6 +260,23 @@ def test_last_correction_outlasts_each_earlier_value_once(applied_rates, is_rene
     assert_scenario_passes(run_scenario, 3)
 
 
+def test_corrections_of_two_keys_of_one_mistake_are_both_renewed():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        mistake = SetSettings({"training.rate": 9, "training.decay": 9})
+        corrections = set_rate(1), SetSettings({"training.decay": 1})
+        for change in (mistake, *corrections):
+            await propose_at_sites(study, [site], change)
+        await propose_at_sites(study, others, mistake)
+        await open_round(study)
+        assert study.checker.state.settings.training == {"rate": 9, "decay": 9}
+        for change in corrections:
+            assert list_states(await propose_at_sites(study, others[:1], change)) == ["approved"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 async def apply_corrected_revert(study):
     """Return the applied mistake and its ID. The first site has corrected it, and is then offline."""
     await open_round(study)

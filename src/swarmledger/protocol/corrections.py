@@ -44,9 +44,11 @@ def add_corrections(
     mistakes, remaining = list(replaced), dict[bytes, Correction]()
     for correction in corrections:
         proposal_id = compute_proposal_id(state.study_id, correction.proposal)
+        # The request may correct another key of a mistake that has already lost this site's approval.
+        mistakes += correction.replaced
         if any(is_contradiction(state.settings, correction.proposal.change, change) for change in changes):
-            mistakes += correction.replaced
-        elif correction.is_confirmation or proposal_id in approved_ids:
+            continue
+        if correction.is_confirmation or proposal_id in approved_ids:
             remaining[proposal_id] = correction
     # A renewal would repeat a revert, or readmit a member whose own removal has the ID of the mistaken one.
     confirmed = [create_proposal(history, change) for change in confirm if not isinstance(change, Revert | AddMember)]
