@@ -320,3 +320,17 @@ def test_repeated_revert_is_refused_until_a_majority_has_its_withdrawal(is_by_id
         assert not list_approved_changes(site)
 
     assert_scenario_passes(run_scenario, 3, min_updates=2)
+
+
+def test_correction_is_refused_if_the_record_would_exceed_its_size_limit():
+    async def run_scenario(study):
+        await open_round(study)
+        site = study.sites[0]
+        changes = [SetSettings({"training.text": str(index) * 60_000}) for index in range(5)]
+        responses = [(await propose_at_sites(study, [site], change))[0] for change in changes]
+        assert list_states(responses) == ["pending"] * 4 + ["too_many_requests"]
+        assert list_approved_changes(site) == [changes[3]]
+        await send_request(study, site, approvals.withdraw_approval, responses[3]["proposal_id"])
+        assert list_states(await propose_at_sites(study, [site], changes[4])) == ["pending"]
+
+    assert_scenario_passes(run_scenario, 3)

@@ -29,6 +29,9 @@ from swarmledger.transport.rpc import RpcError
 
 _RESERVED_SEQUENCE_COUNT = 2**20
 _MEMBERSHIP_SEQUENCE_COUNT = 2**32
+_MAX_CORRECTION_BYTES = 256 * 1024
+_MAX_TOTAL_CORRECTION_BYTES = 32 * 1024 * 1024
+"""One entry or reply can have every member's approval record, and must fit into a frame."""
 
 
 class OwnRecords:
@@ -99,8 +102,9 @@ class OwnRecords:
                 if not (proposal_id in replaced or encode_value(proposal.change) in withdrawn_changes)
             }
             approved |= {compute_proposal_id(state.study_id, proposal): proposal for proposal in approve}
-            corrections = add_corrections(self._history, corrections, approved, replaced.values(), approve, confirm)
-            await self._sign_approval_record(approved, corrections)
+            extended = add_corrections(self._history, corrections, approved, replaced.values(), approve, confirm)
+            self._check_corrections_size(corrections, extended)
+            await self._sign_approval_record(approved, extended)
             return approve, replaced
 
     def get_approval_records(self) -> ProposalRecords:
@@ -143,6 +147,16 @@ class OwnRecords:
         proposal_ids = tuple(sorted(approved))
         unsigned = SignedApprovals(b"", b"", self._sequence, self._address, proposal_ids, key_generation, corrections)
         await self._store_records(ProposalRecords((self._signer.sign_record(unsigned),), tuple(approved.values())))
+
+    def _check_corrections_size(self, previous: Corrections, corrections: Corrections) -> None:
+        """A request that does not enlarge the corrections, such as a withdrawal, is always accepted."""
+        max_bytes = min(_MAX_CORRECTION_BYTES, _MAX_TOTAL_CORRECTION_BYTES // len(self._history.state.members))
+        if (byte_count := len(encode_value(corrections))) > max(max_bytes, len(encode_value(previous))):
+            raise RequestError(
+                "too_many_requests",
+                f"this site's corrections and the proposals that they replace would take {byte_count} bytes, and the "
+                f"limit is {max_bytes}; its approvals still count, so first run `swarmledger proposal withdraw`",
+            )
 
     def _get_corrections(self) -> Corrections:
         record = self._pending.approval_records.get(self._signer.key)
