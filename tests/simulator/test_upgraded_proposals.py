@@ -162,3 +162,20 @@ def test_rounds_wait_for_an_approved_change_that_may_have_been_overruled(earlier
         assert not any(site.peer.gossip.pending.proposals for site in study.sites)
 
     assert_scenario_passes(run_scenario, 3)
+
+
+def test_approving_all_skips_an_own_approval_that_needs_a_repetition():
+    async def run_scenario(study):
+        site = study.sites[0]
+        with use_format_3_entries():
+            await open_round(study)
+            await propose_at_sites(study, study.sites, set_rate(1))
+            await open_round(study)
+        proposal_id = await approve_unmarked_proposal(study, site, set_rate(2))
+        response = await send_request(study, site, approve_all_proposals)
+        assert response == {"proposal_ids": [], "skipped_proposal_ids": [proposal_id]}
+        marked_id = (await send_request(study, site, approve_proposal, proposal_id))["proposal_id"]
+        response = await send_request(study, site, approve_all_proposals)
+        assert set(response["proposal_ids"]) == {proposal_id, marked_id} and not response["skipped_proposal_ids"]
+
+    assert_scenario_passes(run_scenario, 3)

@@ -121,7 +121,8 @@ def approve_on_cluster(
     if len(failures) == len(sites):
         raise SwarmLedgerError(f"no site approved: {errors[0]}")
     lines = [f"{name}: {error}" for name, error in failures.items()]
-    lines += [f"Skipped proposal {item}, which is superseded or contradicts another." for item in sorted(skipped_ids)]
+    reason = "is superseded, contradicts another, or precedes the upgrade and must be approved by its ID"
+    lines += [f"Skipped proposal {item}, which {reason}." for item in sorted(skipped_ids)]
     skipped = {"skipped_proposal_ids": sorted(skipped_ids)} if skipped_ids else {}
     result = {"approved_count": len(sites) - len(failures), "failures": failures, **skipped}
     print_result(result, as_json, *lines, f"{result['approved_count']} of {len(sites)} sites approved.")

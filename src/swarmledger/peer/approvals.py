@@ -154,7 +154,12 @@ async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     proposals = {} if history.state.is_finished else dict(pending.proposals)
     if _select_compatible_proposals(peer, proposals):
         await _change_approvals(peer, lambda: _select_compatible_proposals(peer, proposals))
-    approved_ids = pending.select_approved_by(peer.key).keys() | {key for key in proposals if _is_applied(peer, key)}
+    own_proposals = pending.select_approved_by(peer.key)
+    approved_ids = {key for key in proposals if _is_applied(peer, key)} | {
+        key
+        for key, proposal in own_proposals.items()
+        if not needs_repetition(history, proposal) or own_proposals.keys() >= set(list_proposal_ids(history, proposal))
+    }
     if proposals.keys() - approved_ids:
         # A removal since the request has ended all of this site's approvals.
         require_membership(peer)
