@@ -1,6 +1,7 @@
 """A secure round leaves a tensor unchanged, and says so, if its sum would expose a site or miss the error bound."""
 
 import dataclasses
+import itertools
 from unittest import mock
 
 import ml_dtypes
@@ -228,6 +229,23 @@ def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_to
             state = secure_round.next_state
             results.append((secure_round.scale.code_bits, secure_round.scale.withheld_tensors))
     assert results == [(24, {})] * 3
+
+
+def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
+    """The range of `large_value` includes the limit."""
+    weight = np.random.default_rng(0).normal(0, 0.02, (16, 32)).astype(ml_dtypes.bfloat16)
+    study, code_bits = create_study(3), set()
+    for large_value, large_step in itertools.product(2.0 ** np.arange(10, 20), (1, 0.85, 0.7)):
+        weight[:, 7], state = large_value, None
+        with mock.patch.dict(BASE, {"body.weight": weight}):
+            for step_size in (large_step, 0.7 * large_step) * 2:
+                updates = [create_update(seed, step_size) for seed in range(3)]
+                updates = [item | {"body.weight": item["body.weight"].astype(weight.dtype)} for item in updates]
+                secure_round = SecureRound(study, updates, [100] * 3, state)
+                state = secure_round.next_state
+                assert secure_round.scale.withheld_tensors == {}
+        code_bits.add(secure_round.scale.code_bits)
+    assert code_bits == {16, 24}
 
 
 def estimate_relative_error(estimate, expected):

@@ -19,6 +19,9 @@ from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, check_range
 from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.merge.schema import SchemaError
 
+# Extended codes end only if narrow codes would be accurate for steps that are smaller by this factor.
+_NARROW_CODE_MARGIN = 2
+
 
 class _Format2Scale(msgspec.Struct):
     limits: dict[str, int]
@@ -161,6 +164,7 @@ class RoundRing:
         return names if 2 * len(names) > len(updates) else []
 
     def _exceeds_narrow_codes(self, updates: WeightedUpdates) -> bool:
+        updates = updates._replace(reference_norms=updates.reference_norms / _NARROW_CODE_MARGIN)
         scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)
         return scale is not None and bool(find_inaccurate_matrices(scale, updates))
 
