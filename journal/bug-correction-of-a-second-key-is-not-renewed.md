@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_corrections_of_two_keys_of_one_mistake_are_both_renewed`.
+
+**Still open.** After `{rate=9, decay=9}`, `{rate=1}`, `{rate=9}` and `{decay=1}`, no correction lists the first request, so the last one is not renewed. Listing it in `{rate=9}` was considered and not tried: that would renew a value which is in effect, and such a proposal could later undo a change. `test_correction_of_a_second_key_is_renewed_after_the_first_was_taken_back` is expected to fail.

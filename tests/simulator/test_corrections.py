@@ -277,6 +277,21 @@ def test_corrections_of_two_keys_of_one_mistake_are_both_renewed():
     assert_scenario_passes(run_scenario, 3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no correction lists the mistake any more")
+def test_correction_of_a_second_key_is_renewed_after_the_first_was_taken_back():
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        mistake, correction = SetSettings({"training.rate": 9, "training.decay": 9}), SetSettings({"training.decay": 1})
+        for change in (mistake, set_rate(1), set_rate(9), correction):
+            await propose_at_sites(study, [site], change)
+        await propose_at_sites(study, others, mistake)
+        await open_round(study)
+        assert list_states(await propose_at_sites(study, others[:1], correction)) == ["approved"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 async def apply_corrected_revert(study):
     """Return the applied mistake and its ID. The first site has corrected it, and is then offline."""
     await open_round(study)
