@@ -14,3 +14,12 @@
 - **Cause:** the others suspected it and so stopped using it as a relay, although relaying needs no disk.
 - **Fix:** a member that is suspected only for its disk relays if no other neighbor can. The cost is none.
 - **Test:** `test_only_member_with_a_port_relays_while_its_disk_is_stalled`; all six cases fail without the fix.
+
+## A joiner
+
+- **Found by** a model acting as tester of the fixes for stalls.
+- **Symptom:** with the same two stalled relays, an approved outbound-only joiner stayed at round 0 with `not_approved`, while the study went on.
+- **Cause:** the relays could not store the approval, so they sent the joiner no heartbeat that reports their disks. Their links were open, so both counted.
+- **Fix:** a relay that announces no neighbors on a link older than a failure timeout does not count. Only a member that treats the site as a participant announces them, so this also covers a restart after the admission. A former member is exempt.
+- **Cost:** with several groups, an unapproved joiner dials two more members per failure timeout, up to 64.
+- **Test:** `test_joiner_replaces_relays_whose_disks_cannot_store_its_approval`; both cases fail without the fix.

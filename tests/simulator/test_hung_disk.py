@@ -6,7 +6,7 @@ import pytest
 
 from simulator.operators import apply_change
 from simulator.runtime import SimulatedRuntime
-from swarmledger.ledger.governance import SetLifecycle
+from swarmledger.ledger.governance import AddMember, SetLifecycle
 from swarmledger.storage import scratch
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -17,6 +17,7 @@ from tests.simulator.scenarios import (
     wait_until,
 )
 from tests.simulator.test_fault_rounds import MAX_ADDED_SECONDS
+from tests.simulator.test_proposal_requests import propose_at_sites, start_joiner
 
 INTERVAL_SECONDS = 4
 TIMEOUT_SECONDS = 5
@@ -83,6 +84,34 @@ def test_outbound_only_sites_replace_relays_whose_disks_have_stalled(is_hung):
         )
 
     assert_scenario_passes(run_scenario, 7, outbound_only_indices=(3, 4, 5, 6), max_group_size=3, min_updates=2)
+
+
+@pytest.mark.parametrize("is_hung", [False, True], ids=["failed", "hung"])
+def test_joiner_replaces_relays_whose_disks_cannot_store_its_approval(is_hung):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        members = study.checker.state.members
+        # A joiner also dials the group that its key selects, which must lack the only healthy member with a port.
+        healthy_group = members.get_group_index(study.sites[2].key)
+        joiner = next(site for site in study.sites[7:] if members.get_group_index(site.key) != healthy_group)
+        for site in study.sites[:2]:
+            site.hardware.is_disk_hung = is_hung
+            site.disk.write_error_probability = float(not is_hung)
+        await asyncio.sleep(4 * TIMEOUT_SECONDS)
+        joiner.seeds = ()
+        start_joiner(study, joiner)
+        await propose_at_sites(study, study.sites[2:7], AddMember(joiner.member))
+        await wait_until(study, lambda: joiner in study.members, "the admission")
+        await wait_for_more_rounds(study, 4)
+        joiner.stop_process(loses_power=False)
+        await asyncio.sleep(3)
+        study.start_site(joiner)
+        await wait_for_more_rounds(study, 4)
+        last_round = study.checker.state.round
+        await wait_until(study, lambda: joiner.peer.store.newest_round >= last_round, "the model")
+
+    settings = {"max_group_size": 3, "min_updates": 2}
+    assert_scenario_passes(run_scenario, 7, joiner_count=4, outbound_only_indices=range(3, 11), **settings)
 
 
 @pytest.mark.parametrize("is_hung", [False, True], ids=["failed", "hung"])

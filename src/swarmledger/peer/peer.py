@@ -265,11 +265,21 @@ class Peer:
             dial = self.dialer.states.get(get_address(key) or "")
             keys.append(key)
             is_stalled = key in detector.observations and detector.observations[key].status.is_disk_stalled
-            if not is_stalled and key not in detector.suspected_keys:
+            if not is_stalled and key not in detector.suspected_keys and not self._is_relaying_refused(key):
                 usable_count += key in self.links.by_key or dial is None or dial.error is None
             if usable_count == tuning.SHARED_RELAY_COUNT:
                 break
         return tuple(keys)
+
+    def _is_relaying_refused(self, key: Key) -> bool:
+        """Return whether the link to `key` is older than a failure timeout, and `key` announces no neighbors on it.
+
+        That member may be unable to store this site's admission. No member announces neighbors to a former member.
+        """
+        link = self.links.by_key.get(key)
+        if link is None or link.neighbors or self.key in self.history.departures:
+            return False
+        return self.now - link.opened_at > self.replica.detector.timeout_seconds
 
     def _create_environment(self) -> Environment:
         return Environment(
