@@ -6,7 +6,7 @@ import pytest
 
 from simulator.operators import apply_change
 from simulator.runtime import SimulatedRuntime
-from swarmledger.ledger.governance import AddMember, SetLifecycle
+from swarmledger.ledger.governance import AddMember, RemoveMember, SetLifecycle
 from swarmledger.storage import scratch
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -112,6 +112,30 @@ def test_joiner_replaces_relays_whose_disks_cannot_store_its_approval(is_hung):
 
     settings = {"max_group_size": 3, "min_updates": 2}
     assert_scenario_passes(run_scenario, 7, joiner_count=4, outbound_only_indices=range(3, 11), **settings)
+
+
+@pytest.mark.parametrize("seed", [3, 4, 6])
+def test_former_member_replaces_relays_whose_disks_cannot_store_its_readmission(seed):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        # With seven members in three groups, this key does not select the group of site 2.
+        leaver = next(site for site in study.sites[3:] if int.from_bytes(site.key[:2]) % 3 != 2)
+        leaver.seeds = ()
+        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await wait_until(study, lambda: leaver.peer.model_handover.is_released, "the release")
+        leaver.stop_process(loses_power=False)
+        for site in study.sites[:2]:
+            site.hardware.is_disk_hung = True
+        await asyncio.sleep(4 * TIMEOUT_SECONDS)
+        study.start_site(leaver)
+        await propose_at_sites(
+            study, [site for site in study.sites[2:] if site is not leaver], AddMember(leaver.member)
+        )
+        await wait_until(study, lambda: leaver in study.members, "the readmission")
+
+    assert_scenario_passes(
+        run_scenario, 8, seed=seed, outbound_only_indices=range(3, 8), max_group_size=3, min_updates=2
+    )
 
 
 @pytest.mark.parametrize("is_hung", [False, True], ids=["failed", "hung"])

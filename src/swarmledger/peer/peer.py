@@ -274,10 +274,10 @@ class Peer:
     def _is_relaying_refused(self, key: Key) -> bool:
         """Return whether the link to `key` is older than a failure timeout, and `key` announces no neighbors on it.
 
-        That member may be unable to store this site's admission. No member announces neighbors to a former member.
+        That member may be unable to store this site's admission.
         """
         link = self.links.by_key.get(key)
-        if link is None or link.neighbors or self.key in self.history.departures:
+        if link is None or link.neighbors:
             return False
         return self.now - link.opened_at > self.replica.detector.timeout_seconds
 
