@@ -4,7 +4,7 @@
 - **Symptom:** after a revert, three sites repeated their steps to within 0.1%, and the fourth deviated by 2%. The round merged, so the difference of the two models was mostly that deviation.
 - **Cause:** a deviation counted beside one that is up to 32 to 64 times as large, so that *k* sites do not stall as their replayed steps drift apart. That limit also applied where nothing would stall.
 - **Fix:** if the sum has enough sites for reweighting, the limit is 2 to 4 times. The difference with the reweighted sum then has whole updates.
-- **Cost:** such a study can lose a round after a revert, and the next one has other weights. After a second revert to the same model, it can need new seeds (bug-three-sums-reveal-a-masked-update.md).
+- **Cost:** such a study can lose a round after a revert, and the next one has other weights. After a second revert to the same model, the limit is 32 to 64 times again (bug-unequal-noise-stalls-second-revert.md).
 - **Test:** `test_spare_site_is_used_to_reweight_a_deviation_that_is_20_times_the_others`
 
 ## Still open without a spare site

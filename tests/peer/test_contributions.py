@@ -39,10 +39,11 @@ def run_round(cluster, peers):
     return peers[0].get_entry(round_number), updates
 
 
-def revert_to_initial_model(cluster, peers):
+def revert_to_initial_model(cluster, peers, target_round=0):
+    """`target_round` has that model. After a revert, it is the round of that revert."""
     round_number = cluster.get_committed_round(peers) + 1
     for peer in peers[: len(cluster) // 2 + 1]:
-        run_command("study", "revert", peer.path, "--round", 0)
+        run_command("study", "revert", peer.path, "--round", target_round)
     cluster.wait_for_round(round_number, peers)
 
 

@@ -122,3 +122,15 @@ def test_deviation_that_is_20_times_the_others_is_refused_without_a_spare_site(c
     submit_steps(cluster, cluster.peers, 0)
     revert_to_initial_model(cluster, cluster.peers)
     assert not submit_steps(cluster, cluster.peers, 0, deviations=(1e-3, 1e-3, 0.02))["updates"]
+
+
+def test_unequal_rounding_noise_is_merged_once_reweighting_is_no_longer_possible(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, cluster.peers, 0)
+    deviations = (1e-5, 1e-5, 1e-5, 1e-4)
+    revert_to_initial_model(cluster, cluster.peers)
+    refused, reweighted = (submit_steps(cluster, cluster.peers, 0, deviations) for _ in range(2))
+    assert list_reasons(refused) == ["repeated_update"] * 4 and len(reweighted["updates"]) == 4
+    revert_to_initial_model(cluster, cluster.peers, 2)
+    entry = submit_steps(cluster, cluster.peers, 0, deviations)
+    assert len(entry["updates"]) == 4 and not entry["ring_scale"].get("withheld_tensors")

@@ -25,7 +25,12 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, MIN_SUM_UPDATE_COUNT, UNR
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.sum_combinations import SumRecords, count_cancelled_ratios, count_combination_contributors
+from swarmledger.ledger.sum_combinations import (
+    SumRecords,
+    count_cancelled_ratios,
+    count_combination_contributors,
+    find_distinct_repeats,
+)
 
 _MAX_DEVIATION_LEVEL_GAP = 5
 """A deviation counts beside one that is up to 32 times as large, and never beside one that is 64 times as large."""
@@ -133,18 +138,24 @@ class ContributionRule:
                 ExclusionReason.REPEATED_UPDATE, group_index, keys, len(contributors), self.min_group_updates
             )
         changed_count = sum(update.distance > 0 for update in updates)
-        max_level_gap = _MAX_DEVIATION_LEVEL_GAP
-        # Reweighting must leave enough sites in each group's difference, so a masked total has no spare sites.
-        if group_index is not None or not self.settings.secure_aggregation:
-            if len(contributors) - math.ceil(len(contributors) / WEIGHT_FACTOR_COUNT) >= self.min_group_updates:
-                max_level_gap = _MAX_LEVEL_GAP_WITH_SPARE_SITES
-        for records in _collect_masked_records(updates).values():
+        earlier_sums = _collect_masked_records(updates)
+        can_reweight = self._can_reweight(earlier_sums, contributors, group_index)
+        max_level_gap = _MAX_LEVEL_GAP_WITH_SPARE_SITES if can_reweight else _MAX_DEVIATION_LEVEL_GAP
+        for records in earlier_sums.values():
             if _is_same_sum(records, changed_count):
                 if _hides_deviations(records.values(), self.min_group_updates, max_level_gap):
                     continue
             if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
                 return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
         return None
+
+    def _can_reweight(self, earlier_sums: SumRecords, contributors: set[Key], group_index: int | None) -> bool:
+        """Return whether the rule certainly accepts the same updates with other weight factors."""
+        if self.settings.secure_aggregation:
+            # A masked total has no spare sites of its own, and a combination of two sums can cancel the spare ones.
+            if group_index is None or len(find_distinct_repeats(earlier_sums, contributors)) > 1:
+                return False
+        return len(contributors) - math.ceil(len(contributors) / WEIGHT_FACTOR_COUNT) >= self.min_group_updates
 
     def _find_combination_shortfall(
         self, updates: Sequence[UpdateHeader], group_index: int, earlier_sums: SumRecords

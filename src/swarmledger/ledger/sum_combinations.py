@@ -27,14 +27,7 @@ def count_combination_contributors(earlier_sums: SumRecords, contributors: set[K
 
     `earlier_sums` has the records of all groups of the new round, whose sums can be a part of the combination.
     """
-    repeats: dict[SumId, dict[Key, EarlierSum]] = {}
-    for sum_id, records in sorted(earlier_sums.items()):
-        repeated = {key: item for key, item in records.items() if item.is_repeated and key in contributors}
-        # A total is a combination of its groups' sums. The rounds of format 3 did not have this rule.
-        if sum_id[1] == ALL_GROUPS or all(item.is_overlapping is None for item in repeated.values()):
-            continue
-        if not any(_is_multiple(repeated, other) for other in repeats.values()):
-            repeats[sum_id] = repeated
+    repeats = find_distinct_repeats(earlier_sums, contributors)
     parts: dict[tuple[SumId, ...], list[list[EarlierSum]]] = collections.defaultdict(list)
     for key in contributors:
         if sum_ids := tuple(sum_id for sum_id, repeated in repeats.items() if key in repeated):
@@ -48,6 +41,19 @@ def count_combination_contributors(earlier_sums: SumRecords, contributors: set[K
         len(contributors) + limit - sum(count for absent, count in cancelled_counts.items() if absent <= limit)
         for limit in {0, *cancelled_counts}
     )
+
+
+def find_distinct_repeats(earlier_sums: SumRecords, contributors: set[Key]) -> dict[SumId, dict[Key, EarlierSum]]:
+    """Return the records of `contributors` that repeat each earlier sum, unless it is a multiple of a previous one."""
+    repeats: dict[SumId, dict[Key, EarlierSum]] = {}
+    for sum_id, records in sorted(earlier_sums.items()):
+        repeated = {key: item for key, item in records.items() if item.is_repeated and key in contributors}
+        # A total is a combination of its groups' sums. The rounds of format 3 did not have this rule.
+        if sum_id[1] == ALL_GROUPS or all(item.is_overlapping is None for item in repeated.values()):
+            continue
+        if not any(_is_multiple(repeated, other) for other in repeats.values()):
+            repeats[sum_id] = repeated
+    return repeats
 
 
 def count_cancelled_ratios(ratios: Sequence[float]) -> int:
