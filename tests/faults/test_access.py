@@ -26,7 +26,6 @@ async def refuse_request(source, body):
 
 PASSIVE_DELEGATE = types.SimpleNamespace(
     is_authorized=lambda key: True,
-    is_former_member=lambda key: False,
     may_relay=lambda key: False,
     create_handshake_payload=lambda key: b"\xc0",
     handle_link_opened=lambda key, handshake_payload: None,

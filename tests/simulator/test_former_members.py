@@ -1,4 +1,4 @@
-"""A former member has no relays and no large frames, and needs neither for its handover."""
+"""A former member's use of relays and large frames, which its handover can need."""
 
 import asyncio
 
@@ -6,16 +6,15 @@ import pytest
 
 from simulator.operators import apply_change
 from swarmledger.archive.backfill import Backfill
-from swarmledger.ledger.entry import MAX_METRIC_COUNT, MAX_METRIC_NAME_BYTES, Evaluation
 from swarmledger.ledger.governance import RemoveMember
-from swarmledger.peer.evaluation_handover import MAX_BATCH_EVALUATION_COUNT
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.view import get_peer_state
-from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.transport.frames import Packet, PacketKind, create_packet, encode_frame
 from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import destroy_initial_model
+
+KEEPS_RIGHTS = pytest.mark.xfail(strict=True, reason="a handover needs relays, and the ledger does not record its end")
 
 
 def select_sites(study):
@@ -24,7 +23,7 @@ def select_sites(study):
     return leaver, relay, others
 
 
-@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("is_removed", [False, pytest.param(True, marks=KEEPS_RIGHTS)])
 def test_only_a_member_can_send_through_a_relay(monkeypatch, is_removed):
     sources, handle_request = [], Gateway.handle_request
 
@@ -49,7 +48,7 @@ def test_only_a_member_can_send_through_a_relay(monkeypatch, is_removed):
     assert_scenario_passes(run_scenario, 4, outbound_only_indices=(1, 2, 3))
 
 
-@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("is_removed", [False, pytest.param(True, marks=KEEPS_RIGHTS)])
 def test_only_a_member_can_send_a_large_frame_unrequested(is_removed):
     async def run_scenario(study):
         leaver, relay, _ = select_sites(study)
@@ -65,7 +64,8 @@ def test_only_a_member_can_send_a_large_frame_unrequested(is_removed):
     assert_scenario_passes(run_scenario, 4, outbound_only_indices=(1, 2, 3))
 
 
-def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypatch):
+@pytest.mark.parametrize("has_relay_space", [True, False])
+def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypatch, has_relay_space):
     start_downloads = Backfill.start_downloads
     monkeypatch.setattr(Backfill, "start_downloads", lambda backfill, retry_seconds: None)
 
@@ -75,18 +75,13 @@ def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypa
         await apply_change(study, RemoveMember(leaver.name, leaver.key))
         await asyncio.sleep(20)
         assert get_peer_state(leaver.peer) == "leaving"
-        monkeypatch.setattr(Backfill, "start_downloads", start_downloads)
+
+        def start_permitted_downloads(backfill, retry_seconds):
+            if has_relay_space or backfill is not relay.peer.backfill:
+                start_downloads(backfill, retry_seconds)
+
+        monkeypatch.setattr(Backfill, "start_downloads", start_permitted_downloads)
         await wait_until(study, lambda: get_peer_state(leaver.peer) == "removed", "the state `removed`")
         assert sum(study.genesis.model_hash in site.peer.store.held for site in (relay, *others)) >= 2
 
     assert_scenario_passes(run_scenario, 4, parameter_count=600_000, outbound_only_indices=(1, 2, 3))
-
-
-def test_largest_batch_of_evaluations_fits_into_a_frame_of_a_former_member():
-    metrics = {f"{index:0{MAX_METRIC_NAME_BYTES}}": 0.1 for index in range(MAX_METRIC_COUNT)}
-    counts = dict.fromkeys(("round", "sequence", "sample_count"), 2**62)
-    evaluation = Evaluation(signer=bytes(32), signature=bytes(64), model_hash=bytes(32), metrics=metrics, **counts)
-    packet = create_packet(
-        PacketKind.REQUEST, 2**62, ProposalRecords((), (), (evaluation,) * MAX_BATCH_EVALUATION_COUNT)
-    )
-    assert len(encode_frame(packet)) < MAX_UNAUTHORIZED_FRAME_BYTES

@@ -20,7 +20,6 @@ STUDY_ID = b"s" * 32
 def start_links(listener):
     delegate = types.SimpleNamespace(
         is_authorized=lambda key: False,
-        is_former_member=lambda key: False,
         may_relay=lambda key: False,
         create_handshake_payload=lambda key: b"",
         handle_link_opened=lambda key, handshake_payload: listener.events.put(key),

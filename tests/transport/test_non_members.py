@@ -43,9 +43,6 @@ class ScriptedPeer:
 
     may_relay = is_authorized
 
-    def is_former_member(self, key):
-        return False
-
     def create_handshake_payload(self, key):
         return msgspec.msgpack.encode(None)
 

@@ -37,9 +37,6 @@ class Transport:
 
     may_relay = is_authorized
 
-    def is_former_member(self, key):
-        return False
-
     def create_handshake_payload(self, key):
         return b""
 

@@ -3,16 +3,13 @@
 import asyncio
 from collections.abc import Callable, Iterable
 
-from swarmledger.ledger.entry import Evaluation
+from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.runtime.context import TaskContext
 from swarmledger.transport.rpc import Rpc
-
-MAX_BATCH_EVALUATION_COUNT = 128
-"""So many of the largest evaluations fit into a frame of a former member."""
 
 
 class EvaluationHandover:
@@ -51,7 +48,7 @@ class EvaluationHandover:
             for evaluation_id, evaluation in self._pending.evaluations.items()
             if evaluation.round <= departure.round and evaluation_id not in self._delivered_ids
         ]
-        return dict(items[:MAX_BATCH_EVALUATION_COUNT])
+        return dict(items[:MAX_ENTRY_EVALUATION_COUNT])
 
     async def _push_evaluations(self, evaluations: dict[bytes, Evaluation]) -> None:
         """A batch is delivered once at least half of the connected members, and at least one, have stored it."""

@@ -63,10 +63,6 @@ class Gateway:
         """The votes for a proposed entry may need a link to its joiner, even if an approval was withdrawn since."""
         return self._is_known(key) or self._is_next_member(key)
 
-    def is_former_member(self, key: Key) -> bool:
-        """Its handover needs only a link to one member, which fetches its models and surveys the others' copies."""
-        return key in self._history.departures and not (self._replica.is_participant(key) or self._is_next_member(key))
-
     def _is_known(self, key: Key) -> bool:
         return self._replica.is_participant(key) or key in self._history.departures
 

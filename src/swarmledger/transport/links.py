@@ -49,7 +49,6 @@ _MAX_SAMPLED_LINK_COUNT = 16
 
 class LinkDelegate(Protocol):
     def is_authorized(self, key: Key) -> bool: ...
-    def is_former_member(self, key: Key) -> bool: ...
     def may_relay(self, key: Key) -> bool: ...
     def create_handshake_payload(self, key: Key) -> bytes: ...
     def handle_link_opened(self, key: Key, handshake_payload: bytes) -> None: ...
@@ -76,8 +75,6 @@ class Link:
     was_late: bool = False
     """Whether `is_late` was ever set. Such a link is timely while it is idle, so it is the last choice of relay."""
     is_authorized: bool = False
-    is_participant: bool = False
-    """Whether the key is authorized and no former member's. Only then is it relayed, and may send large frames."""
     neighbors: frozenset[Key] = frozenset()
     announced_neighbors: frozenset[Key] | None = None
     pinged_at: float = 0.0
@@ -86,7 +83,7 @@ class Link:
 
     def update_frame_limit(self) -> None:
         """The reply to a call may be large, whatever the key's rights."""
-        is_large = self.is_participant or self.call_count
+        is_large = self.is_authorized or self.call_count
         self.connection.max_frame_bytes = MAX_FRAME_BYTES if is_large else MAX_UNAUTHORIZED_FRAME_BYTES
 
     @property
@@ -248,17 +245,12 @@ class Links:
             self.next_check_at = -math.inf
         else:
             self._announced_version = self.version
-        live_keys = (key for key, link in self.by_key.items() if link.is_participant and link.is_live)
+        live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
         keys = frozenset(live_keys) - self._recently_closed
         headers: dict[frozenset[Key] | None, bytes] = {}
         self._recently_closed.clear()
         for link in self.by_key.values():
-            if not link.is_participant:
-                if link.announced_neighbors:
-                    # The other end would otherwise keep routing its packets through this peer.
-                    link.announced_neighbors = None
-                    link.connection.send_frame(encode_frame(create_neighbors(None, frozenset())))
-            elif link.announced_neighbors != keys:
+            if link.is_authorized and link.announced_neighbors != keys:
                 previous_keys, link.announced_neighbors = link.announced_neighbors, keys
                 if previous_keys not in headers:
                     headers[previous_keys] = encode_frame(create_neighbors(previous_keys, keys))
@@ -276,9 +268,7 @@ class Links:
                 self.on_link_lost(link)
 
     def _authorize_link(self, link: Link) -> None:
-        key = link.connection.remote_key
-        link.is_authorized = self.delegate.is_authorized(key)
-        link.is_participant = link.is_authorized and not self.delegate.is_former_member(key)
+        link.is_authorized = self.delegate.is_authorized(link.connection.remote_key)
         link.update_frame_limit()
 
     def _handle_frame(self, link: Link, header: bytes, payload: Buffer) -> None:

@@ -93,7 +93,7 @@ class Router:
     def _handle_packet(self, link: Link, packet: Packet, payload: Buffer) -> None:
         sender = link.connection.remote_key
         if packet.destinations:
-            if link.is_participant:
+            if link.is_authorized:
                 self._forward_packet(sender, packet, payload)
         elif not packet.source or self.links.delegate.may_relay(sender):
             packet = decompress_packet(packet, link.connection.max_frame_bytes)
@@ -102,5 +102,5 @@ class Router:
     def _forward_packet(self, source: Key, packet: Packet, payload: Buffer) -> None:
         header = encode_frame(replace(packet, destinations=(), source=source))
         for key in packet.destinations:
-            if (link := self.links.by_key.get(key)) and link.is_participant:
+            if (link := self.links.by_key.get(key)) and link.is_authorized:
                 link.connection.send_frame(header, payload)
