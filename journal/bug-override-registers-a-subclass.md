@@ -4,7 +4,7 @@
 
 **Cause.** An override gives the object a subclass, which ran the script's `__init_subclass__`.
 
-**Fix.** That subclass gets a first base with an empty `__init_subclass__`. It is also created without the constructor of the script's metaclass.
+**Fix.** That subclass is created while `__init_subclass__` is disabled, and without the constructor of the script's metaclass.
 
 **Cost.** None.
 

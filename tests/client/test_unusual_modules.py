@@ -3,6 +3,7 @@
 import abc
 import subprocess
 import sys
+import typing
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -135,3 +136,25 @@ def test_process_groups_end_before_the_interpreter(tmp_path, destroys_groups):
 
     with ThreadPoolExecutor(2) as executor:
         assert [output.splitlines()[-1] for output in executor.map(run_rank, range(2))] == ["[None, None]"] * 2
+
+
+@pytest.mark.parametrize("first_base", [abc.ABC, typing.Generic[typing.AnyStr]])
+def test_override_accepts_a_first_base_with_empty_slots(first_base):
+    class_names = []
+
+    class RegisteredModule(nn.Module):
+        def __init_subclass__(cls):
+            class_names.append(cls.__name__)
+
+    class Layer(first_base, RegisteredModule):
+        pass
+
+    with override_members(layer := Layer(), forward=lambda self: 1), override_members(layer, value=2):
+        assert (layer(), layer.value) == (1, 2)
+
+    class Sublayer(Layer):
+        pass
+
+    with override_members(RegisteredModule(), value=2):
+        type("OtherLayer", (RegisteredModule,), {})
+    assert (class_names, type(layer)) == (["Layer", "Sublayer", "OtherLayer"], Layer)

@@ -4,17 +4,13 @@ An override replaces the object's class by a subclass. An instance attribute wou
 make checkpoints unpicklable. A pickle or a copy of the object has the original class.
 """
 
+import threading
 from abc import ABCMeta
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
-
-class _UnregisteredSubclass:
-    """As the first base, it hides the `__init_subclass__` with which a script's class may register its subclasses."""
-
-    def __init_subclass__(cls) -> None:
-        pass
+_SUBCLASS_HOOK_LOCK = threading.RLock()
 
 
 def replace_class(target: object, **members: object) -> None:
@@ -30,18 +26,15 @@ def replace_class(target: object, **members: object) -> None:
         "__qualname__": base_class.__qualname__,
         "__module__": base_class.__module__,
     }
-    bases: tuple[type, ...] = (base_class,)
-    has_subclass_hook = any("__init_subclass__" in vars(base) for base in base_class.__mro__[:-1])
-    if has_subclass_hook and not issubclass(base_class, _UnregisteredSubclass):
-        bases = (_UnregisteredSubclass, base_class)
     # A metaclass may register its classes too, so its own `__new__` and `__init__` are omitted.
     metaclass: Any = type(base_class)
     create_class: Any = ABCMeta.__new__ if issubclass(metaclass, ABCMeta) else type.__new__
-    try:
-        target.__class__ = create_class(metaclass, base_class.__name__, bases, members)
-    except TypeError:
-        # A metaclass of a C extension requires its own constructor.
-        target.__class__ = type(base_class.__name__, bases, members)
+    with _SUBCLASS_HOOK_LOCK, _disable_subclass_hook(base_class):
+        try:
+            target.__class__ = create_class(metaclass, base_class.__name__, (base_class,), members)
+        except TypeError:
+            # A metaclass of a C extension requires its own constructor.
+            target.__class__ = type(base_class.__name__, (base_class,), members)
 
 
 @contextmanager
@@ -92,6 +85,23 @@ def skip_next_call(target: object, name: str) -> None:
         vars(target).update({} if own_method is None else {name: own_method})
 
     replace_class(target, **{name: restore_method})
+
+
+@contextmanager
+def _disable_subclass_hook(base_class: Any) -> Iterator[None]:
+    """A script's `__init_subclass__` may register subclasses. A second base would hide it, but change the layout."""
+    if not any("__init_subclass__" in vars(base) for base in base_class.__mro__[:-1]):
+        yield
+        return
+    own_hook = vars(base_class).get("__init_subclass__")
+    base_class.__init_subclass__ = staticmethod(lambda **options: None)
+    try:
+        yield
+    finally:
+        if own_hook is None:
+            del base_class.__init_subclass__
+        else:
+            base_class.__init_subclass__ = own_hook
 
 
 def _create_instance(base_class: type[object]) -> object:
