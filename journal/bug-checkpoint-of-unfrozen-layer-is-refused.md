@@ -11,3 +11,5 @@
 **Open.** A script that restarts with the layer frozen is still refused. Nothing was stored in that round, so its module and files are those of a site that has loaded a wrong backbone, which `on_train_begin` must refuse. Recording the first change would need a comparison and a write before each of the script's checkpoints, which the callback does not see.
 
 **Test.** `test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue`.
+
+**Open after the finish.** A model acting as tester of the callbacks showed that such a checkpoint is also refused, with the layer unfrozen, if the study has finished meanwhile. The final model needs the founder's values of that layer, of which the site has only a hash, so the module cannot hold that model. A restart without the checkpoint has them (`test_checkpoint_of_the_round_that_unfreezes_a_layer_may_restart_after_the_finish`).

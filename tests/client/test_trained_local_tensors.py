@@ -687,3 +687,37 @@ def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue_with_that_l
     callback.close()
     resumed_model.head.requires_grad_(False)
     start_trainer(resumed_model).close()
+
+
+@pytest.mark.usefixtures("has_disk_space")
+@pytest.mark.parametrize("has_disk_space", [True], indirect=True)
+@pytest.mark.parametrize("has_buffer", [False, True])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_large_frozen_parameter_is_restored_after_a_block_that_loads_another_model(
+    start_fake_peer, serialize_model, monkeypatch, has_buffer, is_nested
+):
+    monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
+    model = nn.ModuleDict({"body": nn.Linear(4, 4), "head": nn.Linear(4, 2).requires_grad_(False)})
+    model.head.register_buffer("prototypes", torch.ones(2) if has_buffer else None)
+    expected_state = copy.deepcopy(model.state_dict()) | {"head.bias": torch.full((2,), 7.0)}
+    peer = start_fake_peer(serialize_model(model, ["head.*"]))
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors=["head.*"])
+    callback.on_train_begin()
+    with callback.use_committed_model() if is_nested else contextlib.nullcontext():
+        model.head.bias.data.fill_(7)
+        with callback.use_committed_model():
+            model.load_state_dict({name: value / 2 for name, value in model.state_dict().items()})
+    assert_same_state(model.state_dict(), expected_state)
+    callback.close()
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the final model's values of the layer are not stored")
+def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_restart_after_the_finish(peer, start_trainer):
+    (model := create_model()).head.requires_grad_(False)
+    callback = start_trainer(model)
+    for step in range(3):
+        train_step(model.requires_grad_(True) if step == 2 else model, callback)
+    (resumed_model := create_model()).load_state_dict(model.state_dict())
+    callback.close()
+    peer.state = "finished"
+    start_trainer(resumed_model).close()

@@ -95,13 +95,17 @@ class LocalState:
 
     def compare_disk_copies(self) -> None:
         """Move the copy of each large parameter that has changed into the snapshot."""
-        tensors = self.get_current_tensors() if self._disk_copies else {}
-        names = [
-            name
-            for name in self._disk_copies.keys() & tensors.keys()
-            if not are_identical(tensors[name], self._disk_copies[name])
-        ]
+        names = self.select_differing_copies(self._disk_copies)
         self.snapshot |= copy_to_cpu({name: self._disk_copies.pop(name) for name in names})
+
+    def get_disk_copies(self) -> Tensors:
+        return dict(self._disk_copies)
+
+    def select_differing_copies(self, copies: Tensors) -> Tensors:
+        tensors = self.get_current_tensors() if copies else {}
+        return {
+            name: value for name, value in copies.items() if name in tensors and not are_identical(tensors[name], value)
+        }
 
     def compare_hashes(self) -> None:
         """Mark the large frozen parameters that have changed as trained. The next snapshot copies them."""

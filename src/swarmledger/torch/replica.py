@@ -104,6 +104,10 @@ class Replica:
     def use_committed_state(self) -> Iterator[None]:
         with use_mode(self._module, is_training=True):
             state, committed_state = self._get_current_state(), self._get_committed_state()
+            if self._is_holding:
+                # `_get_committed_state` has not compared them, and the enclosing block may have changed one.
+                self.local_state.compare_disk_copies()
+            disk_copies = self.local_state.get_disk_copies()
             trained_state = copy_to_cpu({name: state[name] for name in committed_state})
             other_names = (self.local_state.snapshot.keys() & state.keys()) - committed_state.keys()
             other_local_state = copy_to_cpu({name: state[name] for name in other_names})
@@ -114,8 +118,9 @@ class Replica:
                 yield
         finally:
             with use_mode(self._module, is_training=True):
-                if self.local_state.snapshot and self._has_other_model():
+                if (self.local_state.snapshot or disk_copies) and self._has_other_model():
                     # The local tensors belong to the model that the block has loaded, such as an EMA.
+                    other_local_state |= self.local_state.select_differing_copies(disk_copies)
                     load_tensors(self._module, other_local_state, allow_resize=True)
                 elif not self._is_holding:
                     changes = self.local_state.adopt_changes(changed_names - committed_state.keys())
