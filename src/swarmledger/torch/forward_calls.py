@@ -58,10 +58,11 @@ def _may_write_parameters(function: FunctionType) -> bool:
 @contextmanager
 def _wrap_forward(owner: Any, enter_call: LayerHook, exit_call: LayerHook) -> Iterator[None]:
     """`owner` is the class or instance that defines it. A subclass would change the types that a script may check."""
-    original_forward = vars(owner)["forward"]
+    original_forward, is_class = vars(owner)["forward"], isinstance(owner, type)
 
     def report_call(*arguments: object, **options: object) -> object:
-        layer = arguments[0] if isinstance(owner, type) and arguments else owner
+        # This runs with the script's globals, which may shadow any builtin.
+        layer = arguments[0] if is_class and arguments else owner
         enter_call(layer)
         try:
             return original_forward(*arguments, **options)
