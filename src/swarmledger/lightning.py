@@ -175,6 +175,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
         validation = _CommittedValidation(swarm, pl_module)
         swarm.framework.finish_step = validation.apply_fitted_parameters
+        adapter.overrides.callback(validation.report_pending_parameters)
         adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
         adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
@@ -467,11 +468,16 @@ class _CommittedValidation:
                 load_tensors(self._module, {name: tensors[name] for name in tensors.keys() - trained_names})
             self._report_discarded_changes(trained_names)
 
+    def report_pending_parameters(self) -> None:
+        """Call when the training ends. No update can contain the fitted parameters then."""
+        self._report_discarded_changes(set(self._fitted_parameters))
+
     def _record_fitted_parameters(self, changed_names: set[str]) -> set[str]:
         """Return their names with all aliases. A buffer may hold validation samples, which must not leave the site."""
         names = changed_names & self._names_changed_by_batches
         state = get_state(self._module) if names and not self._swarm.should_stop else {}
-        parameter_names = self._list_parameter_names() if state else set()
+        # A weight into which `train` folds an adapter differs before the first batch, so `names` lacks it.
+        parameter_names = set(map_parameters_to_state_names(self._module).values()) if state else set()
         groups = [aliases for aliases in group_aliases(state) if parameter_names.intersection(aliases)]
         tensors = copy_to_cpu(
             {name: state[name] for aliases in groups for name in names.intersection(aliases) if is_finite(state[name])}

@@ -761,3 +761,37 @@ def test_raw_optimizer_resumes_beyond_the_limit_of_epochs(peer, create_trainer, 
         (trainer := create_trainer(max_epochs=1)).fit(module, LOADER, LOADER, ckpt_path=path)
         trainer.save_checkpoint(tmp_path / "last.ckpt")
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16, 20, 24]
+
+
+class CalibratingModule(CounterModule):
+    def validation_step(self, batch, batch_index):
+        self.temperature.data.fill_(3)
+
+
+def test_module_that_overrides_train_calibrates_a_frozen_parameter(peer, create_trainer, calibrated_module):
+    class Module(CalibratingModule):
+        def train(self, mode=True):
+            return super().train(mode)
+
+    calibrated_module.__class__ = Module
+    calibrated_module.temperature.requires_grad_(False)
+    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert safetensors.torch.load(peer.models[-1])["temperature"] == 3
+
+
+@pytest.mark.parametrize("batch_count", [3, 4])
+def test_calibration_that_no_update_follows_is_reported(peer, create_trainer, calibrated_module, caplog, batch_count):
+    """With a `batch_count` of 4, the validation directly follows the last merge."""
+    calibrated_module.__class__ = CalibratingModule
+    trainer = create_trainer(options={"train_until_finished": False}, max_epochs=1, limit_train_batches=batch_count)
+    trainer.fit(calibrated_module, LOADER, LOADER)
+    temperature = safetensors.torch.load(peer.models[-1])["temperature"]
+    assert (temperature, caplog.text.count("shared tensors temperature")) == ((1, 1) if batch_count == 4 else (3, 0))
+
+
+def test_forward_pass_in_a_start_hook_ignores_a_global_that_shadows_a_builtin(peer, create_trainer, calibrated_module):
+    script_globals = {"type": "ct", "isinstance": None, "module": calibrated_module}
+    calibrated_module.forward = eval("lambda: module.temperature.data.clamp_(max=0.5)", script_globals)
+    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module())
+    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 16
