@@ -473,11 +473,15 @@ class _CommittedValidation:
         self._report_discarded_changes(set(self._fitted_parameters))
 
     def _record_fitted_parameters(self, changed_names: set[str]) -> set[str]:
-        """Return their names with all aliases. A buffer may hold validation samples, which must not leave the site."""
+        """Return their names with all aliases.
+
+        A buffer or a frozen parameter with several elements may hold validation samples, which must stay at the site.
+        """
         names = changed_names & self._names_changed_by_batches
         state = get_state(self._module) if names and not self._swarm.should_stop else {}
         # A weight into which `train` folds an adapter differs before the first batch, so `names` lacks it.
-        parameter_names = set(map_parameters_to_state_names(self._module).values()) if state else set()
+        state_names = map_parameters_to_state_names(self._module) if state else {}
+        parameter_names = {name for tensor, name in state_names.items() if tensor.requires_grad or tensor.numel() == 1}
         groups = [aliases for aliases in group_aliases(state) if parameter_names.intersection(aliases)]
         tensors = copy_to_cpu(
             {name: state[name] for aliases in groups for name in names.intersection(aliases) if is_finite(state[name])}

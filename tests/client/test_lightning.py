@@ -795,3 +795,14 @@ def test_forward_pass_in_a_start_hook_ignores_a_global_that_shadows_a_builtin(pe
     predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module())
     create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
     assert list_committed_weights(peer)[-1] == 16
+
+
+def test_validation_samples_in_a_frozen_parameter_stay_at_the_site(peer, create_trainer, serialize_model):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.memory_bank.data.copy_(batch.sum() + 5)
+
+    (module := Module()).memory_bank = torch.nn.Parameter(torch.zeros(4), requires_grad=False)
+    peer.models[0] = serialize_model(module)
+    create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
+    assert len(peer.models) > 2 and not safetensors.torch.load(peer.models[-1])["memory_bank"].any()

@@ -181,6 +181,15 @@ def test_successor_needs_the_local_tensors_of_its_predecessor(found_study, tmp_p
     assert list(site.glob("local-tensors-*")) == [reset_path.with_suffix(".safetensors")]
 
 
+def test_changed_statistics_of_an_unused_layer_without_parameters_are_refused(tmp_path):
+    model, patterns = create_network(0), ["0.*", "1.*"]
+    model[1] = nn.BatchNorm1d(4, affine=False)
+    save_model(model, tmp_path / "model", patterns)
+    model[1].running_var += 1
+    with pytest.raises(SwarmLedgerError, match=r"lacks the trained local tensors.*1\.running_var"):
+        load_model(model, tmp_path / "model", patterns)
+
+
 @pytest.mark.parametrize("has_weight_buffer", [False, True])
 def test_statistics_of_a_frozen_layer_without_parameters_are_compared(tmp_path, has_weight_buffer):
     model, patterns = create_network(0), ["0.*", "1.*"]
