@@ -9,4 +9,4 @@ All ten rounds with a dropped timely update had fewer than `min_updates` timely 
 
 One such round is over 10% of a short run's samples.
 
-The check now exempts a round with too few timely contributors in these two cases as well. It still counts an empty round that had `min_updates` timely contributors, whatever its changes, and one that closed without a cause. A reviewer found the first version too loose, because any late idle update exempted the round. That case now also needs enough announced updates with too few contributors, and either every member's update or the documented wait. The limit of 90%, the test's command and the product are unchanged. `test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cause` has both sides. Cost: none.
+The check now exempts a round with too few timely contributors in these two cases as well. It still counts an empty round that had `min_updates` timely contributors, whatever its changes, and one that closed without a cause. A reviewer found the first version too loose, because any late idle update exempted the round. That case now also needs enough announced updates with too few contributors, and either every member's update or the documented wait. After a second review, a change exempts a round only if the announced updates also had too few contributors, and the required wait grows as the manual says. The limit of 90%, the test's command and the product are unchanged. `test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cause` has both sides. Cost: none.

@@ -29,24 +29,31 @@ MIN_INCLUSION = 0.9
 MIN_UPDATE_COUNT = 7
 
 
-def collect_accepted_contents(timeline: Timeline) -> dict[tuple[int, str], str]:
-    """Return the content of each accepted update, late ones included, by its round and site."""
+def collect_contributors(timeline: Timeline) -> set[tuple[int, str]]:
+    """Return the round and the site of each accepted update that is trained and not diverged, late ones included."""
     submissions = index_by_update_hash(timeline, "submit")
     accepted = (submissions[item["update_hash"]] for item in timeline.get_events("answer") if item["status"] == 202)
-    return {(submission["round"], submission["site"]): get_content(submission) for submission in accepted}
+    return {
+        (submission["round"], submission["site"])
+        for submission in accepted
+        if get_content(submission) == "trained" and submission["seed"] < FIRST_OUTLIER_SEED
+    }
 
 
-def has_awaited_contributors(timeline: Timeline, entry: dict[str, Any], contents: dict[tuple[int, str], str]) -> bool:
-    """Return whether enough updates had too few contributors, after the round had waited for the other members.
+def may_end_wait(timeline: Timeline, entry: dict[str, Any], contributors: set[tuple[int, str]]) -> bool:
+    """Return whether the announced updates had too few contributors, and the round had no reason to wait for more.
 
-    The wait ends an interval after the deadline. Half of that is allowed for a late report of the previous round.
+    The wait after the deadline is an interval for each round since the last merge. Half an interval is allowed for a
+    late report of the previous round.
     """
     round_number, min_updates = entry["round"], get_min_updates(timeline, entry)
     sites = [timeline.members[round_number].get(update["member"], "") for update in entry["excluded_updates"]]
-    contributor_count = sum(contents.get((round_number, site)) == "trained" for site in sites)
+    if sum((round_number, site) in contributors for site in sites) >= min_updates:
+        return False
+    merge_round = next((number for number in reversed(range(round_number)) if timeline.entries[number]["updates"]), 0)
     seconds = timeline.commit_times[round_number] - timeline.commit_times[round_number - 1]
-    has_waited = len(sites) == len(entry["members"]) or seconds >= 1.5 * timeline.settings.interval_seconds
-    return has_waited and contributor_count < min_updates <= len(sites)
+    has_waited = seconds >= (round_number - merge_round + 0.5) * timeline.settings.interval_seconds
+    return bool(entry["changes"]) or (len(sites) >= min_updates and (has_waited or len(sites) == len(entry["members"])))
 
 
 def collect_timely_updates(timeline: Timeline) -> dict[int, list[Event]]:
@@ -81,14 +88,14 @@ def check_inclusion(timeline: Timeline, report: Report) -> None:
     # Each list holds the sample count of every timely update, and whether it was merged.
     samples: dict[str, list[tuple[int, bool]]] = defaultdict(list)
     timely_counts: Counter[str] = Counter()
-    merged_sites, contents = set(), collect_accepted_contents(timeline)
+    merged_sites, contributors = set(), collect_contributors(timeline)
     for round_number, submissions in collect_timely_updates(timeline).items():
         if not 2 <= round_number < len(timeline.members) - 1:
             continue
         entry = timeline.entries[round_number]
         trained_count = sum(get_content(submission) == "trained" for submission in submissions)
         has_noncontributors = list_outliers(entry) or trained_count < len(submissions)
-        may_close = has_noncontributors or entry["changes"] or has_awaited_contributors(timeline, entry, contents)
+        may_close = has_noncontributors or (not entry["updates"] and may_end_wait(timeline, entry, contributors))
         lacks_contributors = may_close and trained_count < get_min_updates(timeline, entry)
         if not entry["updates"] and (find_revert(entry) or lacks_contributors):
             continue

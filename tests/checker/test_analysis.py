@@ -9,7 +9,7 @@ import pytest
 
 from checker.__main__ import select_scenarios
 from checker.analysis import analyze_events
-from checker.analysis.inclusion import drop_unmergeable_groups
+from checker.analysis.inclusion import drop_unmergeable_groups, may_end_wait
 from checker.faults import LINK_SCENARIOS
 from checker.history import Clock, Recorder, find_histories, read_events
 from checker.machine import digest_entry, digest_json
@@ -515,6 +515,7 @@ def test_dropped_timely_updates_fail():
     [
         (True, 2, 0, 0, True),
         (True, 1, 0, 0, False),
+        (True, 2, 0, 2, False),
         (False, 2, 0, 0, False),
         (False, 2, 2, 3, True),
         # The round did not wait for the last member.
@@ -538,6 +539,22 @@ def test_round_may_merge_nothing_only_with_too_few_timely_contributors_and_a_cau
         if has_change:
             history.add_change(entry["round"], {"type": "set", "settings": {"training.note": entry["round"]}})
     assert ("inclusion" not in history.get_failed_checks()) == is_exempt
+
+
+@pytest.mark.parametrize(
+    ("merge_round", "seconds", "is_exempt"), [(4, 14, False), (4, 20, True), (3, 20, False), (3, 30, True)]
+)
+def test_wait_for_contributors_grows_with_the_rounds_since_the_last_merge(merge_round, seconds, is_exempt):
+    """Two of three sites have announced an update for round 5, and neither contributes. The interval is 10 s."""
+    timeline = SimpleNamespace(
+        members={5: {site: site for site in SITES}},
+        studies={5: {}},
+        entries={number: {"updates": number <= merge_round} for number in range(5)},
+        commit_times={4: 0, 5: seconds},
+        settings=SETTINGS,
+    )
+    entry = {"round": 5, "members": SITES, "changes": [], "excluded_updates": [{"member": site} for site in SITES[:2]]}
+    assert may_end_wait(timeline, entry, set()) == is_exempt
 
 
 @pytest.mark.parametrize(

@@ -214,3 +214,14 @@ def test_successor_needs_the_votes_that_a_damaged_log_hides(cli):
 def test_verify_fails_on_a_damaged_log(cli):
     damage_log_of_a_vote()
     assert cli.invoke("verify", "site")[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite treats the file as intact and read-only")
+def test_damaged_write_version_is_damage(cli):
+    site = write_site(cli, Study(), tuple)
+    path = site.data_path / "ledger.sqlite3"
+    content = bytearray(path.read_bytes())
+    content[18] ^= 4
+    path.write_bytes(content)
+    with SiteReader(site) as reader:
+        assert reader.database_error is not None

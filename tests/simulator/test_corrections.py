@@ -277,17 +277,27 @@ def test_corrections_of_two_keys_of_one_mistake_are_both_renewed():
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no correction lists the mistake any more")
-def test_correction_of_a_second_key_is_renewed_after_the_first_was_taken_back():
+@pytest.mark.parametrize(
+    "tables",
+    [
+        [{"rate": 9, "decay": 9}, {"rate": 1}, {"rate": 9}, {"decay": 1}],
+        [{"rate": 9, "decay": 9}, {"rate": 1}, {"rate": 9}, {"rate": 2}],
+        [{"rate": 9}, {"rate": 1, "decay": 1}, {"decay": 2}, {"rate": 2}],
+        [{"rate": 9}, {"rate": 1, "decay": 1}, {"decay": 2}, {"decay": 3}, {"rate": 2}],
+    ],
+)
+def test_last_correction_is_renewed_after_a_request_that_agrees_with_the_mistake(tables):
+    changes = [SetSettings({f"training.{key}": value for key, value in table.items()}) for table in tables]
+
     async def run_scenario(study):
         await open_round(study)
         site, *others = study.sites
-        mistake, correction = SetSettings({"training.rate": 9, "training.decay": 9}), SetSettings({"training.decay": 1})
-        for change in (mistake, set_rate(1), set_rate(9), correction):
+        for change in changes:
             await propose_at_sites(study, [site], change)
-        await propose_at_sites(study, others, mistake)
+        await propose_at_sites(study, others, changes[0])
         await open_round(study)
-        assert list_states(await propose_at_sites(study, others[:1], correction)) == ["approved"]
+        assert study.checker.state.settings.training == tables[0]
+        assert list_states(await propose_at_sites(study, others[:1], changes[-1])) == ["approved"]
 
     assert_scenario_passes(run_scenario, 3)
 

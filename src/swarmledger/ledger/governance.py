@@ -76,6 +76,8 @@ class Correction(Record, frozen=True):
     replaced: tuple[Proposal, ...]
     is_confirmation: bool = False
     last_round: int | None = None
+    inherited: tuple[Proposal, ...] = ()
+    """The other mistakes of the corrections that it has ended. A later request may contradict them."""
 
 
 class SignedApprovals(SignedRecord, frozen=True):

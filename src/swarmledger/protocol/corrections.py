@@ -41,12 +41,14 @@ def add_corrections(
 ) -> Corrections:
     """Return `corrections` after a request that has `replaced` some approvals, and leaves those of `approved_ids`."""
     state, changes = history.state, [*confirm, *(proposal.change for proposal in approve)]
-    mistakes, remaining = list(replaced), dict[bytes, Correction]()
+    mistakes, unlisted, remaining = list(replaced), list[Proposal](), dict[bytes, Correction]()
     for correction in corrections:
         proposal_id = compute_proposal_id(state.study_id, correction.proposal)
         # The request may correct another key of a mistake that has already lost this site's approval.
-        mistakes += correction.replaced
+        earlier = [*correction.replaced, *(item for item in correction.inherited if _is_current(history, item))]
+        mistakes += earlier
         if any(is_contradiction(state.settings, correction.proposal.change, change) for change in changes):
+            unlisted += earlier
             continue
         if correction.is_confirmation or proposal_id in approved_ids:
             remaining[proposal_id] = correction
@@ -55,8 +57,13 @@ def add_corrections(
     for proposal_id, proposal in _index_proposals(history, (*approve, *confirmed)).items():
         corrected = [item for item in mistakes if is_contradiction(state.settings, item.change, proposal.change)]
         corrected += remaining[proposal_id].replaced if proposal_id in remaining else ()
-        if distinct := tuple(_index_proposals(history, corrected).values()):
-            remaining[proposal_id] = Correction(proposal, distinct, proposal_id not in approved_ids)
+        if distinct := _index_proposals(history, corrected):
+            others = [*unlisted, *(remaining[proposal_id].inherited if proposal_id in remaining else ())]
+            inherited = (item for key, item in _index_proposals(history, others).items() if key not in distinct)
+            is_confirmation = proposal_id not in approved_ids
+            remaining[proposal_id] = Correction(
+                proposal, tuple(distinct.values()), is_confirmation, inherited=tuple(inherited)
+            )
     return tuple(remaining.values())
 
 
