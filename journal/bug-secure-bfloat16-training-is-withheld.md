@@ -9,10 +9,12 @@
 1. The error bound had become relative to the step alone. The codes must hold the dither of every element of a changed run, while a small step changes only the few weights nearest to zero.
 2. A round with 24-bit codes was followed by 16-bit codes although its summaries showed that these were too coarse. The codes also returned to 16 bits without a margin, so at 1e-4 the embedding was withheld in 7 of 40 rounds.
 
-**Fix.** For the error bound, a step counts as at least half of the *median* spacing in each dithered element. That is about the dither's norm for normally distributed weights, which 0.3.0 counted, but a few large weights do not raise it. The summary has this minimum in five unused bits, and the exposure rule still compares the steps alone. A round with 24-bit codes now sets `needs_extended_codes` from its own list, and keeps it until 16 bits would suffice for half of the steps. All these cases merge every tensor, with 16-bit codes from round 2 on.
+**Fix of the second cause.** A round with 24-bit codes now sets `needs_extended_codes` from its own list, and keeps it until 16 bits would suffice for half of the steps. The eight sites merge every tensor with 24-bit codes: at 1e-5, at 2e-6, and in 40 rounds at 1e-4.
 
-**Rejected.** Counting the whole dither again brings back the error of 175% beside a large column. Always taking 24 bits does not help the third case.
+**Failed attempt at the first cause.** Counting a step as at least half of the median spacing merged all these cases, but [silently lost the training of small weights](bug-secure-small-bfloat16-weights-get-noise.md), and was removed. Counting the whole dither again brings back the error of 175% beside a large column.
 
-**Costs.** Below that minimum the rounding of the codes is bounded by 2.3% of the median spacing, and no longer by 4.5% of the step. The dither and the final rounding, which the bound never included, can each reach 50% of a spacing. A site computes one median for each changed 16-bit run. A round that first sets `needs_extended_codes` changes its scale.
+**Still open.** The 20 sites with SGD at 1e-3 never merge the embedding, and every peer warns. A cure needs wider codes, or a dither for the changed rows only. The margin is evaluated only in rounds with 24-bit codes, so a step that decays past the limit of 16-bit codes loses one round, as with 20 sites and a column of 600 times the median.
 
-**Tests.** `test_step_far_below_the_median_spacing_is_merged` and the test after it in `tests/merge/test_ring.py`, and `test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse` and the test after it in `tests/merge/test_withheld_tensors.py`.
+**Costs.** Such studies upload 3 bytes per element instead of 2. A round that first sets `needs_extended_codes` changes its scale.
+
+**Tests.** `test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_too_coarse` and the test after it in `tests/merge/test_withheld_tensors.py`. `test_small_bfloat16_step_is_never_withheld` there is expected to fail.

@@ -13,7 +13,7 @@
 
 **Rejected.** Dithering only the changed elements would show which elements no site changed, and bring back part of the grid that the dither hides.
 
-**Costs.** In these cases the `int2` download of a 16-bit matrix grew from 0.28 to at most 0.44 bytes per element, for the flags of the unchanged elements. Its owner makes a few more NumPy passes. The stricter bound also [withheld ordinary training](bug-secure-bfloat16-training-is-withheld.md), until it got a minimum. The exposure rule now also compares the steps without the dither.
+**Costs.** In these cases the `int2` download of a 16-bit matrix grew from 0.28 to at most 0.44 bytes per element, for the flags of the unchanged elements. Its owner makes a few more NumPy passes. The stricter bound also [withheld ordinary training](bug-secure-bfloat16-training-is-withheld.md), and still does where 24-bit codes are too coarse. The exposure rule now also compares the steps without the dither.
 
 **Not cured: unchanged elements of a changed row.** Rounding to the dtype restores such an element only if the error of the codes is below half of its spacing. That held for all of them in the 16-bit cases above that met the error bound, but is not guaranteed near zero, and float32's spacing is far below that error. Its test in `tests/merge/test_invariants.py` is still expected to fail.
 

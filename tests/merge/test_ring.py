@@ -268,31 +268,18 @@ def test_error_bound_is_relative_to_the_steps_without_their_dither():
 @pytest.mark.parametrize("dtype_name", ["BF16", "F16"])
 @pytest.mark.parametrize(("site_count", "code_bits"), [(8, 16), (20, 16), (20, 24)])
 @pytest.mark.parametrize(("step_size", "zero_share"), [(1e-5, 0), (1e-7, 0), (1e-7, 0.9)])
-def test_step_far_below_the_median_spacing_is_merged(dtype_name, site_count, code_bits, step_size, zero_share):
+def test_step_far_below_the_spacing_is_accurate_or_withheld(dtype_name, site_count, code_bits, step_size, zero_share):
     """Such a step changes only the weights that are nearest to zero."""
     generator, dtype = np.random.default_rng(0), NUMPY_DTYPES[dtype_name]
     base = (generator.normal(0, 1, (256, 64)) * (generator.random((256, 64)) >= zero_share)).astype(dtype)
     base[5, 5] = 1e-5
     values = (base.astype(float) + (base != 0) * step_size * generator.uniform(1, 2) for _ in range(site_count))
-    updates = [{"w": item.astype(dtype)} for item in values]
-    ring_round = RingRound({"w": base}, updates, code_bits=code_bits)
+    ring_round = RingRound({"w": base}, [{"w": item.astype(dtype)} for item in values], code_bits=code_bits)
     scale = ring_round.choose_scale()
-    assert not find_inaccurate_matrices(scale, ring_round.weigh_updates())
-    expected = np.mean([update["w"].astype(float) for update in updates], axis=0)
-    merged = ring_round.merge_updates(scale)["w"].astype(float)
-    assert np.mean(merged == expected.astype(dtype).astype(float)) > 0.95
-    assert np.any(merged != base.astype(float))
-    if step_size == 1e-5:
+    if find_inaccurate_matrices(scale, ring_round.weigh_updates()):
+        assert (step_size, code_bits) != (1e-5, 24)
+    else:
         assert measure_error_beyond_spacing(ring_round, scale) <= 0.05
-
-
-def test_large_rows_do_not_loosen_the_error_bound_of_the_other_rows():
-    generator, dtype = np.random.default_rng(0), NUMPY_DTYPES["BF16"]
-    base = generator.normal(0, 0.02, (64, 512)).astype(dtype).astype(float)
-    base[:4, 1:] = 1e6
-    updates = [{"w": (base + generator.normal(0, 1e-4, base.shape)).astype(dtype)} for _ in range(3)]
-    weighted_updates = RingRound({"w": base.astype(dtype)}, updates).weigh_updates()
-    assert np.array_equal(weighted_updates.reference_norms, weighted_updates.norms)
 
 
 def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference():
@@ -340,8 +327,7 @@ def test_the_summary_of_1000_tensors_has_less_than_a_byte_for_each():
     run_sizes = [run.code_range.stop - run.code_range.start for runs in layout.matrix_runs for run in runs]
     peaks = run_amplitudes * generator.uniform(4.2, 4.9, len(run_sizes))
     vector_peaks = amplitudes[layout.run_vectors]
-    roundings, spacings = [(peak, 0) for peak in vector_peaks], [(0, 0.0)] * len(peaks)
-    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, roundings, spacings)
+    measurement = Measurement(run_sizes * run_amplitudes**2, peaks, vector_peaks, [(peak, 0) for peak in vector_peaks])
     assert len(encode_summary(layout, [measurement])) < 900
 
 

@@ -248,6 +248,41 @@ def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
     assert code_bits == {16, 24}
 
 
+@pytest.mark.parametrize("small_weight", [0, 1e-4])
+def test_small_bfloat16_weights_beside_large_ones_are_merged_within_the_error_bound(small_weight):
+    """The step changes only the columns of `small_weight`, and the codes must hold the dither of the others."""
+    generator = np.random.default_rng(0)
+    weight = generator.normal(0, 1, (16, 32)).astype(ml_dtypes.bfloat16)
+    weight[:, 24:] = small_weight
+    base, study, state = weight.astype(float), create_study(8), None
+    with mock.patch.dict(BASE, {"body.weight": weight}):
+        for _ in range(3):
+            values = (base + generator.normal(1e-6, 5e-7, (8, *base.shape))).astype(weight.dtype)
+            updates = [create_update(seed) | {"body.weight": item} for seed, item in enumerate(values)]
+            secure_round = SecureRound(study, updates, [100] * 8, state)
+            state = secure_round.next_state
+            assert secure_round.scale.withheld_tensors == {}
+            merged = secure_round.arithmetic.merge_updates(secure_round.scale)["body.weight"].astype(float)
+            expected = values.astype(float).mean(axis=0)
+            errors = (np.abs(merged - expected) - np.abs(expected) * 2.0**-7).clip(0)
+            assert np.linalg.norm(errors) <= 0.05 * np.linalg.norm(values.astype(float) - base, axis=(1, 2)).mean()
+
+
+@pytest.mark.xfail(strict=True, reason="the codes must hold the dither, and their size follows the previous round")
+@pytest.mark.parametrize("step_sizes", [[1e-7], [1e-2, 1e-5]], ids=["below_extended_codes", "below_narrow_codes"])
+def test_small_bfloat16_step_is_never_withheld(step_sizes):
+    weight = np.random.default_rng(0).normal(0, 1, (16, 32)).astype(ml_dtypes.bfloat16)
+    weight[5, 5] = 1e-5
+    study, state = create_study(20), None
+    with mock.patch.dict(BASE, {"body.weight": weight}):
+        for step_size in step_sizes:
+            values = (weight.astype(float) + step_size).astype(weight.dtype)
+            updates = [create_update(seed) | {"body.weight": values} for seed in range(20)]
+            secure_round = SecureRound(study, updates, [100] * 20, state)
+            state = secure_round.next_state
+    assert secure_round.scale.withheld_tensors == {}
+
+
 def estimate_relative_error(estimate, expected):
     return np.linalg.norm(estimate - expected) / np.linalg.norm(expected)
 

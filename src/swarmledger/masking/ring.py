@@ -164,7 +164,7 @@ class RoundRing:
         return names if 2 * len(names) > len(updates) else []
 
     def _exceeds_narrow_codes(self, updates: WeightedUpdates) -> bool:
-        updates = updates._replace(reference_norms=updates.reference_norms / _NARROW_CODE_MARGIN)
+        updates = updates._replace(norms=updates.norms / _NARROW_CODE_MARGIN)
         scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)
         return scale is not None and bool(find_inaccurate_matrices(scale, updates))
 

@@ -136,7 +136,6 @@ class RingCodec:
             index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(run_energies))
             for index, run_energies in chunk_energies.items()
         }
-        spacings = self._group_by_chunk(chunks, map(_measure_median_spacing, inputs, energies))
         if any(item.element_type in _DITHERED_TYPES for item in inputs):
             inputs = tuple(map(_dither_run, inputs, energies))
             energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
@@ -154,9 +153,7 @@ class RingCodec:
                 for run in self._ring_layout.vector_runs[index]
                 if run.vector is not None
             ]
-            measurements[index] = Measurement(
-                chunk_energies[index], chunk_peaks, vector_peaks, roundings, spacings[index]
-            )
+            measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks, roundings)
             if scale:
                 wide_codes = self._encode_wide_lanes(
                     index, *pair, differences, run_flags[index], weight, scale, secrets
@@ -402,20 +399,6 @@ def _dither_run(run: RunInput, energy: float) -> RunInput:
     values = np.frombuffer(run.data, dtype)
     differences = vectors.subtract_with_dither(values, np.frombuffer(run.base, dtype), _MATRIX_DITHER_BITS)
     return RunInput(differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64"))
-
-
-def _measure_median_spacing(run: RunInput, energy: float) -> tuple[int, float]:
-    """Return the number of elements that `_dither_run` dithers, and the spacing at their median magnitude."""
-    if run.element_type not in _DITHERED_TYPES or not energy:
-        return 0, 0.0
-    magnitude_bits = np.frombuffer(run.data, "<u2") & 0x7FFF
-    if not (count := int(np.count_nonzero(magnitude_bits))):
-        return 0, 0.0
-    index = len(magnitude_bits) - 1 - count // 2
-    median_bits = np.partition(magnitude_bits, index)[index]
-    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-    previous, median = np.array([median_bits - 1, median_bits], "<u2").view(dtype)
-    return count, float(median) - float(previous)
 
 
 def _remove_dither(

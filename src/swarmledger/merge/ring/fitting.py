@@ -62,7 +62,7 @@ def choose_code_bits(sample_counts: Mapping[str, int], groups: Mapping[str, int]
 
 def find_inaccurate_matrices(scale: RingScale, updates: WeightedUpdates) -> list[str]:
     """Return the names of the matrices whose error can exceed MAX_RELATIVE_ERROR at `scale`."""
-    is_inaccurate = bound_errors(updates, np.array(scale.steps)) > _compute_allowed_errors(updates)
+    is_inaccurate = bound_errors(updates, np.array(scale.steps)) > MAX_RELATIVE_ERROR * updates.norms.sum(axis=0)
     return [updates.layout.matrix_names[index] for index in np.flatnonzero(is_inaccurate)]
 
 
@@ -114,7 +114,7 @@ class ScaleFitter:
         vector_codes = updates.vector_peaks.max(axis=0, initial=0) / scale.vector_steps
         if np.any((vector_codes > MAX_FLOAT_CODE) | ((vector_codes > 0) & (vector_codes < _MIN_VECTOR_CODE))):
             return False
-        allowed_errors = growth * _compute_allowed_errors(updates)
+        allowed_errors = growth * MAX_RELATIVE_ERROR * updates.norms.sum(axis=0)
         min_errors = bound_errors(updates, self._find_min_steps(updates))
         errors = bound_errors(updates, steps)
         is_attainable = min_errors <= allowed_errors
@@ -186,17 +186,13 @@ def _has_change(updates: WeightedUpdates) -> bool:
     return bool((updates.peaks if updates.layout.segment_count else updates.vector_peaks).any())
 
 
-def _compute_allowed_errors(updates: WeightedUpdates) -> FloatArray:
-    return np.asarray(MAX_RELATIVE_ERROR * updates.reference_norms.sum(axis=0))
-
-
 def _compute_windows(updates: WeightedUpdates, steps: FloatArray) -> FloatArray:
     """Return the factor by which each matrix's `steps` can grow within the error bound, or 0 if it is unchanged."""
     layout = updates.layout
     squared_errors = (updates.peaks > 0) * (np.square(steps / 2) * layout.segment_sizes)
     errors = np.sqrt(layout.sum_by_matrix(squared_errors)).sum(axis=0)
     # The factor keeps rounding from moving a scale at the window's end past the bound.
-    return np.asarray(0.999 * _compute_allowed_errors(updates) / np.where(errors > 0, errors, 1))
+    return np.asarray(0.999 * MAX_RELATIVE_ERROR * updates.norms.sum(axis=0) / np.where(errors > 0, errors, 1))
 
 
 def _find_typical_value(values: FloatArray, default: float) -> float:

@@ -57,7 +57,6 @@ class WeightedUpdates(NamedTuple):
     norms: FloatArray
     vector_peaks: FloatArray
     trained_vector_peaks: FloatArray
-    reference_norms: FloatArray
 
     def find_max_group_sums(self, values: FloatArray) -> FloatArray:
         """Add the rows of each group, and return the largest sum in each column."""
