@@ -283,6 +283,30 @@ def test_small_bfloat16_step_is_never_withheld(step_sizes):
     assert secure_round.scale.withheld_tensors == {}
 
 
+@pytest.mark.xfail(strict=True, reason="the outlier rule does not exclude every update that causes withholding")
+@pytest.mark.parametrize(
+    ("step_sizes", "sample_counts", "max_distance_ratio"),
+    [
+        ([1, 1, 1, 1, 100], [120, 120, 120, 120, 520], 1000),
+        ([1, 1, 1, 1, 1, 950, 950], [100] * 7, 1000),
+        ([1, 1, 1, 1, 400], [100] * 5, 10**6),
+    ],
+)
+def test_diverged_sites_do_not_stop_the_merge_of_the_other_sites(step_sizes, sample_counts, max_distance_ratio):
+    study = create_study(len(step_sizes), max_distance_ratio=max_distance_ratio)
+    directions = {name: np.sign(values) for name, values in BASE.items()}
+    updates = [{name: BASE[name] + 1.2e-4 * size * directions[name] for name in BASE} for size in step_sizes]
+    profiles = RingRound(BASE, updates, sample_counts).profiles.values()
+    headers = [
+        replace(study.create_update(index), matrix_distance=profile.distance, **profile._asdict())
+        for index, profile in enumerate(profiles)
+    ]
+    outliers = study.state.find_outliers(headers)
+    admitted = [header for header in headers if header.signer not in outliers]
+    scale = RoundRing(study.state, RingRound(BASE, []).layout).select_scale(b"", admitted, is_final=True)
+    assert decode_scale(scale).withheld_tensors == {}
+
+
 def estimate_relative_error(estimate, expected):
     return np.linalg.norm(estimate - expected) / np.linalg.norm(expected)
 
