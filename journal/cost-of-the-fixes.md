@@ -1,15 +1,16 @@
 # What the fixes of 0.4.0 cost a round
 
-68fd13f and 0c7e54c ran alternately, three times each, on a virtual machine with 32 cores: `python -m benchmarks.close_round --rounds 6`, which has 40 sites and 20 MB on loopback. Each figure is one run's median commit time in seconds, without the first round. Inclusion was 100% in those rounds.
+68fd13f and 721f20f ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores: `python -m benchmarks.close_round --rounds 6`, which has 40 sites and 20 MB on loopback. The last row has 5 sites, 3 rounds and `--keep-last 1`. Each commit time is one run's median in seconds. Inclusion was 100%.
 
-| Encoding | 68fd13f | 0c7e54c |
-|---|---|---|
-| `lossless` | 1.64, 1.21, 0.94 | 1.50, 1.48, 1.81 |
-| `int8` | 1.16, 0.84, 0.93 | 0.92, 1.21, 1.04 |
-| `int2` | 0.72, 0.92, 0.60 | 1.09, 0.87, 0.52 |
-| Secure | 1.21, 1.43, 1.59 | 1.80, 1.32, 0.73 |
+| Encoding | Commit, 68fd13f | Commit, 721f20f | CPU seconds per peer, 68fd13f | CPU seconds per peer, 721f20f |
+|---|---|---|---|---|
+| `lossless` | 0.62, 0.72, 0.73 | 0.72, 0.76, 0.78 | 0.42, 0.40, 0.40 | 0.45, 0.42, 0.43 |
+| `int8` | 0.42, 0.50, 0.41 | 0.51, 0.50, 0.51 | 0.35, 0.34, 0.33 | 0.40, 0.39, 0.40 |
+| `int2` | 0.40, 0.39, 0.40 | 0.53, 0.51, 0.52 | 0.33, 0.31, 0.31 | 0.41, 0.39, 0.40 |
+| Secure | 0.72, 0.67, 0.66 | 0.82, 0.83, 0.84 | 0.61, 0.58, 0.57 | 0.67, 0.68, 0.69 |
+| `lossless`, 800 MB | 4.18, 4.05, 4.13 | 4.72, 4.56, 4.67 | 10.1, 9.75, 10.0 | 10.4, 10.2, 10.5 |
 
-The host was contended: the virtual CPUs waited 220 to 750 s per run, and the times are about twice those of a quiet host. The ranges overlap for every encoding, so this shows no cost and rules out only a large one. It must be repeated on a quiet host, and with 800 MB and 1,000 peers.
+By the medians, the fixes add 0.04 to 0.16 s to a commit of 20 MB, and 0.54 s at 800 MB. Rounds of 1,000 peers were not timed.
 
 ## Approvals, joins and removals with many peers
 
