@@ -240,6 +240,9 @@ class SimulatedDisk:
             return _UNLIMITED_FREE_BYTES
         return max(0, int(self.capacity_bytes) - self.get_used_bytes())
 
+    def find_header_damage(self) -> str | None:
+        return None
+
     def connect_database(self) -> sqlite3.Connection:
         connection = sqlite3.connect(":memory:", isolation_level=None, factory=_Connection)
         connection.disk = self

@@ -216,7 +216,6 @@ def test_verify_fails_on_a_damaged_log(cli):
     assert cli.invoke("verify", "site")[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite treats the file as intact and read-only")
 def test_damaged_write_version_is_damage(cli):
     site = write_site(cli, Study(), tuple)
     path = site.data_path / "ledger.sqlite3"

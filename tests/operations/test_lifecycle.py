@@ -10,6 +10,7 @@ import time
 import pytest
 
 from swarmledger.client.http import ApiConnection
+from swarmledger.storage.database import APPLICATION_ID_BASE
 from swarmledger.transport.frames import PROTOCOL_VERSION
 from tests.operations.sites import create_patched_command, run_doctor, wait_for_warning
 from tests.support.cluster import create_weights, run_command, wait_until
@@ -86,7 +87,7 @@ def test_newer_data_format_is_refused_and_left_unchanged(cluster):
     cluster.found_study()
     database_path = peer.path / "data" / "ledger.sqlite3"
     with contextlib.closing(sqlite3.connect(database_path)) as database:
-        database.execute("PRAGMA user_version = 99")
+        database.executescript(f"PRAGMA user_version = 99; PRAGMA application_id = {APPLICATION_ID_BASE + 99}")
     content = database_path.read_bytes()
     for command in ("run", "doctor", "inspect"):
         result = run_command(command, peer.path, check=False)

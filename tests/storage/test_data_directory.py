@@ -10,7 +10,7 @@ import pytest
 from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.storage.data_directory import initialize_data_directory, open_data_directory
-from swarmledger.storage.database import Database
+from swarmledger.storage.database import APPLICATION_ID_BASE, Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from tests.ledger.builders import Study
 
@@ -82,7 +82,7 @@ def test_directory_of_another_study_or_a_later_format_is_refused_and_kept(study,
     with pytest.raises(SwarmLedgerError, match="belongs to the study"):
         load_state(data_path, Study(name="other-study"))
     with contextlib.closing(sqlite3.connect(data_path / DATABASE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 5")
+        connection.executescript(f"PRAGMA user_version = 5; PRAGMA application_id = {APPLICATION_ID_BASE + 5}")
     content = (data_path / DATABASE_NAME).read_bytes()
     with pytest.raises(SwarmLedgerError, match="format version 5"):
         load_state(data_path, study)

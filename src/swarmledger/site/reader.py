@@ -58,6 +58,7 @@ class SiteReader:
         self.database_error: str | None = None
         self._database: Database | None = None
         try:
+            file_damage = self.disk.find_header_damage()
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
             self.fork = self._database.read_value(FORK_NAME, Fork)
@@ -75,7 +76,9 @@ class SiteReader:
                 self._database.check_integrity()
             else:
                 self._database.check_pages()
-            if self.voter is None:
+            if file_damage is not None:
+                self.database_error = str(CorruptDatabaseError(file_damage))
+            elif self.voter is None:
                 self.database_error = _NO_LEDGER_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)

@@ -162,6 +162,8 @@ def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter:
 
 
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
+    if damage := disk.find_header_damage():
+        raise CorruptDatabaseError(damage)
     with contextlib.ExitStack() as stack:
         database = stack.enter_context(contextlib.closing(Database(disk)))
         check_study(database, genesis)

@@ -23,12 +23,16 @@ _TABLE_STATEMENTS = (
     "CREATE TABLE entries (round INTEGER PRIMARY KEY, content BLOB NOT NULL)",
     "CREATE TABLE named_values (name TEXT PRIMARY KEY, content BLOB NOT NULL)",
 )
-_SCHEMA = f"""
-BEGIN;
-{";".join(_TABLE_STATEMENTS)};
-PRAGMA user_version = {DATA_FORMAT_VERSION};
-COMMIT;
-"""
+# No checksum covers the header. So from format 4 on, the application ID is this value plus the format version.
+APPLICATION_ID_BASE = 0x53574C00
+_VERSION_STATEMENTS = (
+    f"PRAGMA user_version = {DATA_FORMAT_VERSION}",
+    f"PRAGMA application_id = {APPLICATION_ID_BASE + DATA_FORMAT_VERSION}",
+)
+_VERSION_QUERY = (
+    "SELECT user_version, application_id, (SELECT count(*) FROM sqlite_schema) "
+    "FROM pragma_user_version, pragma_application_id"
+)
 
 ValueT = TypeVar("ValueT")
 
@@ -62,20 +66,21 @@ class Database:
             if may_be_truncated:
                 self._connection.execute("PRAGMA writable_schema = ON")
             # A read-only connection creates the log and its index with its first statement.
-            (version,) = retry_with_reserve(disk, lambda: self._connection.execute("PRAGMA user_version").fetchone())
-            self._has_schema = version != 0
+            (row,) = retry_with_reserve(disk, lambda: self._connection.execute(_VERSION_QUERY).fetchall())
+            version, application_id, schema_row_count = row
+            self._has_schema = version != 0 or schema_row_count != 0
+            self._has_invalid_version = self._has_schema and not 0 < version <= DATA_FORMAT_VERSION
             if not self._has_schema and not read_only:
-                self._connection.executescript(_SCHEMA)
+                self._write_version(*_TABLE_STATEMENTS)
                 self._has_schema = True
-            if not 0 <= version <= DATA_FORMAT_VERSION:
+            if version > DATA_FORMAT_VERSION and application_id == APPLICATION_ID_BASE + version:
                 raise SwarmLedgerError(
                     f"the data directory has format version {version}, but this release supports version "
                     f"{DATA_FORMAT_VERSION}; install the release that wrote it, or a later one"
                 )
             if 0 < version < DATA_FORMAT_VERSION and not read_only:
                 # An earlier release must refuse the directory. It would take newer values for damage, and discard them.
-                statement = f"PRAGMA user_version = {DATA_FORMAT_VERSION}"
-                retry_with_reserve(disk, lambda: self._connection.execute(statement))
+                retry_with_reserve(disk, self._write_version)
             self._row_reader = self._reader = _Reader(self._connection, self._lock)
             if not read_only:
                 self._row_reader = self._connect_row_reader(rollback)
@@ -89,6 +94,8 @@ class Database:
 
     def check_pages(self) -> None:
         """Read every page. A damaged page header or schema can hide entries, which no checksum or read shows."""
+        if self._has_invalid_version:
+            raise CorruptDatabaseError("the format version in its header is damaged")
         statements = {row[0] for row in self._query("SELECT sql FROM sqlite_schema WHERE sql IS NOT NULL")}
         if self._has_schema and not statements.issuperset(_TABLE_STATEMENTS):
             raise CorruptDatabaseError("the definition of a table is damaged")
@@ -203,6 +210,13 @@ class Database:
     def get_reserve_bytes(self) -> int:
         with self._lock:
             return get_reserve_bytes(self._disk)
+
+    def _write_version(self, *schema_statements: str) -> None:
+        try:
+            self._connection.executescript(";".join(("BEGIN", *schema_statements, *_VERSION_STATEMENTS, "COMMIT")))
+        except sqlite3.Error:
+            self._connection.rollback()
+            raise
 
     def _connect_row_reader(self, rollback: contextlib.ExitStack) -> _Reader:
         """In WAL mode, a second connection reads during a write. A database in memory has no file to wait for."""

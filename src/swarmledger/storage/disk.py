@@ -19,6 +19,7 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
+from swarmledger.storage.database_files import find_header_damage
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
@@ -102,6 +103,9 @@ class Disk(Protocol):
     def get_dirty_pages(self) -> DirtyPages: ...
     def get_device_write_count(self) -> int:
         """Return how many writes of any process the block device has completed, or 0. This never waits for the disk."""
+
+    def find_header_damage(self) -> str | None:
+        """Describe damage to the database's header that SQLite does not report. No connection may be open."""
 
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
@@ -284,6 +288,9 @@ class LocalDisk:
             return int(Path(f"/sys/dev/block/{device_name}/stat").read_text().split()[_COMPLETED_WRITES_FIELD_INDEX])
         except OSError:
             return 0
+
+    def find_header_damage(self) -> str | None:
+        return find_header_damage(self._root / DATABASE_NAME)
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME
