@@ -8,7 +8,6 @@ import sqlite3
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
-from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.entry import CommittedEntry, Entry, Evaluation
 from swarmledger.ledger.governance import SignedApprovals
@@ -64,8 +63,7 @@ class SiteReader:
             self.fork = self._database.read_value(FORK_NAME, Fork)
             self._database.check_index_size()
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
-            cause = check_directory_markers(self.disk, self._database)
-            self.is_current, self.is_rolled_back = cause is None, cause is DistrustCause.ROLLED_BACK
+            self.is_current, self.is_rolled_back = check_directory_markers(self.disk, self._database)
             self.voter = read_voter(self._database)
             self.pending_evaluations = self._database.read_values(EVALUATION_PREFIX, Evaluation)
             approval_records = self._database.read_values(APPROVALS_PREFIX, SignedApprovals)

@@ -77,8 +77,8 @@ def initialize_data_directory(disk: Disk, key: Key, incarnation: bytes) -> None:
         write_voter(disk, database, VoterState(incarnation), {_INITIAL_KEY_NAME: key}, is_start=True)
 
 
-def check_directory_markers(disk: Disk, database: Database) -> DistrustCause | None:
-    """Return the markers' evidence against the directory's votes.
+def check_directory_markers(disk: Disk, database: Database) -> tuple[bool, bool]:
+    """Return whether the markers show that the directory has all of its votes, and whether they show a rollback.
 
     The marker is read before the voter, so that a vote of a running peer does not look like a rollback.
     """
@@ -86,8 +86,9 @@ def check_directory_markers(disk: Disk, database: Database) -> DistrustCause | N
     disk.open_marker(_read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
     marker, voter = read_marker(disk), read_voter(database)
     if voter is None:
-        return DistrustCause.EMPTY
-    return check_marker(voter, marker) or check_unknown_markers(disk, database)
+        return False, False
+    cause = check_marker(voter, marker) or check_unknown_markers(disk, database)
+    return cause is None, cause is DistrustCause.ROLLED_BACK
 
 
 def check_study(database: Database, genesis: Genesis) -> None:
