@@ -37,6 +37,14 @@ def test_warning_lasts_until_the_revert_that_it_advises():
     assert check_score_drop(study.history) == ()
 
 
+def test_second_collapse_advises_a_revert_that_was_not_applied_yet():
+    study = Study()
+    commit_scores(study, "auc", [0.5, 0.9, 0.1])
+    study.commit_entry(study.create_revert(1))
+    (message,) = commit_scores(study, "auc", [0.9, 0.1])
+    assert "for the model of round 1" in message and message.endswith("--round 4`")
+
+
 def test_score_of_one_site_alone_is_no_collapse():
     study = Study()
     commit_scores(study, "auc", [0.5, 0.9])

@@ -79,7 +79,12 @@ def _check_metric(history: History, metric: str, mode: str, candidates: list[Can
         is_best = is_exhaustive or history.state.settings.retention.keep_best is not None
         target = "N` with a retained round; `swarmledger log SITE_DIR --best METRIC --mode MODE` names the best one"
         if is_best and best.origin_round in history.retained.model_hashes:
-            target = f"{best.origin_round}`"
+            target_round = best.origin_round
+            # Repeating an applied revert has no effect, but the round that applied it has the same model.
+            for reverting_round, reverted_to in history.scoreboard.index.reverts.items():
+                if reverted_to == target_round:
+                    target_round = reverting_round
+            target = f"{target_round}`"
         yield Alert(
             "score_dropped",
             f"the metric {metric!r} went from {best_value:.4g} for the model of round {best.origin_round} to "
