@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from swarmledger.doctor.checks import inspect_site
 from swarmledger.ledger.genesis import format_genesis
-from swarmledger.ledger.governance import AddMember, SignedApprovals
+from swarmledger.ledger.governance import AddMember, RemoveMember, SignedApprovals
 from swarmledger.ledger.segment import Fork, Segment
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_entry
 from swarmledger.site.audit import create_bundle, find_model_round
+from swarmledger.site.bundle_file import write_bundle
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME, check_directory_markers
@@ -130,6 +131,28 @@ def test_audit_prefers_the_round_that_reproduced_a_reverted_model(cli):
     with SiteReader(write_site(cli, study, create_entries)) as reader:
         summary = create_bundle(reader, find_model_round(reader, study.state.model_hash)).summary
     assert (summary["round"], summary["reverted_by"]) == (4, None)
+
+
+@pytest.mark.parametrize("has_leaver", [False, True])
+def test_audit_of_a_reproduced_model_has_the_scores_of_its_reverted_round(cli, has_leaver):
+    study = Study()
+
+    def create_entries():
+        for _ in range(2):
+            yield study.create_entry([study.create_update(0)])
+        entry = study.create_entry([study.create_update(0, base_model_metrics={"auc": 0.1})])
+        yield replace(entry, evaluations=(study.create_evaluation(2, 2, auc=0.2),))
+        yield study.create_revert(1)
+        if has_leaver:
+            proposal = study.create_proposal(RemoveMember("site-2", study.keys[2]))
+            yield study.create_entry(proposals=[proposal], approvers=[0, 1])
+        yield replace(study.create_entry([study.create_update(1)]), model_hash=study.history.model_hashes[2])
+
+    with SiteReader(write_site(cli, study, create_entries)) as reader:
+        bundle = create_bundle(reader, find_model_round(reader, study.state.model_hash))
+        write_bundle(Path("bundle.json"), bundle, reader.iterate_encoded_entries(bundle.summary["last_round"]))
+    scores = cli.get_json("verify", "--bundle", "bundle.json")["evaluations"]
+    assert {item["member"]: item["metrics"]["auc"] for item in scores} == {"site-0": 0.1, "site-2": 0.2}
 
 
 def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):

@@ -47,7 +47,7 @@ class _AuditedModel(NamedTuple):
     state: StudyState
     """The state after the model's round."""
     names: dict[Key, str]
-    """The members after that round, and after each later one of the bundle."""
+    """The members after the first round with that model, and after each later one of the bundle."""
 
 
 def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
@@ -147,8 +147,12 @@ def _summarize_entries(
     undone_ranges.append(range(model_round + 1, outline.entry_count + 1))
     entry_view, later_names, entry_count = describe_genesis(history), dict[Key, str](), 0
     contributors: dict[Key, dict[str, Any]] = {}
+    first_rounds, last_memberships = {genesis.model_hash: 0}, dict[Key, tuple[int, str]]()
     for state, committed in verify_entries(history.state, contents):
         entry, entry_count = committed.entry, entry_count + 1
+        first_rounds.setdefault(entry.model_hash, entry.round)
+        if entry.round <= model_round and entry.changes_members:
+            last_memberships |= {member.key: (entry.round, member.name) for member in state.members}
         if entry.round == model_round:
             history.start_at_state(state, {})
             history.append_entry(entry)
@@ -176,7 +180,12 @@ def _summarize_entries(
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
     member_names = {member.key: member.name for member in history.state.members}
-    names = member_names | {key: name for key, name in later_names.items() if key not in member_names}
+    earlier_names = {
+        key: name
+        for key, (last_round, name) in sorted(last_memberships.items(), key=lambda item: item[1])
+        if last_round > first_rounds[history.state.model_hash] and key not in member_names and key not in later_names
+    }
+    names = earlier_names | member_names | {key: name for key, name in later_names.items() if key not in member_names}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
     frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
     summary = {

@@ -26,7 +26,7 @@ def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
     pending = (item for item in reader.pending_evaluations if reader.history.find_name(item.signer) is not None)
     evaluations = [item for item in pending if not reader.history.is_recorded(item)]
     updates: list[UpdateHeader] = []
-    for committed in reader.iterate_entries(model_round + 1):
+    for committed in reader.iterate_entries(_find_first_round(reader.history, model_round) + 1):
         evaluations += (item for item in committed.entry.evaluations if item.model_hash == model_hash)
         updates += (item for item in committed.entry.updates if item.base_model_hash == model_hash)
     return ModelScores(
@@ -39,10 +39,11 @@ def find_last_admission(history: History, model_round: int, scores: ModelScores)
     """Return the round, from `model_round` on, up to which the entries name the key of every site in `scores`."""
     records: Iterable[Evaluation | UpdateHeader] = (*scores.evaluations, *scores.next_updates)
     unnamed_keys = {record.signer for record in records}
-    for round_number in [model_round, *(number for number in history.membership_rounds if number > model_round)]:
+    first_round = _find_first_round(history, model_round)
+    for round_number in [first_round, *(number for number in history.membership_rounds if number > first_round)]:
         unnamed_keys.difference_update(history.get_members(round_number + 1).keys)
         if not unnamed_keys:
-            return round_number
+            return max(round_number, model_round)
     raise SwarmLedgerError(f"the model of round {model_round} has a score of a site that no entry admits")
 
 
@@ -71,3 +72,9 @@ def summarize_scores(
             descriptions[-1].pop("sample_counts", None)
             descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].signed_weight
     return sorted(descriptions, key=lambda description: str(description["member"]))
+
+
+def _find_first_round(history: History, model_round: int) -> int:
+    """A reverted round may have had the same model."""
+    model_hash = history.model_hashes[model_round]
+    return next(number for number, value in enumerate(history.model_hashes) if value == model_hash)
