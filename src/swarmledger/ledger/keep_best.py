@@ -7,11 +7,12 @@ ledger format.
 
 import bisect
 import itertools
+import math
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import msgspec
 
-from swarmledger.ledger.entry import Entry
+from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Entry
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.ranking import Candidate, compute_precedence, is_outranked
 from swarmledger.ledger.reverts import list_reverted_ranges
@@ -149,6 +150,8 @@ class BestModels:
         self._candidates: dict[int, Candidate] = {}
         """A cache of the scoreboard's values, by origin round."""
         self._known_size_count = 0
+        self._first_incomplete_round = math.inf
+        """An entry lists the evaluations by round. If it has the maximum number, it may omit any from this round on."""
 
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
         state, known_size_count = self.state, len(self._scoreboard.index.first_data_sizes)
@@ -160,6 +163,8 @@ class BestModels:
             state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES:]
         if entry.changes_members or (policy, known_size_count) != (self._policy, self._known_size_count):
             self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
+        is_full = len(entry.evaluations) == MAX_ENTRY_EVALUATION_COUNT
+        self._first_incomplete_round = entry.evaluations[-1].round if is_full else math.inf
         reports = [(item.signer, item.round) for item in entry.evaluations]
         reports += ((item.signer, entry.round - 1) for item in entry.updates if item.base_model_metrics)
         for key, round_number in reports:
@@ -190,6 +195,8 @@ class BestModels:
         }.intersection(map(scoreboard.get_site_key, members.keys))
 
         def is_score_awaited(rounds: Sequence[int]) -> bool:
+            if rounds[-1] >= self._first_incomplete_round:
+                return True
             age = self._count_merges_after(rounds[-1])
             candidates = map(load_candidate, _list_origin_rounds(scoreboard, rounds))
             return age < SCORE_TIMEOUT_MERGES or (

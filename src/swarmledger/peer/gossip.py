@@ -314,8 +314,10 @@ class Gossip:
 
     async def _pull_for_ballot(self, builder: EntryBuilder, source: Key) -> None:
         try:
-            await self.pull_all_records(source, is_approvals_only=True)
-            builder.record_approval_source(source)
+            policy = builder.compared_policy
+            await self.pull_all_records(source, is_approvals_only=policy is None)
+            if policy is builder.compared_policy:
+                builder.record_approval_source(source)
             self._context.on_change()
         finally:
             self._leader_pull_keys.remove(source)

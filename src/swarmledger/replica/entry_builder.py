@@ -8,6 +8,7 @@ from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
+from swarmledger.ledger.settings import Retention
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.changes import (
@@ -50,7 +51,10 @@ class EntryBuilder:
         self.has_all_approvals = False
         """Whether this peer has each approval record that a majority stored before the ballot's promises."""
         self.approval_sources: list[Key] = []
-        """Until then, the members that have promised the ballot and hold other approval records."""
+        """During a comparison, the members that have promised the ballot and hold other records."""
+        self.compared_policy: Retention | None = None
+        """A new policy with `keep_best`, for which the comparison is repeated and includes the evaluations."""
+        self._is_comparing = True
         self._compared_members: dict[Key, bool] = {}
         self._history = history
         self._table = table
@@ -66,7 +70,7 @@ class EntryBuilder:
 
     def build_value(self, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
-        if not self.has_all_approvals:
+        if self._is_comparing:
             self._compare_approvals()
         if list_blocking_ids(self._history, self._environment.get_pending()):
             return self._build_decision(now)
@@ -137,19 +141,32 @@ class EntryBuilder:
     def _compare_approvals(self) -> None:
         """A heartbeat with a promise has a digest from after that promise. Equal digests need no pull."""
         members, online, self.approval_sources = self._history.state.members, self._detector.online, []
-        own_voter, digest = online[self._detector.key].status.voter, self._environment.get_pending().approval_digest
+        own_voter, pending = online[self._detector.key].status.voter, self._environment.get_pending()
         for key, seen in online.items():
             has_promised = (seen.status.voter.position, seen.status.voter.promised) == (
                 own_voter.position,
                 own_voter.promised,
             )
             if has_promised and key in members and not self._compared_members.get(key):
-                if seen.progress.approval_digest == digest or key == self._detector.key:
+                if self.compared_policy is None:
+                    is_equal = seen.progress.approval_digest == pending.approval_digest
+                else:
+                    is_equal = seen.progress.proposal_digest == pending.digest
+                if is_equal or key == self._detector.key:
                     self._compared_members[key] = seen.progress.has_records
                 elif key not in self._compared_members:
                     self.approval_sources.append(key)
         if has_read_quorum(members, self._compared_members):
-            self.has_all_approvals, self.approval_sources = True, []
+            self.has_all_approvals, self._is_comparing, self.approval_sources = True, False, []
+
+    def _lacks_evaluations(self, policy: Retention) -> bool:
+        """A new policy ranks models whose waits are over, so it needs every evaluation that preceded its approval."""
+        if policy.keep_best is None or policy == self._history.state.settings.retention:
+            return False
+        if policy != self.compared_policy:
+            self.compared_policy, self._is_comparing, self._compared_members = policy, True, {}
+            self._compare_approvals()
+        return self._is_comparing
 
     def _build_decision(self, now: float) -> Decision | None:
         """Wait one tick, so that claims share a decision, and a merge that is about to end carries them instead.
@@ -227,7 +244,7 @@ class EntryBuilder:
             if not self.planner.plan.updates:
                 changes = select_changes(self._history, pending, statuses, allows_membership=False)
                 entry = self._create_entry(model, changes, is_revert=False)
-                return None if entry.needs_stored_model else entry
+                return None if entry is None or entry.needs_stored_model else entry
             if state.masked_list is None:
                 self.planner.discard_list()
                 return None
@@ -245,8 +262,10 @@ class EntryBuilder:
             changes = select_changes(self._history, pending, statuses, allows_membership=False, revert=revert)
         return self._create_entry(model, changes, is_revert=revert is not None)
 
-    def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry:
+    def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry | None:
         """A revert merges nothing, and ignores the announced updates."""
+        if self._lacks_evaluations(changes.configuration.settings.retention):
+            return None
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
         own_key, online, next_members = self._detector.key, self._detector.online, changes.configuration.members
         evaluations = [item for item in pending.evaluations.values() if item.round <= state.round]

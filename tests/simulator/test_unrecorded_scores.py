@@ -1,0 +1,75 @@
+"""A new `keep_best` policy prunes no model for lack of a score that was acknowledged before it was proposed."""
+
+import asyncio
+
+import pytest
+
+from simulator.operators import apply_change
+from swarmledger.ledger import keep_best
+from swarmledger.ledger.governance import SetLifecycle, SetSettings
+from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.protocol.messages import ProposalRecords
+from swarmledger.replica import entry_builder
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+
+SCORES = {1: 0.5, 2: 0.6, 3: 0.7, 4: 0.9}
+
+
+async def pause_after_score_timeout(study):
+    """Return the leader."""
+    await wait_for_more_rounds(study, keep_best.MAX_SCORE_TIMEOUT_MERGES + len(SCORES) + 1, 1000)
+    await apply_change(study, SetLifecycle("pause"))
+    await asyncio.sleep(2)
+    return next(site for site in study.sites if site.peer.replica.election.leadership)
+
+
+async def report_scores(study, site):
+    for round_number, value in SCORES.items():
+        await study.loop.start_task(site.process, submit_evaluation(site.peer, round_number, 40, {"auc": value}))
+
+
+async def set_policy(study):
+    await apply_change(study, SetSettings({"retention.keep_best": {"metric": "auc", "mode": "max"}}))
+
+
+def test_policy_keeps_the_models_whose_scores_exceed_the_entry_limit():
+    async def run_scenario(study):
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = keep_best.MAX_ENTRY_EVALUATION_COUNT = 3
+        await report_scores(study, await pause_after_score_timeout(study))
+        await set_policy(study)
+        assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {2, 3, 4}
+        await apply_change(study, SetLifecycle("resume"))
+        assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 3])
+def test_leader_reads_the_scores_of_a_majority_before_it_applies_a_policy(delay_seconds):
+    async def run_scenario(study):
+        leader = await pause_after_score_timeout(study)
+        await study.loop.start_task(leader.process, submit_evaluation(leader.peer, 0, 40, {"auc": 0.1}))
+        gossip, is_delayed = leader.peer.gossip, True
+        store_records, pull_all_records = gossip.store_records, gossip.pull_all_records
+
+        async def store_without_scores(records):
+            if is_delayed and records.evaluations:
+                await store_records(ProposalRecords(records.approval_records, records.proposals, (), ()))
+                raise TimeoutError
+            await store_records(records)
+
+        async def pull_after_delay(source, *, is_approvals_only=False):
+            while is_delayed and not is_approvals_only:
+                await asyncio.sleep(0.01)
+            await pull_all_records(source, is_approvals_only=is_approvals_only)
+
+        gossip.store_records, gossip.pull_all_records = store_without_scores, pull_after_delay
+        await report_scores(study, next(site for site in study.sites if site is not leader))
+        change = asyncio.ensure_future(set_policy(study))
+        await wait_until(study, lambda: gossip.pending.approved or change.done(), "the approval")
+        await asyncio.sleep(delay_seconds)
+        is_delayed = False
+        await change
+        assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
