@@ -10,7 +10,19 @@
 | Secure | 0.72, 0.67, 0.66 | 0.82, 0.83, 0.84 | 0.61, 0.58, 0.57 | 0.67, 0.68, 0.69 |
 | `lossless`, 800 MB | 4.18, 4.05, 4.13 | 4.72, 4.56, 4.67 | 10.1, 9.75, 10.0 | 10.4, 10.2, 10.5 |
 
-By the medians, the fixes add 0.04 to 0.16 s to a commit of 20 MB, and 0.54 s at 800 MB. Rounds of 1,000 peers were not timed.
+By the medians, the fixes add 0.04 to 0.16 s to a commit of 20 MB, and 0.54 s at 800 MB.
+
+## 1,000 peers
+
+68fd13f and cdfb420 ran in the same way, with `--peers 1000 --parameters 1000000 --rounds 3 --compression int8`. The peers saturate the 32 cores, so the times follow their CPU use. Inclusion was 100%. The host was contended in the first run of 68fd13f.
+
+| Median of rounds 2 and 3, in seconds | 68fd13f | cdfb420 |
+|---|---|---|
+| Commit | 11.0, 8.5, 8.9 | 15.9, 15.4, 20.0 |
+| Last adoption | 14.8, 11.6, 12.1 | 21.3, 20.5, 23.7 |
+| CPU time of the median peer | 0.48, 0.39, 0.41 | 0.68, 0.66, 0.75 |
+
+The commit takes 1.8 times as long. No profile shows which fixes cause that.
 
 ## Approvals, joins and removals with many peers
 

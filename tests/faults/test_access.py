@@ -87,9 +87,12 @@ def test_non_member_gets_no_model_and_a_leaver_no_later_one(create_study):
     cluster.wait_for_round(final_round, [target])
     chain = check_invariants(cluster)
     assert non_member.list_model_hashes() == set()
-    assert leaver.list_model_hashes().isdisjoint(entry["model_hash"] for entry in chain[last_round + 1 :])
+    # An entry without a merge repeats the previous model, and a request names a model by its hash.
+    last_model_rounds = {entry["round"] for entry in chain if entry["model_hash"] == chain[last_round]["model_hash"]}
+    later_hashes = {entry["model_hash"] for entry in chain[max(last_model_rounds) + 1 :]}
+    assert later_hashes and leaver.list_model_hashes().isdisjoint(later_hashes)
     for peer in (non_member, leaver, member):
         peer.kill()
     assert probe_access(non_member, target, chain) == (set(), set())
-    assert probe_access(leaver, target, chain) == (set(range(1, last_round + 1)), {last_round})
+    assert probe_access(leaver, target, chain) == (set(range(1, last_round + 1)), last_model_rounds)
     assert probe_access(member, target, chain) == (set(range(1, final_round + 1)), set(range(final_round + 1)))
