@@ -20,7 +20,7 @@
 - **Found by** a model acting as tester of the fixes for stalls.
 - **Symptom:** with the same two stalled relays, an approved outbound-only joiner stayed at round 0 with `not_approved`, while the study went on.
 - **Cause:** the relays could not store the approval, so they sent the joiner no heartbeat that reports their disks. Their links were open, so both counted.
-- **Fix:** a relay that announces no neighbors on a link older than a failure timeout does not count. Only a member that treats the site as a participant announces them, so this also covers a restart after the admission.
+- **Fix:** a relay that sends no heartbeats on a link older than a failure timeout does not count. Only a member that treats the site as a participant sends them, so this also covers a restart after the admission.
 - **Failed attempt:** a first version exempted former members, which left the same hang for a readmitted key.
 - **Cost:** with several groups, an unapproved joiner or a former member dials two more members per failure timeout, up to 64.
 - **Test:** `test_joiner_replaces_relays_whose_disks_cannot_store_its_approval` and `test_former_member_replaces_relays_whose_disks_cannot_store_its_readmission`; all cases fail without the fix.

@@ -132,6 +132,12 @@ def test_former_member_replaces_relays_whose_disks_cannot_store_its_readmission(
             study, [site for site in study.sites[2:] if site is not leaver], AddMember(leaver.member)
         )
         await wait_until(study, lambda: leaver in study.members, "the readmission")
+        # The stalled relays still treat the restarted member as a former one.
+        leaver.stop_process(loses_power=False)
+        await asyncio.sleep(4 * TIMEOUT_SECONDS)
+        study.start_site(leaver)
+        target_round = study.checker.state.round + 3
+        await wait_until(study, lambda: leaver.peer and leaver.peer.history.state.round >= target_round, "the catch-up")
 
     assert_scenario_passes(
         run_scenario, 8, seed=seed, outbound_only_indices=range(3, 8), max_group_size=3, min_updates=2

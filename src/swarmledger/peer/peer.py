@@ -272,12 +272,13 @@ class Peer:
         return tuple(keys)
 
     def _is_relaying_refused(self, key: Key) -> bool:
-        """Return whether the link to `key` is older than a failure timeout, and `key` announces no neighbors on it.
+        """Return whether the link to `key` is older than a failure timeout, and `key` sends this site no heartbeats.
 
-        That member may be unable to store this site's admission.
+        That member may be unable to store this site's admission. Its list of neighbors proves nothing, because a
+        former member gets one too.
         """
         link = self.links.by_key.get(key)
-        if link is None or link.neighbors:
+        if link is None or key in self.replica.detector.observations:
             return False
         return self.now - link.opened_at > self.replica.detector.timeout_seconds
 
