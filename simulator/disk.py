@@ -243,6 +243,9 @@ class SimulatedDisk:
     def find_header_damage(self) -> str | None:
         return None
 
+    def find_log_damage(self) -> str | None:
+        return None
+
     def connect_database(self) -> sqlite3.Connection:
         connection = sqlite3.connect(":memory:", isolation_level=None, factory=_Connection)
         connection.disk = self

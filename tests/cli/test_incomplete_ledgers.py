@@ -224,16 +224,20 @@ def damage_log_of_a_vote():
         path.write_bytes(content)
 
 
-def test_successor_needs_the_votes_that_a_damaged_log_hides(cli):
+@pytest.mark.parametrize(
+    ("has_index", "cause"), [(False, "lacks later votes of this site"), (True, "hides committed transactions")]
+)
+def test_successor_needs_the_votes_that_a_damaged_log_hides(cli, has_index, cause):
     damage_log_of_a_vote()
+    if not has_index:
+        Path("site/data/ledger.sqlite3-shm").unlink()
     Path("study.toml").write_text('name = "successor"\n')
     cli.get_output("init", "founder", "--name", "founder", "--address", "127.0.0.1:7400")
     arguments = "genesis", "study.toml", "founder/member.json", "--continue-from", "site", "--round", 4
     error = cli.get_error(*arguments, "--output", "genesis.json")
-    assert "lacks later votes of this site, so the settings after round 5 are unknown" in error
+    assert f"{cause}, so the settings after round 5 are unknown" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged log looks like a restored directory")
 def test_verify_fails_on_a_damaged_log(cli):
     damage_log_of_a_vote()
     assert cli.invoke("verify", "site")[0] == 1

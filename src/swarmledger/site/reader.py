@@ -57,7 +57,7 @@ class SiteReader:
         self.database_error: str | None = None
         self._database: Database | None = None
         try:
-            file_damage = self.disk.find_header_damage()
+            file_damage = self.disk.find_header_damage() or self.disk.find_log_damage()
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
             self.fork = self._database.read_value(FORK_NAME, Fork)

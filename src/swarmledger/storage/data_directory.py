@@ -165,6 +165,8 @@ def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter:
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
     if damage := disk.find_header_damage():
         raise CorruptDatabaseError(damage)
+    # The transactions before the damage are kept, as after a rollback. The connection removes the others.
+    has_damaged_log = disk.find_log_damage() is not None
     with contextlib.ExitStack() as stack:
         database = stack.enter_context(contextlib.closing(Database(disk)))
         check_study(database, genesis)
@@ -200,7 +202,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             approval_records=database.read_values(APPROVALS_PREFIX, SignedApprovals),
             proposals=database.read_values(PROPOSAL_PREFIX, Proposal),
             evaluations=database.read_values(EVALUATION_PREFIX, Evaluation),
-            distrust_cause=cause,
+            distrust_cause=DistrustCause.CORRUPT if has_damaged_log else cause,
         )
         stack.pop_all()
     return stored

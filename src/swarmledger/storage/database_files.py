@@ -2,13 +2,72 @@
 
 Closing a descriptor of the database or of the log's index releases this process's POSIX locks on that file. So no
 connection of this process may be open. Another process may be writing.
+
+The write-ahead log is a header and a sequence of frames. Each frame has one page, the two salts of the log's
+generation, and a checksum that continues the previous frame's. SQLite ignores the log from its first invalid frame on.
+That is correct for a torn transaction and for the frames of an earlier generation. It is damage only if the frame's
+transaction is proven to have been synced.
 """
 
+import itertools
+import struct
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 _DATABASE_HEADER_BYTES = 100
+_PAGE_SIZE_OFFSET = 16
 _WRITE_VERSION_OFFSET = 18
 _MAX_WRITE_VERSION = 2
+_PAGE_SIZES = {2**exponent for exponent in range(9, 16)}
+_LOG_HEADER_BYTES = 32
+_FRAME_HEADER_BYTES = 24
+_SECTOR_BYTES = 512
+_MAX_GENERATION_DISTANCE = 2**20
+_INDEX_HEADER = struct.Struct("=8xI4xI12x8s2I")
+"""The transaction count, the committed frame count, the salts and the checksum."""
+
+_Pair = tuple[int, ...]
+
+
+class LogDamage(NamedTuple):
+    frame_number: int
+    """From 1, or 0 for the header."""
+    content: bytes
+
+    def describe_damage(self) -> str:
+        subject = f"frame {self.frame_number}" if self.frame_number else "the header"
+        return f"{subject} of its write-ahead log is damaged, which hides committed transactions"
+
+
+class _Frame(NamedTuple):
+    number: int
+    offset: int
+    content: bytes
+
+    @property
+    def is_commit(self) -> bool:
+        return any(self.content[4:8])
+
+    @property
+    def salts(self) -> _Pair:
+        return struct.unpack_from(">2I", self.content, 8)
+
+    @property
+    def checksum(self) -> _Pair:
+        return struct.unpack_from(">2I", self.content, 16)
+
+    @property
+    def checksummed_content(self) -> bytes:
+        return self.content[:8] + self.content[_FRAME_HEADER_BYTES:]
+
+    def continues_checksum(self, previous_checksum: _Pair, byte_order: str) -> bool:
+        return self.checksum == _compute_checksum(self.checksummed_content, byte_order, previous_checksum)
+
+    def is_outside_generation(self, salts: _Pair) -> bool:
+        """The frames of a large transaction may have neither salts nor checksums until it commits."""
+        is_other = _is_later_generation(self.salts, salts) or _is_later_generation(salts, self.salts)
+        return is_other or (any(self.content[:4]) and self.salts == self.checksum == (0, 0))
 
 
 def find_header_damage(path: Path) -> str | None:
@@ -17,6 +76,100 @@ def find_header_damage(path: Path) -> str | None:
     if len(header) > _WRITE_VERSION_OFFSET and header[_WRITE_VERSION_OFFSET] > _MAX_WRITE_VERSION:
         return f"its header has the write version {header[_WRITE_VERSION_OFFSET]}"
     return None
+
+
+def find_log_damage(path: Path) -> LogDamage | None:
+    """A scan may read a frame while a peer writes it, and the proof later. A second scan then reads other bytes."""
+    damage = _scan_log(path)
+    return damage if damage is not None and damage == _scan_log(path) else None
+
+
+def _scan_log(path: Path) -> LogDamage | None:
+    log_path, index_header = Path(f"{path}-wal"), _read_range(Path(f"{path}-shm"), 0, _INDEX_HEADER.size)
+    header = _read_range(log_path, 0, _LOG_HEADER_BYTES)
+    page_size = int.from_bytes(_read_range(path, _PAGE_SIZE_OFFSET, 2))
+    if len(header) < _LOG_HEADER_BYTES or page_size not in _PAGE_SIZES:
+        return None
+    frames, byte_order = _iterate_frames(log_path, page_size), ">" if header[3] & 1 else "<"
+    salts, checksum = struct.unpack_from(">2I", header, 16), struct.unpack_from(">2I", header, 24)
+    if not any(header) or checksum != _compute_checksum(header[:24], byte_order):
+        # SQLite syncs the header before it writes a frame. Zeros satisfy the checksum, but are no frame.
+        has_frame = any(
+            any(frame.salts) and frame.continues_checksum(previous.checksum, order)
+            for previous, frame in itertools.pairwise(frames)
+            for order in "<>"
+        )
+        return LogDamage(0, header) if has_frame else None
+    index_salts, frame_count = _parse_index_header(index_header) or (salts, 0)
+    if _is_later_generation(index_salts, salts):
+        # The next generation may have overwritten frames while the log was copied.
+        return None
+    synced_count = frame_count if index_salts == salts else 0
+    for frame in frames:
+        if frame.salts != salts or not frame.continues_checksum(checksum, byte_order):
+            is_synced = _is_first_frame_synced(itertools.chain([frame], frames), salts, byte_order, synced_count)
+            return LogDamage(frame.number, frame.content) if is_synced else None
+        checksum = frame.checksum
+    return None
+
+
+def _is_first_frame_synced(frames: Iterator[_Frame], salts: _Pair, byte_order: str, synced_count: int) -> bool:
+    """A writer updates the index, and starts its next transaction, only after the sync of a commit.
+
+    A file-level copy of a running peer's log may have passed frames before the peer wrote them, and have a later
+    index. So the end of the file, or a frame outside the generation, ends the search for a proof.
+    """
+    commit_frame = None
+    for frame in frames:
+        if frame.is_outside_generation(salts):
+            return False
+        if frame.number == synced_count:
+            return True
+        if (
+            commit_frame is not None
+            and frame.salts == salts
+            and frame.continues_checksum(commit_frame.checksum, byte_order)
+            # Some builds of SQLite repeat the commit frame up to the end of a sector, before the sync.
+            and frame.checksummed_content != commit_frame.checksummed_content
+        ):
+            return True
+        # In a header that spans two sectors, a torn write can leave the commit flag of an earlier generation.
+        is_in_one_sector = frame.offset % _SECTOR_BYTES + _FRAME_HEADER_BYTES <= _SECTOR_BYTES
+        commit_frame = frame if frame.is_commit and is_in_one_sector else None
+    return False
+
+
+def _is_later_generation(salts: _Pair, other_salts: _Pair) -> bool:
+    """Each generation increments the first salt, and draws the second."""
+    return 0 < (salts[0] - other_salts[0]) % 2**32 < _MAX_GENERATION_DISTANCE and salts[1] != other_salts[1]
+
+
+def _parse_index_header(header: bytes) -> tuple[_Pair, int] | None:
+    """Return the salts and the number of synced frames, if a writer has stored them.
+
+    An index that SQLite has rebuilt from the log has no transaction count, and may include an unsynced commit.
+    """
+    if len(header) < _INDEX_HEADER.size:
+        return None
+    transaction_count, frame_count, salts, *checksum = _INDEX_HEADER.unpack(header)
+    is_valid = tuple(checksum) == _compute_checksum(header[:-8], "=")
+    return (struct.unpack(">2I", salts), frame_count) if is_valid and transaction_count else None
+
+
+def _iterate_frames(log_path: Path, page_size: int) -> Iterator[_Frame]:
+    frame_bytes = _FRAME_HEADER_BYTES + page_size
+    for number, offset in enumerate(itertools.count(_LOG_HEADER_BYTES, frame_bytes), 1):
+        if len(content := _read_range(log_path, offset, frame_bytes)) < frame_bytes:
+            return
+        yield _Frame(number, offset, content)
+
+
+def _compute_checksum(content: bytes, byte_order: str, previous_checksum: _Pair = (0, 0)) -> _Pair:
+    first_sum, second_sum = previous_checksum
+    for first_word, second_word in struct.iter_unpack(f"{byte_order}2I", content):
+        first_sum = (first_sum + first_word + second_sum) & 0xFFFFFFFF
+        second_sum = (second_sum + second_word + first_sum) & 0xFFFFFFFF
+    return first_sum, second_sum
 
 
 def _read_range(path: Path, offset: int, byte_count: int) -> bytes:

@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
-from swarmledger.storage.database_files import find_header_damage
+from swarmledger.storage.database_files import LogDamage, find_header_damage, find_log_damage
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
@@ -107,6 +107,9 @@ class Disk(Protocol):
     def find_header_damage(self) -> str | None:
         """Describe damage to the database's header that SQLite does not report. No connection may be open."""
 
+    def find_log_damage(self) -> str | None:
+        """The same for its write-ahead log. A connection sees only the transactions before that damage."""
+
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
 
@@ -185,6 +188,7 @@ class LocalDisk:
         self._root = root.absolute()
         self._read_only = read_only
         self._device_number = 0
+        self._log_damage: LogDamage | None = None
         if not read_only:
             check_local_file_system(root)
             root.mkdir(mode=0o700, exist_ok=True)
@@ -292,11 +296,15 @@ class LocalDisk:
     def find_header_damage(self) -> str | None:
         return find_header_damage(self._root / DATABASE_NAME)
 
+    def find_log_damage(self) -> str | None:
+        self._log_damage = find_log_damage(self._root / DATABASE_NAME)
+        return None if self._log_damage is None else self._log_damage.describe_damage()
+
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME
         _check_log_index_space(self._root)
         if self._read_only:
-            return _connect_read_only(path)
+            return _connect_read_only(path, keeps_index=bool(self._log_damage and self._log_damage.frame_number))
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
         # this process's POSIX locks on it.
         path.touch(SECRET_MODE)
@@ -308,7 +316,8 @@ class LocalDisk:
                 "PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; PRAGMA fullfsync=ON;"
                 "PRAGMA wal_autocheckpoint=128; PRAGMA cache_size=-512; PRAGMA temp_store=MEMORY;"
             )
-            _checkpoint_log(connection)
+            # SQLite reuses the salts of a log without a valid transaction, so its frames must not remain.
+            _checkpoint_log(connection, "TRUNCATE" if self._log_damage else "RESTART")
             stack.pop_all()
         return connection
 
@@ -336,28 +345,31 @@ def _check_log_index_space(root: Path) -> None:
             os.posix_fallocate(file.fileno(), 0, _LOG_INDEX_SPACE_BYTES)
 
 
-def _checkpoint_log(connection: sqlite3.Connection) -> None:
+def _checkpoint_log(connection: sqlite3.Connection, mode: str) -> None:
     """Copy the previous process's log into the database, so that the next transaction starts a new log.
 
     After a failed fsync, Linux serves that log from its cache but never writes it. A power loss would then also
     discard every transaction that was appended to it.
     """
-    is_blocked, _, _ = connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
+    is_blocked, _, _ = connection.execute(f"PRAGMA wal_checkpoint({mode})").fetchone()
     if is_blocked:
         raise sqlite3.OperationalError("another process keeps a transaction open")
 
 
-def _connect_read_only(path: Path) -> sqlite3.Connection:
+def _connect_read_only(path: Path, *, keeps_index: bool) -> sqlite3.Connection:
     """Even a read-only connection creates a missing log or index, which a read-only directory does not permit.
 
     No peer runs there. So a database without a log is immutable, and the index of a log can be built in memory.
+
+    The first connection also rebuilds an existing index. `keeps_index` prevents that, because it may prove damage.
     """
     connect = functools.partial(sqlite3.connect, uri=True, isolation_level=None, timeout=30)
     if not path.exists():
         return connect("file::memory:")
     uri, has_log = f"{path.as_uri()}?mode=ro", Path(f"{path}-wal").exists()
-    if os.access(path.parent, os.W_OK) or (has_log and Path(f"{path}-shm").exists()):
-        return connect(uri)
+    has_index = has_log and Path(f"{path}-shm").exists()
+    if os.access(path.parent, os.W_OK) or has_index:
+        return connect(f"{uri}&readonly_shm={int(keeps_index and has_index)}")
     connection = connect(f"{uri}&vfs=unix-none&immutable={int(not has_log)}")
     connection.execute("PRAGMA locking_mode=EXCLUSIVE")
     return connection

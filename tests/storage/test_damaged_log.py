@@ -1,0 +1,178 @@
+"""Damage to a synced transaction in the write-ahead log is reported. What a crash or a writer leaves is not."""
+
+import itertools
+import random
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from swarmledger.consensus.recovery import DistrustCause
+from swarmledger.site.reader import SiteReader
+from swarmledger.storage import database_files
+from swarmledger.storage.data_directory import initialize_data_directory
+from swarmledger.storage.database import Database
+from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from swarmledger.storage.marker import remove_markers
+from tests.ledger.builders import Study
+from tests.storage.test_damaged_header import (
+    create_site,
+    flip_bit,
+    open_site,
+    read_database_files,
+    store_entry,
+    write_database_files,
+)
+
+LOG_NAME, INDEX_NAME = f"{DATABASE_NAME}-wal", f"{DATABASE_NAME}-shm"
+FRAME_BYTES, SECTOR_BYTES = 24 + 4096, 512
+
+
+@pytest.fixture(scope="module")
+def snapshots(tmp_path_factory):
+    """The files after each transaction of three generations of the log."""
+    path, generator, results = tmp_path_factory.mktemp("data"), random.Random(0), []
+    with closing(Database(LocalDisk(path))) as database:
+        for index in range(90):
+            database.write({f"value/{index % 7}": generator.randbytes(generator.choice((8, 8, 9000)))})
+            results.append(read_database_files(path))
+    assert len({files[LOG_NAME][16:24] for files in results}) >= 3
+    return results
+
+
+def find_damage(path, files, log):
+    write_database_files(path, files | {LOG_NAME: log})
+    return LocalDisk(path, read_only=True).find_log_damage()
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+def test_damage_to_a_synced_transaction_is_found(tmp_path, snapshots, has_index):
+    """Without the index, only a later transaction proves the sync."""
+    files, log = snapshots[3] | ({} if has_index else {INDEX_NAME: b""}), snapshots[3][LOG_NAME]
+    end_offset = len(log if has_index else snapshots[1][LOG_NAME])
+    frame_offsets = itertools.product(range(32, end_offset, FRAME_BYTES), (*range(25), 2000, FRAME_BYTES - 1))
+    for offset in (*range(32), *map(sum, frame_offsets)):
+        assert find_damage(tmp_path, files, flip_bit(log, offset)), offset
+    for offset, value in itertools.product(range(0, end_offset - 4096, 4096), (b"\0", b"\xa5")):
+        assert find_damage(tmp_path, files, log[:offset] + value * 8 + bytes(4088) + log[offset + 4096 :]), offset
+
+
+def test_torn_transaction_is_no_damage(tmp_path, snapshots):
+    """A power loss keeps any subset of the unsynced sectors. A new generation's header is synced before them."""
+    for before, after in itertools.pairwise(snapshots[20:70]):
+        new_log = after[LOG_NAME]
+        old_log = new_log[:32] + before[LOG_NAME].ljust(len(new_log), b"\0")[32:]
+        assert find_damage(tmp_path, after, new_log) is None
+        header_offsets = range(32, len(new_log), FRAME_BYTES)
+        for header_offset in (
+            item for item in header_offsets if old_log[item : item + 24] != new_log[item : item + 24]
+        ):
+            for start in (header_offset // SECTOR_BYTES * SECTOR_BYTES + shift for shift in (0, SECTOR_BYTES)):
+                log = new_log[:start] + old_log[start : start + SECTOR_BYTES] + new_log[start + SECTOR_BYTES :]
+                assert find_damage(tmp_path, before, log) is None, start
+
+
+def test_stale_commit_flag_in_a_torn_frame_header_is_no_proof(tmp_path):
+    with closing(Database(LocalDisk(tmp_path))) as database:
+        files = read_database_files(tmp_path)
+        database.write({"value": bytes(200_000)})
+        log = read_database_files(tmp_path)[LOG_NAME]
+    sector_offset = 32 + 41 * FRAME_BYTES + 8
+    assert sector_offset % SECTOR_BYTES == 0
+    assert find_damage(tmp_path, files, flip_bit(log, sector_offset - 1)) is None
+
+
+def test_rebuilt_index_proves_no_sync(tmp_path, snapshots):
+    """A reader recovers the unsynced commit of a killed peer, and a power loss then tears it."""
+    write_database_files(tmp_path, snapshots[3])
+    Database(LocalDisk(tmp_path, read_only=True), read_only=True).close()
+    files = read_database_files(tmp_path)
+    assert find_damage(tmp_path, files, flip_bit(files[LOG_NAME], len(files[LOG_NAME]) - 1)) is None
+
+
+def test_repeated_commit_frame_proves_no_sync(tmp_path):
+    with closing(sqlite3.connect(f"file:{tmp_path / DATABASE_NAME}?psow=0", uri=True)) as connection:
+        connection.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; CREATE TABLE items (content)")
+        files = read_database_files(tmp_path) | {INDEX_NAME: b""}
+    assert len(files[LOG_NAME]) == 32 + 3 * FRAME_BYTES
+    assert find_damage(tmp_path, files, flip_bit(files[LOG_NAME], 2000)) is None
+
+
+def test_remainder_of_a_failed_commit_is_no_damage(tmp_path, snapshots):
+    """After a failed sync, a shorter transaction overwrites the first frames of the failed one."""
+    results = []
+    for byte_count in (60_000, 30_000, 8):
+        write_database_files(tmp_path, snapshots[3])
+        with closing(sqlite3.connect(tmp_path / DATABASE_NAME, isolation_level=None)) as connection:
+            connection.execute("INSERT INTO named_values VALUES ('name', zeroblob(?))", (byte_count,))
+            results.append(read_database_files(tmp_path))
+    log = b""
+    for files in results:
+        log = files[LOG_NAME] + log[len(files[LOG_NAME]) :]
+        assert find_damage(tmp_path, files, log) is None
+
+
+def test_copy_of_a_running_writer_is_no_damage(tmp_path, snapshots):
+    """The writer commits several transactions between two reads of the copy, or before the copy reads the index."""
+    for before, after in zip(snapshots[::3], snapshots[12::3], strict=False):
+        for offset in (*range(131_072, len(before[LOG_NAME]), 131_072), len(before[LOG_NAME])):
+            assert find_damage(tmp_path, after, before[LOG_NAME][:offset] + after[LOG_NAME][offset:]) is None
+        assert find_damage(tmp_path, after, before[LOG_NAME]) is None
+
+
+def test_frame_that_is_written_during_the_scan_is_no_damage(tmp_path, snapshots, monkeypatch):
+    log, read_range = snapshots[3][LOG_NAME], database_files._read_range
+
+    def read_and_complete_frame(path, offset, byte_count):
+        content = read_range(path, offset, byte_count)
+        if byte_count == FRAME_BYTES:
+            path.write_bytes(log)
+        return content
+
+    monkeypatch.setattr(database_files, "_read_range", read_and_complete_frame)
+    assert find_damage(tmp_path, snapshots[3], log[:56] + bytes(4096)) is None
+
+
+def create_crashed_site(path, study, damage_log):
+    """Return a site after a power loss, whose log has three entries."""
+    site = create_site(path, study)
+    initialize_data_directory(LocalDisk(site.data_path), study.keys[0], study.records[0].incarnation)
+    with closing(open_site(site, study).database) as database:
+        for _ in range(3):
+            store_entry(database, study)
+        files = read_database_files(site.data_path)
+    write_database_files(site.data_path, files | {LOG_NAME: damage_log(files[LOG_NAME])})
+    remove_markers(path)
+    return site
+
+
+@pytest.mark.parametrize(("offset", "expected_round"), [(-100, 2), (0, 0), (17, 0)])
+def test_readers_keep_the_evidence_and_the_peer_counts_its_state_as_lost(tmp_path, offset, expected_round):
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: flip_bit(log, offset % len(log)))
+    for _ in range(2):
+        with SiteReader(site) as reader:
+            assert "write-ahead log is damaged" in reader.database_error and reader.committed_round == expected_round
+    stored = open_site(site, study)
+    stored.database.close()
+    assert (stored.distrust_cause, stored.voter.has_lost_state) == (DistrustCause.CORRUPT, True)
+    with SiteReader(site, is_thorough=True) as reader:
+        assert (reader.database_error, reader.committed_round) == (None, expected_round)
+
+
+@pytest.mark.parametrize("offset", [0, 17, 25, 100, 5000, 30_000])
+def test_writer_removes_the_frames_after_the_damage(tmp_path, snapshots, offset):
+    """SQLite would reuse the salts of a log without a valid transaction, and so the damage would be found again."""
+    files = [item for item in snapshots if int.from_bytes(item[LOG_NAME][12:16]) == 1][-1]
+    assert find_damage(tmp_path, files, flip_bit(files[LOG_NAME], offset))
+    disk = LocalDisk(tmp_path)
+    assert disk.find_log_damage()
+    with closing(Database(disk)) as database:
+        database.write({"name": 1})
+        assert disk.find_log_damage() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of a running peer can have the same bytes")
+def test_truncated_log_is_damage(tmp_path):
+    with SiteReader(create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES])) as reader:
+        assert reader.database_error is not None
