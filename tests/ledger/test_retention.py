@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.ledger.history import History
-from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
+from swarmledger.ledger.keep_best import MAX_SCORE_TIMEOUT_MERGES, SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.settings import KeepBest, Retention
 from tests.ledger.builders import Study
 
@@ -109,6 +109,15 @@ def test_misspelled_metric_prunes_nothing_until_it_is_corrected():
     for _ in range(SCORE_TIMEOUT_MERGES + 1):
         rounds = commit_round(study, 0.8)
     assert rounds == [1, *range(7, 7 + SCORE_TIMEOUT_MERGES)]
+
+
+def test_metric_that_only_a_pruned_model_has_prunes_nothing():
+    study = Study(1, retention={"keep_last": 1})
+    assert commit_round(study, 0.5) == [1]
+    study.commit_change(SetSettings({"retention.keep_best": KEEP_BEST}))
+    for _ in range(MAX_SCORE_TIMEOUT_MERGES + 1):
+        rounds = commit_round(study)
+    assert not study.history.retained.has_score("auc") and rounds == list(range(1, study.state.round + 1))
 
 
 def test_models_without_a_common_site_are_both_kept():

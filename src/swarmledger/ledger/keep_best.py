@@ -204,7 +204,9 @@ class BestModels:
             )
 
         # The metric may be misspelled, and any model may be the best by the intended one.
-        is_metric_known = policy.metric in scoreboard.index.metric_names
+        is_metric_known = policy.metric in scoreboard.index.metric_names and any(
+            load_candidate(scoreboard.origin_rounds[number]).values for number in reversed(model_hashes)
+        )
         # A revert to the oldest model of `keep_last` would undo the newer ones, so they displace no model yet.
         open_hashes = set(newest_hashes[:-1])
         open_hashes.update(key for key, rounds in models.items() if not is_metric_known or is_score_awaited(rounds))
