@@ -174,7 +174,7 @@ class BestModels:
     def create_selection(
         self,
         models: Mapping[bytes, Sequence[int]],
-        model_hashes: Mapping[int, bytes],
+        model_hashes: dict[int, bytes],
         newest_hashes: Sequence[bytes],
         members: MemberSet,
     ) -> Selection:
