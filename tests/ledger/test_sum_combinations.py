@@ -41,6 +41,13 @@ def test_sum_of_two_earlier_sums_needs_k_further_updates(site_count, is_merged):
     assert bool(study.state.contribution_rule.select_updates(updates).updates) == is_merged
 
 
+@pytest.mark.parametrize("is_overlapping", [False, True])
+def test_plain_sum_is_compared_with_combinations_of_masked_sums(is_overlapping):
+    study = Study(7)
+    updates = repeat_sums(study, [create_weights(range(7))], create_weights((3, 4, 5)), is_overlapping=is_overlapping)
+    assert bool(study.state.contribution_rule.select_updates(updates).updates) != is_overlapping
+
+
 def test_list_of_format_3_stays_valid():
     study = Study(7, secure_aggregation=True)
     earlier = [create_weights((0, 1, 2)), create_weights((3, 4, 5))]
@@ -71,6 +78,17 @@ def test_absent_sites_that_another_new_group_repeats_hide_nothing():
     updates = repeat_sums(study, earlier, create_weights((0, 4, 8, 1, 5, 9, 3, 7, 11)), earlier_members)
     selected = study.state.contribution_rule.select_updates(updates).updates
     assert [update.signer for update in selected] == [study.keys[index] for index in (3, 7, 11)]
+
+
+def test_absent_sites_with_similar_steps_in_another_new_group_hide_nothing():
+    """The new groups' sums minus the third sum leave site 6. The first two sums are inexact multiples of the third."""
+    repeat = EarlierSum(0, 0, 6, True, contributor_count=6, was_contributor=True, is_overlapping=False)
+    similar = replace(repeat, is_repeated=False, is_similar=True, is_exact=False)
+    records = {
+        (number, 0): {site: similar if site in similar_sites else repeat for site in range(6)}
+        for number, similar_sites in enumerate([(3, 4, 5), (0, 1, 2), ()])
+    }
+    assert count_combination_contributors(records, {0, 1, 2, 6}) == 1
 
 
 def test_bound_never_exceeds_the_sites_of_a_combination():

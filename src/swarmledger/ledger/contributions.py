@@ -5,7 +5,7 @@
 | The merged model | `min_updates` |
 | With secure aggregation, each group's sum | `min_group_updates` |
 | A weighted difference of a sum and an earlier masked sum from the same base model | `min_group_updates` |
-| A masked sum minus a combination of several such sums | `min_group_updates` |
+| A sum minus a combination of several such sums | `min_group_updates` |
 | A masked sum without the updates that an earlier round received unmasked | `min_group_updates` |
 
 The rule reads only signed headers and the previous state, so every voter and auditor reaches the leader's result.
@@ -14,7 +14,7 @@ The rule reads only signed headers and the previous state, so every voter and au
 import collections
 import dataclasses
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -109,7 +109,10 @@ class ContributionRule:
             excluded_keys = {key for shortfall in shortfalls for key in shortfall.keys}
             selected = [update for update in selected if update.signer not in excluded_keys]
         if selected or not shortfalls:
-            if shortfall := self._find_shortfall(selected, None, self.min_updates):
+            shortfall = self._find_shortfall(selected, None, self.min_updates)
+            if not (shortfall or self.settings.secure_aggregation):
+                shortfall = self._find_combination_shortfall(selected, None, _collect_masked_records(selected))
+            if shortfall:
                 return Selection([], [*shortfalls, shortfall])
         return Selection(selected, shortfalls)
 
@@ -143,7 +146,7 @@ class ContributionRule:
         max_level_gap = _MAX_LEVEL_GAP_WITH_SPARE_SITES if can_reweight else _MAX_DEVIATION_LEVEL_GAP
         for records in earlier_sums.values():
             if _is_same_sum(records, changed_count):
-                if _hides_deviations(records.values(), self.min_group_updates, max_level_gap):
+                if _hides_deviations(records, self.min_group_updates, max_level_gap):
                     continue
             if (count := _count_difference_contributors(records, contributors)) < self.min_group_updates:
                 return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
@@ -158,15 +161,21 @@ class ContributionRule:
         return len(contributors) - math.ceil(len(contributors) / WEIGHT_FACTOR_COUNT) >= self.min_group_updates
 
     def _find_combination_shortfall(
-        self, updates: Sequence[UpdateHeader], group_index: int, earlier_sums: SumRecords
+        self, updates: Sequence[UpdateHeader], group_index: int | None, earlier_sums: SumRecords
     ) -> Shortfall | None:
-        """`updates` are one group's, and have no other shortfall. `earlier_sums` has the records of all groups."""
+        """`updates` are a group's or a plain round's, without another shortfall. `earlier_sums` is the round's."""
         unmasked_keys = {update.signer for update in updates if any(item.was_unmasked for item in update.earlier_sums)}
         contributors = find_contributors(updates, self.settings) - unmasked_keys
-        # A multiple of an earlier sum adds no combination.
-        if not contributors or list_repeated_rounds(updates):
+        changed_count = sum(update.distance > 0 for update in updates)
+        own_sums, required_count = _collect_masked_records(updates), self.min_group_updates
+        multiple_ids = [sum_id for sum_id, records in own_sums.items() if _is_same_sum(records, changed_count)]
+        # A multiple of an earlier sum adds only its deviations to the combinations.
+        if not find_distinct_repeats(earlier_sums, contributors) or any(
+            _hides_deviations(own_sums[sum_id], required_count, _MAX_DEVIATION_LEVEL_GAP, own_sums.values())
+            for sum_id in multiple_ids
+        ):
             return None
-        if (count := count_combination_contributors(earlier_sums, contributors)) >= self.min_group_updates:
+        if (count := count_combination_contributors(earlier_sums, contributors, multiple_ids)) >= required_count:
             return None
         keys = frozenset(update.signer for update in updates)
         return Shortfall(ExclusionReason.REPEATED_UPDATE, group_index, keys, count, self.min_group_updates)
@@ -219,17 +228,25 @@ def exposes_difference(records: dict[Key, EarlierSum], contributors: set[Key], r
     return count < required_count and not is_safe_multiple(records, contributors, required_count)
 
 
-def is_safe_multiple(records: dict[Key, EarlierSum], contributors: set[Key], required_count: int) -> bool:
-    """Return whether a new sum is a multiple of the earlier one, up to deviations that hide each other."""
-    cancelled = [record for key, record in records.items() if record.was_contributor or key in contributors]
-    is_multiple = len({record.weight_ratio for record in cancelled}) == 1 and all(
-        item.is_verified for item in cancelled
+def is_safe_multiple(
+    records: dict[Key, EarlierSum],
+    contributors: set[Key],
+    required_count: int,
+    combined_sums: Collection[dict[Key, EarlierSum]] = (),
+) -> bool:
+    """Return whether a new sum is a multiple of the earlier one, up to deviations that hide each other.
+
+    They must do so in every combination with `combined_sums`.
+    """
+    cancelled = {key: record for key, record in records.items() if record.was_contributor or key in contributors}
+    is_multiple = len({record.weight_ratio for record in cancelled.values()}) == 1 and all(
+        item.is_verified for item in cancelled.values()
     )
     repeats = {
         key: replace(record, is_repeated=True) if record.is_similar else record for key, record in records.items()
     }
     is_multiple &= _count_difference_contributors(repeats, contributors) == 0
-    return is_multiple and _hides_deviations(cancelled, required_count, _MAX_DEVIATION_LEVEL_GAP)
+    return is_multiple and _hides_deviations(cancelled, required_count, _MAX_DEVIATION_LEVEL_GAP, combined_sums)
 
 
 def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, int], dict[Key, EarlierSum]]:
@@ -242,16 +259,27 @@ def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, 
     return earlier_sums
 
 
-def _hides_deviations(records: Iterable[EarlierSum], required_count: int, max_level_gap: int) -> bool:
-    """The difference of a sum and its near repeat is the sum of the inexact sites' deviations."""
-    inexact = [record for record in records if not record.is_exact]
+def _hides_deviations(
+    records: dict[Key, EarlierSum],
+    required_count: int,
+    max_level_gap: int,
+    combined_sums: Collection[dict[Key, EarlierSum]] = (),
+) -> bool:
+    """The difference of a sum and its near repeat is the sum of the inexact sites' deviations.
+
+    A combination with `combined_sums` can reduce a site's deviation to that from its nearest step in those.
+    """
+    inexact = {key: record for key, record in records.items() if not record.is_exact}
     if not inexact:
         return True
     min_level = UNRESOLVED_DEVIATION_LEVEL
     # An unknown deviation hides no other, and an unresolved one only other unresolved ones.
-    if (max_level := max(record.deviation_level for record in inexact)) > min_level:
+    if (max_level := max(record.deviation_level for record in inexact.values())) > min_level:
         min_level = max(min_level + 1, max_level - max_level_gap)
-    return sum(record.was_contributor and record.deviation_level >= min_level for record in inexact) >= required_count
+    hiding_keys = {key for key, item in inexact.items() if item.was_contributor and item.deviation_level >= min_level}
+    for other in combined_sums:
+        hiding_keys -= {key for key, item in other.items() if item.is_repeated and item.deviation_level < min_level}
+    return len(hiding_keys) >= required_count
 
 
 def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
@@ -260,7 +288,7 @@ def _is_same_sum(records: dict[Key, EarlierSum], changed_count: int) -> bool:
     Similar updates count, because the sites of a repeated sum would else be split by the limit for a near repeat.
     """
     has_same_sites = all(record.changed_count == changed_count == len(records) for record in records.values())
-    has_same_values = all((item.is_repeated or item.is_similar) and item.is_verified for item in records.values())
+    has_same_values = all(item.is_repeated_or_similar and item.is_verified for item in records.values())
     return has_same_sites and has_same_values and len({record.weight_ratio for record in records.values()}) == 1
 
 

@@ -29,8 +29,8 @@ class EarlierSum(Record, frozen=True):
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
     `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.
     `deviation_level` rises by 1 with each doubling of the two steps' relative distance, and is 0 if that is unknown.
-    `is_overlapping` says that a sum of another round, and no multiple of this one, has an update of this sum's round.
-    It is None before format 4.
+    `is_overlapping` says that a sum of another round, and no multiple of this one, has an update of this sum's round,
+    or a similar one. It is None before format 4.
     """
 
     round: int
@@ -47,6 +47,10 @@ class EarlierSum(Record, frozen=True):
     is_similar: bool = False
     deviation_level: int = 0
     is_overlapping: bool | None = None
+
+    @property
+    def is_repeated_or_similar(self) -> bool:
+        return self.is_repeated or self.is_similar
 
 
 def check_masking_members(members: MemberSet) -> None:

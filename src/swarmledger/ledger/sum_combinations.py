@@ -8,7 +8,7 @@ import bisect
 import collections
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.signing import Key
@@ -22,11 +22,17 @@ SumId = tuple[int, int]
 SumRecords = Mapping[SumId, Mapping[Key, EarlierSum]]
 
 
-def count_combination_contributors(earlier_sums: SumRecords, contributors: set[Key]) -> int:
+def count_combination_contributors(
+    earlier_sums: SumRecords, contributors: set[Key], multiple_ids: Collection[SumId] = ()
+) -> int:
     """Return how many sites remain at least in the new sum of `contributors` minus any combination of other sums.
 
     `earlier_sums` has the records of all groups of the new round, whose sums can be a part of the combination.
+    The new sum is a multiple of those in `multiple_ids`, up to deviations that hide each other. A combination with one
+    of them keeps a site's deviation, unless a second sum has its earlier step and a third one its new step.
     """
+    if sum(key[1] != ALL_GROUPS and not contributors.isdisjoint(item) for key, item in earlier_sums.items()) < 3:
+        earlier_sums = {sum_id: records for sum_id, records in earlier_sums.items() if sum_id not in multiple_ids}
     repeats = find_distinct_repeats(earlier_sums, contributors)
     parts: dict[tuple[SumId, ...], list[list[EarlierSum]]] = collections.defaultdict(list)
     for key in contributors:
@@ -76,11 +82,14 @@ def _has_ratio(record: EarlierSum) -> bool:
 
 
 def _count_absent_sites(records: Mapping[Key, EarlierSum], contributors: set[Key]) -> int:
-    """Return the earlier sum's sites that are not among `contributors`, and whose terms no other sum can cancel."""
+    """Return the earlier sum's sites that are not among `contributors`, and whose terms no other sum can cancel.
+
+    A similar update in another group may be the exact term of an inexact multiple of that sum.
+    """
     if any(record.is_overlapping for record in records.values()):
         return 0
     known_count = sum(
-        item.was_contributor and (key in contributors or item.is_repeated) for key, item in records.items()
+        item.was_contributor and (key in contributors or item.is_repeated_or_similar) for key, item in records.items()
     )
     return max(0, min(record.contributor_count for record in records.values()) - known_count)
 

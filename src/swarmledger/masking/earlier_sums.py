@@ -105,7 +105,10 @@ def list_rounds_with_base(history: History, base_model_hashes: Container[bytes])
 
 
 def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
-    """Return the rounds with a sum that `entry` repeats in part or at other weights, and then also its own round."""
+    """Return the rounds with a sum that `entry` repeats in part or at other weights, and then also its own round.
+
+    A similar update counts, because the difference of that sum and an inexact multiple may be its deviation.
+    """
     if _has_zero_sum(history, entry):
         return set()
     masked_list, members = find_masked_list(entry.decisions), history.get_members(entry.round)
@@ -114,7 +117,8 @@ def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
         groups[members.get_group_index(update.signer)].append(update)
     round_numbers: set[int] = set()
     for updates in groups.values():
-        repeated_rounds = {item.round for update in updates for item in update.earlier_sums if item.is_repeated}
+        records = (record for update in updates for record in update.earlier_sums)
+        repeated_rounds = {record.round for record in records if record.is_repeated_or_similar}
         round_numbers |= repeated_rounds.difference(list_repeated_rounds(updates))
     return round_numbers and round_numbers | {entry.round}
 

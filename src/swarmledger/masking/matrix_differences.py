@@ -16,7 +16,7 @@ from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.sum_combinations import SumId, count_combination_contributors
+from swarmledger.ledger.sum_combinations import SumId, SumRecords, count_combination_contributors
 from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
@@ -79,18 +79,24 @@ def _find_exposed_indices(
             continue
         counts = tuple(record.matrix_counts[index] for record in all_records)
         if (combination := (column.tobytes(), counts)) not in results:
-            own_sums = [selected for records in earlier_sums.values() if (selected := _select_matrix(records, index))]
-            count = len(contributors)
-            # A multiple of an earlier sum adds no combination.
-            if not any(is_safe_multiple(records, contributors, required_count) for records in own_sums):
-                matrix_sums = {sum_id: _select_matrix(records, index) for sum_id, records in group_sums.items()}
-                count = count_combination_contributors(matrix_sums, contributors)
-            results[combination] = count < required_count or any(
-                exposes_difference(records, contributors, required_count) for records in own_sums
-            )
+            own_sums = {key: item for key, records in earlier_sums.items() if (item := _select_matrix(records, index))}
+            matrix_sums = {sum_id: _select_matrix(records, index) for sum_id, records in group_sums.items()}
+            results[combination] = _is_matrix_exposed(own_sums, matrix_sums, contributors, required_count)
         if results[combination]:
             indices.add(index)
     return indices
+
+
+def _is_matrix_exposed(
+    own_sums: dict[SumId, dict[Key, EarlierSum]], group_sums: SumRecords, contributors: set[Key], required_count: int
+) -> bool:
+    if any(exposes_difference(records, contributors, required_count) for records in own_sums.values()):
+        return True
+    multiple_ids = [key for key, records in own_sums.items() if is_safe_multiple(records, contributors, required_count)]
+    # A multiple of an earlier sum adds only its deviations to the combinations.
+    if any(is_safe_multiple(own_sums[key], contributors, required_count, own_sums.values()) for key in multiple_ids):
+        return False
+    return count_combination_contributors(group_sums, contributors, multiple_ids) < required_count
 
 
 def _select_matrix(records: dict[Key, EarlierSum], index: int) -> dict[Key, EarlierSum]:
