@@ -33,6 +33,15 @@ def test_sketch_recognizes_steps_within_the_documented_distance_and_no_steps_at_
         assert estimate_relative_distance(near, sketch) < MAX_REPEAT_DISTANCE < estimate_relative_distance(far, sketch)
 
 
+def test_sketch_estimates_the_distance_of_steps_with_correlated_elements():
+    """A layer with non-negative inputs has steps whose rows are nearly equal."""
+    generator = np.random.default_rng(0)
+    correlated, independent = np.ones((2**13, 256)), generator.normal(size=(2**13, 256))
+    for step, deviation in ((correlated, independent), (independent, correlated)):
+        distance = estimate_relative_distance(create_sketch(step + 1e-3 * deviation), create_sketch(step))
+        assert 0.5e-3 < distance < MAX_REPEAT_DISTANCE
+
+
 def test_sketch_covers_the_last_row_of_a_large_matrix():
     step = np.zeros((2**14, 256))
     step[-1] = np.random.default_rng(0).normal(size=256)

@@ -16,8 +16,6 @@ from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.masked_sums import UNRESOLVED_DEVIATION_LEVEL
 from swarmledger.ledger.signing import Signer
 from swarmledger.merge import native
-from swarmledger.merge.layout import MAX_CHUNK_COUNT
-from swarmledger.merge.ring.rotation import create_signs
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
@@ -29,8 +27,6 @@ MAX_SIMILAR_DISTANCE = 0.05
 _SKETCH_RESOLUTION = 2.0**-24
 _SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
-_SIGNS = np.frombuffer(create_signs(b"sketch", MAX_CHUNK_COUNT + _MAX_RUN_SAMPLE_COUNT), np.int8)
-_SUM_INDICES = np.arange(len(_SIGNS)) % _SUM_COUNT
 
 
 def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> FloatArray:
@@ -78,6 +74,8 @@ def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk
     # An odd stride reaches every column of a matrix whose rows are a power of two long.
     stride = -(-len(values) // _MAX_RUN_SAMPLE_COUNT) | 1
     differences = np.subtract(values[::stride], base_values[::stride], dtype=np.float64)
-    start = (index + byte_range.start // dtype.itemsize) % MAX_CHUNK_COUNT
-    window = slice(start, start + len(differences))
-    return np.asarray(math.sqrt(stride) * np.bincount(_SUM_INDICES[window], differences * _SIGNS[window], _SUM_COUNT))
+    # The elements of a real step are correlated, so each sample needs an independent sign and sum.
+    seed = f"sketch {index} {byte_range.start}".encode()
+    random_bytes = np.frombuffer(hashlib.shake_128(seed).digest(len(differences)), np.uint8)
+    added, subtracted = np.bincount(random_bytes % (2 * _SUM_COUNT), differences, 2 * _SUM_COUNT).reshape(2, -1)
+    return np.asarray(math.sqrt(stride) * (added - subtracted))
