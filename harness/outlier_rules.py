@@ -5,6 +5,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 MAX_DOMINANCE_RATIO = 40
+MAX_CHANGE_PER_SAMPLE_RATIO = 10
+NORM_ROUNDING_MARGIN = 1.2
+DEFAULT_MAX_DISTANCE_RATIO = 1000
 
 
 class UpdateChange(NamedTuple):
@@ -72,15 +75,25 @@ def list_dominant_members(changes: Sequence[UpdateChange], limits: SumLimits) ->
         largest = min(max((item.matrix_distance for item in items), default=0), limits.clip_distance)
         return sum(item.matrix_distance > largest / limits.max_ratio for item in items)
 
+    required_count = limits.min_group_updates
+
+    def causes_withholding(largest: UpdateChange, others: list[UpdateChange]) -> bool:
+        size, total = sizes[largest], math.fsum(sizes[item] for item in others)
+        weighted_total = math.fsum(sizes[item] * item.sample_count for item in others)
+        count_ratio = largest.sample_count / sum(item.sample_count for item in others)
+        is_diverged = size > MAX_DOMINANCE_RATIO * total or size > MAX_CHANGE_PER_SAMPLE_RATIO * count_ratio * total
+        return (is_diverged and size * largest.sample_count > MAX_DOMINANCE_RATIO * weighted_total) or (
+            count_contributors([largest, *others]) >= required_count
+            and NORM_ROUNDING_MARGIN * size >= limits.max_ratio * sizes[others[required_count - 2]]
+        )
+
+    min_excluded_distance = math.sqrt(min(limits.max_ratio, DEFAULT_MAX_DISTANCE_RATIO)) * median
     excluded, summed = set[str](), list[UpdateChange]()
     for group in {item.group for item in changed}:
         items = sorted((item for item in changed if item.group == group), key=sizes.__getitem__, reverse=True)
         index = 0
         while (others := items[index + 1 :]) and (
-            (largest := items[index]).matrix_distance > math.sqrt(limits.max_ratio) * median
-            and sizes[largest] > MAX_DOMINANCE_RATIO * math.fsum(sizes[item] for item in others)
-            and sizes[largest] * largest.sample_count
-            > MAX_DOMINANCE_RATIO * math.fsum(sizes[item] * item.sample_count for item in others)
+            items[index].matrix_distance > min_excluded_distance and causes_withholding(items[index], others)
         ):
             index += 1
         if count_contributors(items[index:]) >= limits.min_group_updates:

@@ -14,12 +14,16 @@
 
 **Not changed.** The tensors are still withheld, with a warning, if too few other sites remain, if the site dominates only through its `sample_count`, or only in some matrices.
 
-**Still open.** A second model acting as tester of the encodings showed three studies of one group that never merge, although the other sites could:
+**Three further cases.** A second model acting as tester of the encodings showed three studies of one group that never merged, although the other sites could.
 
-- A site with 52% of the samples takes steps 100 times the four others'. It dominates only with its weight, so every round reports `dominant_site`.
-- Two of seven equal sites take steps 950 times the others'. The outlier rule compares exact distances and counts seven contributors, while the exposure rule compares rounded amplitudes and reports `too_few_sites`.
-- With `max_distance_ratio = 1000000`, a step of 400 times is below the ratio's square root, and is withheld instead of excluded. The changelog had advised raising the ratio for a correct update, and now names this limit.
+| Study | Cause | Fix |
+|---|---|---|
+| A site with 52% of the samples takes steps 100 times the four others' | It dominated only with its weight | That suffices if its change per sample is also over 10 times the others'. A correct step that is proportional to the data has 1 time theirs. |
+| Two of seven equal sites take steps 950 times the others' | The outlier rule counted contributors by exact distances, and the exposure rule by rounded norms | A change is also excluded if 1.2 times its size would leave too few contributors |
+| A step of 400 times, with `max_distance_ratio = 1000000` | It was below the ratio's square root | This rule takes the root of at most 1000 |
 
-No fix has been tried. The first case looks like the correct site under **Rejected**, and the second needs both rules to compare the same figures. `test_diverged_sites_do_not_stop_the_merge_of_the_other_sites` in `tests/merge/test_withheld_tensors.py` is expected to fail for all three.
+So a step of 833 to 1000 times the others' is now always excluded, and a raised ratio admits no dominant step. `test_diverged_sites_do_not_stop_the_merge_of_the_other_sites` in `tests/merge/test_withheld_tensors.py` has the three cases.
+
+**Still open.** Its fourth case is expected to fail: a site with 70% of the samples takes steps 50 times the four others', which is 5 times per sample. Its header fits a correct site with more epochs or smaller batches, as under **Rejected**.
 
 **Tests.** `test_change_that_dominates_a_masked_sum_is_an_outlier` and the two tests after it in `tests/ledger/test_outlier_gaps.py`, and `test_site_that_dominates_the_masked_sum_does_not_stop_the_merge` in `tests/peer/test_contributions.py`.

@@ -24,6 +24,10 @@ _MIN_MEDIAN_UPDATE_COUNT = 3
 _DOMINANCE_WARNING_FRACTION = 0.01
 # A secure round withholds a matrix from a ratio of 50 between norms that are rounded down by up to 16%.
 _MAX_MASKED_SUM_DOMINANCE_RATIO = 40
+# The ratio of two such norms exceeds that of the headers' distances by less than this factor.
+_NORM_ROUNDING_MARGIN = 1.2
+# A higher `max_distance_ratio` cannot admit a change that makes a secure round withhold the matrices.
+_MAX_MASKED_DISTANCE_RATIO = 1000
 
 
 class Divergence(NamedTuple):
@@ -108,13 +112,14 @@ def find_blocking_sites(updates: Collection[UpdateHeader], rule: ContributionRul
 def find_dominant_changes(updates: Collection[UpdateHeader], rule: ContributionRule) -> set[Key]:
     """Return the sites whose changes make a secure round withhold the matrices. `updates` has no other outliers.
 
-    As in `find_blocking_sites`, each exceeds the median by the square root of `max_distance_ratio`. The result is empty
-    unless the other updates have enough contributors, in each affected group and in the model.
+    As in `find_blocking_sites`, each exceeds the median by the square root of `max_distance_ratio`, or of 1000 if that
+    is lower. The result is empty unless the others have enough contributors, in each affected group and in the model.
     """
     settings, changes = rule.settings, _index_matrix_distances(updates)
     if not (settings.secure_aggregation and settings.max_distance_ratio and changes):
         return set()
-    limit = math.sqrt(settings.max_distance_ratio) * statistics.median_low(changes.values())
+    max_ratio = min(settings.max_distance_ratio, _MAX_MASKED_DISTANCE_RATIO)
+    limit = math.sqrt(max_ratio) * statistics.median_low(changes.values())
     if max(changes.values()) <= limit:
         return set()
     groups = collections.defaultdict(list)
@@ -127,7 +132,9 @@ def find_dominant_changes(updates: Collection[UpdateHeader], rule: ContributionR
     for terms in groups.values():
         term_count = len(terms)
         terms.sort(key=lambda update: _compute_clipped_change(update, clip_distance))
-        while len(terms) > 1 and terms[-1].matrix_distance > limit and _is_last_change_dominant(terms, clip_distance):
+        while len(terms) > 1 and terms[-1].matrix_distance > limit:
+            if not (_is_last_change_dominant(terms, clip_distance) or _may_lose_contributors(terms, rule)):
+                break
             dominant_keys.add(terms.pop().signer)
         if len(find_contributors(terms, settings)) >= rule.min_group_updates:
             summed += terms
@@ -137,12 +144,28 @@ def find_dominant_changes(updates: Collection[UpdateHeader], rule: ContributionR
 
 
 def _is_last_change_dominant(terms: Sequence[UpdateHeader], clip_distance: float) -> bool:
-    """It must also dominate with equal weights, so that a correct site is not excluded for its `sample_count`."""
+    """A correct site's step may be proportional to its `sample_count`, which must not exclude it.
+
+    So it must also dominate with equal weights, or have a divergent change per sample.
+    """
     changes = [_compute_clipped_change(update, clip_distance) for update in terms]
     weighted_changes = [change * update.sample_count for change, update in zip(changes, terms, strict=True)]
-    return all(
-        values[-1] > _MAX_MASKED_SUM_DOMINANCE_RATIO * math.fsum(values[:-1]) for values in (changes, weighted_changes)
+    if weighted_changes[-1] <= _MAX_MASKED_SUM_DOMINANCE_RATIO * math.fsum(weighted_changes[:-1]):
+        return False
+    count_ratio = terms[-1].sample_count / sum(update.sample_count for update in terms[:-1])
+    max_ratio = min(_MAX_MASKED_SUM_DOMINANCE_RATIO, DIVERGENT_DISTANCE_RATIO * count_ratio)
+    return changes[-1] > max_ratio * math.fsum(changes[:-1])
+
+
+def _may_lose_contributors(terms: Sequence[UpdateHeader], rule: ContributionRule) -> bool:
+    """Return whether the sorted `terms` have enough contributors, but possibly not by their rounded norms."""
+    settings, required_count = rule.settings, rule.min_group_updates
+    if len(find_contributors(terms, settings)) < required_count:
+        return False
+    smallest, largest = (
+        _compute_clipped_change(terms[index], settings.effective_clip_distance) for index in (-required_count, -1)
     )
+    return _NORM_ROUNDING_MARGIN * largest >= settings.max_distance_ratio * smallest
 
 
 def _compute_clipped_change(update: UpdateHeader, clip_distance: float) -> float:
