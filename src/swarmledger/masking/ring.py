@@ -75,8 +75,8 @@ class RoundRing:
             recorded_counts = previous_scale.sample_counts
             known_counts = {name: count for name, count in recorded_counts.items() if name in self._groups}
             known_counts |= {name: profile.sample_count for name, profile in self._previous_profiles.items()}
-        is_extended = previous_scale is not None and previous_scale.needs_extended_codes
-        code_bits = EXTENDED_CODE_BITS if is_extended else choose_code_bits(known_counts, self._groups)
+        self._was_extended = previous_scale is not None and previous_scale.needs_extended_codes
+        code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
         has_row_flags = state.format_version >= 4
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts, has_row_flags)
@@ -129,7 +129,7 @@ class RoundRing:
         previous_updates = self.codec.weigh_updates(self._previous_profiles, self._groups)
         if (scale := self._fitter.predict_scale(previous_updates, self._previous_scale)) is None:
             return b""
-        is_extended = self._previous_scale.needs_extended_codes and self._exceeds_narrow_codes(previous_updates)
+        is_extended = self._was_extended and self._needs_extended_codes(previous_updates)
         reasons = self._previous_scale.withheld_tensors
         withheld = {name: item for name, item in reasons.items() if item not in ("inaccurate", "repeated_update")}
         return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
@@ -153,7 +153,7 @@ class RoundRing:
             withheld = rule.find_withheld_tensors(scale, weighted_updates, repeated_names)
             needs_extended_codes = scale.needs_extended_codes or "inaccurate" in withheld.values()
             if scale.code_bits == EXTENDED_CODE_BITS:
-                needs_extended_codes = needs_extended_codes or self._exceeds_narrow_codes(weighted_updates)
+                needs_extended_codes = needs_extended_codes or self._needs_extended_codes(weighted_updates)
             scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
             scale = replace(scale, index_sites=self._list_index_sites(updates))
         return encode_scale(scale)
@@ -163,7 +163,10 @@ class RoundRing:
         names = sorted(self._members.get_member(item.signer).name for item in updates if item.index_digest)
         return names if 2 * len(names) > len(updates) else []
 
-    def _exceeds_narrow_codes(self, updates: WeightedUpdates) -> bool:
+    def _needs_extended_codes(self, updates: WeightedUpdates) -> bool:
+        """A 16-bit matrix that `updates` leave unchanged may be the one that needed them in an earlier round."""
+        if self._was_extended and not updates.norms[:, updates.layout.is_16_bit_matrix].any(axis=0).all():
+            return True
         updates = updates._replace(norms=updates.norms / _NARROW_CODE_MARGIN)
         scale = ScaleFitter(NARROW_CODE_BITS, self._groups, {}).select_scale(None, updates, True)
         return scale is not None and bool(find_inaccurate_matrices(scale, updates))

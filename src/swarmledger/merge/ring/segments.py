@@ -57,6 +57,7 @@ class RingLayout:
         self.matrix_runs: list[list[MatrixRun]] = [[] for _ in range(layout.chunk_count)]
         self.vector_runs: list[list[VectorRun]] = [[] for _ in range(layout.chunk_count)]
         self.matrix_names: list[str] = []
+        self.is_16_bit_matrix: list[bool] = []
         self.vector_names: list[str] = []
         self.integer_names: list[str] = []
         self.segment_count = 0
@@ -116,6 +117,7 @@ class RingLayout:
             first_column = end_column % row_size
         self.segment_count += split_count
         self.matrix_names.append(spec.name)
+        self.is_16_bit_matrix.append(NUMPY_DTYPES[spec.dtype].itemsize == 2)
 
     def _add_vector(self, spec: TensorSpec, byte_ranges: dict[int, slice]) -> None:
         dtype = NUMPY_DTYPES[spec.dtype]
