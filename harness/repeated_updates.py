@@ -4,6 +4,7 @@ It imports nothing from swarmledger and reads no `earlier_sums`. The peers decid
 each count has a lower and an upper bound.
 """
 
+import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -55,6 +56,7 @@ class Repeats:
     ) -> None:
         """`tensor_names` has the matrices and the float vectors."""
         self.earlier, self.is_masked = earlier, bool(earlier.entry.get("secure_aggregation"))
+        self._base_model, self._tensor_names = base_model, tensor_names
         self._distances: dict[str, float] = {}
         self._weight_ratios: dict[str, float] = {}
         self.assumed: set[str] = set()
@@ -77,13 +79,32 @@ class Repeats:
         self.certain = self._select_sites(_CERTAIN_REPEAT_DISTANCE if has_sketches else 0)
         self.possible = self._select_sites(_POSSIBLE_REPEAT_DISTANCE) | self.assumed
 
+    def is_exact_multiple(self, new: Contributors, old: Contributors) -> bool:
+        names = new.possible | old.possible
+        is_exact = new.certain == old.certain == names <= (self._select_sites(0) & self.certain) - self.assumed
+        return is_exact and len({self._weight_ratios[name] for name in names}) == 1
+
+    def may_overlap(self, other: EarlierRound) -> bool:
+        """Return whether a peer may find a repeated or similar step between `earlier` and `other`."""
+        entry, updates, _, has_same_members = self.earlier
+        if updates is None or not (has_same_members and other.has_same_members):
+            return True
+        repeats = Repeats(entry, self._base_model, updates, other, self._tensor_names)
+        return bool(repeats._select_sites(_DISSIMILAR_DISTANCE))
+
+    def list_weight_ratios(self, names: set[str]) -> list[dict[str, float]]:
+        """Return the weight ratios of the possible repeats among `names`, for each earlier group that has any."""
+        groups: dict[int, dict[str, float]] = {}
+        for fields in self.earlier.entry["updates"]:
+            if (name := fields["member"]) in names and name in self.possible:
+                groups.setdefault(fields["group"], {})[name] = self._weight_ratios[name]
+        return list(groups.values())
+
     def may_expose(self, new: Contributors, old: Contributors, min_count: int) -> bool:
+        if self.is_exact_multiple(new, old):
+            return False
         # An assumed repeat cancels its own term, and may be the term of another name.
         assumed_count = len(self.assumed & (new.possible | old.possible))
-        is_exact = not assumed_count and new.possible | old.possible <= self._select_sites(0) & self.certain
-        if is_exact and new.certain == old.certain == new.possible | old.possible:
-            if len({self._weight_ratios[name] for name in new.certain}) == 1:
-                return False
         cancelled_count = self._count_cancelled(
             self.possible & (new.possible | old.possible), _POSSIBLE_CANCELLING_RATIO
         )
@@ -123,6 +144,46 @@ def list_contributors(entry: Mapping[str, Any], lower: Array, upper: Array, max_
             for norms, largest in ((lower, upper), (upper, lower))
         )
         yield Contributors(*(set(names[mask].tolist()) for mask in masks))
+
+
+def bound_combination_contributors(new: Contributors, repeats: Sequence[Repeats]) -> int:
+    """Return a lower bound on the peers' count of sites in `new` minus a combination of the sums of `repeats`.
+
+    Sites that repeat the same sums cancel together, an uncertain repeat always cancels, and no absent site counts.
+    """
+    names = new.certain.difference(*((item.possible - item.certain) | item.assumed for item in repeats))
+    if any(item.assumed for item in repeats):
+        return len(names.difference(*(item.possible for item in repeats)))
+    sums: list[dict[str, float]] = []
+    for ratios in (ratios for item in repeats for ratios in item.list_weight_ratios(new.possible)):
+        if not (ratios.keys() <= names and any(_are_proportional(ratios, other) for other in sums)):
+            sums.append(ratios)
+    parts: dict[tuple[bool, ...], list[list[float]]] = {}
+    for name in names:
+        row = [1 / ratios[name] for ratios in sums if name in ratios]
+        parts.setdefault(tuple(name in ratios for ratios in sums), []).append(row)
+    return len(names) - sum(_count_cancelled_rows(np.array(rows)) for rows in parts.values())
+
+
+def _are_proportional(first: Mapping[str, float], second: Mapping[str, float]) -> bool:
+    if first.keys() != second.keys():
+        return False
+    quotients = [first[name] / second[name] for name in first]
+    return math.isclose(min(quotients), max(quotients), rel_tol=1e-12)
+
+
+def _count_cancelled_rows(rows: Array) -> int:
+    """Each row has a site's earlier weights, divided by its new one. Three earlier sums cancel every site.
+
+    With fewer sums, some best choice of their coefficients puts that many sites at an end of the cancelling interval.
+    """
+    site_count, sum_count = rows.shape
+    if sum_count not in (1, 2):
+        return int(site_count) if sum_count else 0
+    systems = np.array(list(itertools.combinations_with_replacement(rows, sum_count)))
+    bounds = np.array(list(itertools.product((1, _POSSIBLE_CANCELLING_RATIO), repeat=sum_count))).T
+    values = rows @ np.linalg.pinv(systems) @ bounds
+    return int(((values > 1 - 1e-3) & (values < _POSSIBLE_CANCELLING_RATIO + 1e-3)).sum(axis=1).max())
 
 
 def _compare_steps(

@@ -1,4 +1,4 @@
-"""Checks an entry's `withheld_tensors` against docs/merge-rules.md, on the tensors that the sites submitted.
+"""Checks an entry's `withheld_tensors` and refused repeats against the docs, on the tensors that the sites submitted.
 
 It imports nothing from swarmledger and reads no `amplitudes`. The peers decide from rounded figures, so a tensor close
 to a limit may be withheld or merged.
@@ -13,7 +13,13 @@ import numpy as np
 
 from harness.reference_merge import Array
 from harness.reference_ring import Run, find_runs
-from harness.repeated_updates import Contributors, EarlierRound, Repeats, list_contributors
+from harness.repeated_updates import (
+    Contributors,
+    EarlierRound,
+    Repeats,
+    bound_combination_contributors,
+    list_contributors,
+)
 
 MAX_DOMINANCE_RATIO = 50
 MAX_RELATIVE_ERROR = 0.045
@@ -30,12 +36,16 @@ class WithholdingLimits(NamedTuple):
 
 
 class _Changes(NamedTuple):
-    """Each array has an item for each update. `lower` and `upper` bound the norm that its summary states."""
+    """Each array has an item for each update. `lower` and `upper` bound the norm that its summary states.
+
+    `dithered` bounds the norm of the values that its codes must hold.
+    """
 
     lower: Array
     upper: Array
     weights: Array
     groups: Array
+    dithered: Array
 
 
 def list_withholding_errors(
@@ -81,10 +91,36 @@ def list_withholding_errors(
             yield f"merges {name!r}, which must be withheld as {min(required)}"
 
 
+def may_refuse_repeats(
+    entry: Mapping[str, Any],
+    base_model: Mapping[str, Array],
+    updates: Sequence[Mapping[str, Array]],
+    limits: WithholdingLimits,
+) -> bool:
+    """Return whether a secure round of one group may exclude `updates`, which `entry` lists, as `repeated_update`.
+
+    The rule is that of one matrix which consists of all matrices. An update without a change of those is not checked.
+    """
+    names = [name for name, values in base_model.items() if values.ndim > 1 and values.dtype.kind not in "biu"]
+
+    def join_matrices(tensors: Mapping[str, Array]) -> dict[str, Array]:
+        return {"": np.concatenate([np.zeros(0), *(tensors[name].astype(np.float64).ravel() for name in names)])}
+
+    base, joined = join_matrices(base_model), [*map(join_matrices, updates)]
+    earlier_rounds = [
+        item._replace(updates=item.updates and [*map(join_matrices, item.updates)]) for item in limits.earlier_rounds
+    ]
+    all_updates = [*joined, *(update for item in earlier_rounds for update in item.updates or ())]
+    if any(np.array_equal(update[""], base[""]) for update in all_updates):
+        return True
+    repeats = [Repeats(entry, base, joined, earlier, ([""], [])) for earlier in earlier_rounds]
+    return _check_differences(entry, "", base[""], joined, repeats, limits)[0]
+
+
 def _measure_changes(
     entry: Mapping[str, Any], name: str, base: Array, updates: Sequence[Mapping[str, Array]]
 ) -> _Changes:
-    lower, upper, weights = [], [], []
+    lower, upper, weights, dithered = [], [], [], []
     for fields, update in zip(entry["updates"], updates, strict=True):
         values = update[name].astype(np.float64)
         norm, dither = np.linalg.norm(values - base.astype(np.float64)), 0.0
@@ -94,10 +130,12 @@ def _measure_changes(
         clip_factor = 1.0
         if entry["merge"] == "clipped_mean" and fields["distance"] > entry["clip_distance"]:
             clip_factor = entry["clip_distance"] / fields["distance"]
-        lower.append(clip_factor * max(0.0, float(norm - dither)) / _ROUNDING_MARGIN)
-        upper.append(clip_factor * (norm + dither))
+        lower.append(clip_factor * norm / _ROUNDING_MARGIN)
+        upper.append(clip_factor * norm)
+        dithered.append(clip_factor * (norm + dither))
         weights.append(float(fields["sample_count"]))
-    return _Changes(*map(np.array, (lower, upper, weights, [fields["group"] for fields in entry["updates"]])))
+    groups = [fields["group"] for fields in entry["updates"]]
+    return _Changes(*map(np.array, (lower, upper, weights, groups, dithered)))
 
 
 def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:
@@ -143,8 +181,15 @@ def _check_differences(
         if item.is_masked and item.possible and name not in item.earlier.entry["ring_scale"].get("withheld_tensors", ())
         for old in list_sums(item.earlier.entry, item.earlier.updates or (), item.earlier.max_distance_ratio)
     ]
-    masked_repeats = [item for item in repeats if item.is_masked]
-    has_combinations = len(masked_repeats) > 1 or any(_has_other_groups(entry, item.earlier) for item in masked_repeats)
+    masked_repeats = list(dict.fromkeys(item for item, _ in earlier_sums))
+    # Otherwise the only combination is a difference from one sum, whose absent sites no other sum can cancel.
+    has_combinations = len(masked_repeats) > 1 or any(
+        _has_other_groups(entry, item.earlier)
+        or any(item.may_overlap(other.earlier) for other in repeats if other is not item)
+        for item in masked_repeats
+    )
+    # The peers ignore a round that has withheld all of its changes.
+    whole_sums = [pair for pair in earlier_sums if not pair[0].earlier.entry["ring_scale"].get("withheld_tensors")]
     may_expose = must_expose = False
     for certain, possible in list_sums(entry, updates, limits.max_distance_ratio):
         new = Contributors(
@@ -152,9 +197,8 @@ def _check_differences(
             possible.difference(*(item.certain for item in plain_repeats)),
         )
         may_expose |= len(new.certain) < limits.min_count
-        if has_combinations:
-            # A combination of several sums may cancel every repeated update.
-            may_expose |= len(new.certain.difference(*(item.possible for item in repeats))) < limits.min_count
+        if has_combinations and not any(item.is_exact_multiple(new, old) for item, old in whole_sums):
+            may_expose |= bound_combination_contributors(new, masked_repeats) < limits.min_count
         may_expose |= any(item.may_expose(new, old, limits.min_count) for item, old in earlier_sums)
         if new.certain:
             must_expose |= new.possible < possible and len(new.possible) < limits.min_count
@@ -181,7 +225,7 @@ def _may_be_inaccurate(scale: Mapping[str, Any], runs: Sequence[Run], changes: _
     """Require that the scale misses the bound, and that steps which fit the norms into the codes would miss it too."""
     site_count, allowed_error = np.count_nonzero(changes.upper), MAX_RELATIVE_ERROR * changes.weights @ changes.lower
     sizes = np.array([run.stop - run.start for run in runs])
-    sufficient_step = 2 * (changes.weights @ changes.upper) / 2 ** (scale["code_bits"] - 1)
+    sufficient_step = 2 * (changes.weights @ changes.dithered) / 2 ** (scale["code_bits"] - 1)
     steps = np.minimum([scale["steps"][run.segment] for run in runs], sufficient_step)
     return bool(site_count * np.sqrt(sizes @ np.square(steps / 2)) > allowed_error)
 

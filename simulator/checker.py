@@ -18,7 +18,7 @@ import safetensors.numpy
 from harness.outlier_rules import SumLimits, UpdateChange, list_sum_outliers
 from harness.reference_ring import reproduce_model
 from harness.repeated_updates import EarlierRound
-from harness.withholding import WithholdingLimits, list_withholding_errors
+from harness.withholding import WithholdingLimits, list_withholding_errors, may_refuse_repeats
 from simulator.contributions import ContributionChecker, Term, compute_required_counts
 from simulator.disk import SimulatedDisk
 from simulator.loop import Violation, get_current_process
@@ -293,6 +293,7 @@ class Checker:
         ]
         max_ratio = state.settings.max_distance_ratio
         limits = WithholdingLimits(compute_required_counts(state)[1], max_ratio, earlier_rounds)
+        self._check_refused_repeats(entry, limits)
         listed = state.masked_list.updates if state.masked_list else ()
         if revealed := listed if state.settings.secure_aggregation else (*entry.updates, *entry.excluded_updates):
             tensors = [self.submissions[update.update_hash].tensors for update in revealed]
@@ -307,6 +308,23 @@ class Checker:
         if hashlib.sha256(safetensors.numpy.save(model)).digest() != entry.model_hash:
             raise Violation("merge", f"the model of round {entry.round} is not the merge of the listed updates")
         return model
+
+    def _check_refused_repeats(self, entry: Entry, limits: WithholdingLimits) -> None:
+        members = self.state.members
+        reasons = {members.keys[index]: reason for index, reason in entry.excluded}
+        refused = tuple(item for item in entry.excluded_updates if reasons[item.signer] != ExclusionReason.OUTLIER)
+        # An update with another reason, such as DISK_FULL, may or may not be a part of the refused sum.
+        if {reasons[update.signer] for update in refused} != {ExclusionReason.REPEATED_UPDATE}:
+            return
+        if not self.state.settings.secure_aggregation or members.group_count > 1:
+            return
+        # A new key may assume a repeat of a round from an equivalent base model, which `limits` lacks.
+        if any(member_keys != self.member_keys[0] for member_keys in self.member_keys):
+            return
+        tensors = [self.submissions[update.update_hash].tensors for update in refused]
+        self.counters["checked refusals of repeated updates"] += 1
+        if not may_refuse_repeats(self._describe_merge(entry, refused), self.models[-1], tensors, limits):
+            raise Violation("withholding", f"round {entry.round} excludes updates as repeated_update without cause")
 
     def _describe_merge(self, entry: Entry, headers: tuple[UpdateHeader, ...]) -> dict[str, object]:
         """Return the fields of the HTTP API's entry that define the merge."""

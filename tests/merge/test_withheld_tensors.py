@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.repeated_updates import EarlierRound
-from harness.withholding import WithholdingLimits, list_withholding_errors
+from harness.withholding import WithholdingLimits, list_withholding_errors, may_refuse_repeats
 from swarmledger.api.warnings.training import check_withheld_tensors
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, MaskedList
@@ -156,6 +156,39 @@ def test_independent_check_derives_repeated_update(earlier_count, seeds, sample_
     assert (len(merge_errors), len(withholding_errors)) == ((2, 0) if is_exposed else (0, 2))
 
 
+@pytest.mark.parametrize(
+    ("earlier_counts", "sample_counts", "is_exposed"),
+    [
+        pytest.param([[1] * 4, [1, 2, 4, 8]], [8, 4, 2, 1], True, id="third weighting of four"),
+        pytest.param([[1] * 6, [1, 1, 1, 9, 9, 9]], [1, 3, 9] * 2, False, id="third weighting of six"),
+        pytest.param([[1] * 4, [1, 2, 4, 8]], [2, 4, 8, 16], False, id="multiple of the second sum"),
+        pytest.param([[1] * 4, [2] * 4, [3] * 4], [1, 2, 4, 8], False, id="replayed sum"),
+        pytest.param([[1] * 6, [1, 1, 1, 9, 9, 9], [1, 3, 9] * 2], [9, 1, 3] * 2, True, id="fourth weighting"),
+    ],
+)
+def test_independent_check_bounds_combinations_of_sums(earlier_counts, sample_counts, is_exposed):
+    study, updates = create_study(6), [*map(create_update, range(len(sample_counts)))]
+    *earlier, new = (SecureRound(study, updates, counts) for counts in (*earlier_counts, sample_counts))
+    rounds = [EarlierRound(item.describe_entry(item.scale), updates, 1000, has_same_members=True) for item in earlier]
+    errors = new.list_errors(replace(new.scale, withheld_tensors=dict.fromkeys(BASE, "repeated_update")), rounds)
+    assert len(errors) == (0 if is_exposed else 2)
+    limits = WithholdingLimits(3, 1000, rounds)
+    assert may_refuse_repeats(new.describe_entry(new.scale), BASE, updates, limits) == is_exposed
+
+
+@pytest.mark.parametrize(("changing_count", "reason"), [(2, None), (4, "too_few_sites"), (4, "dominant_site")])
+def test_independent_check_ignores_the_dither_in_the_norm_of_a_16_bit_matrix(changing_count, reason):
+    weight = np.ones((16, 32), ml_dtypes.bfloat16)
+    changed = weight.copy()
+    changed[0] += 2.0**-7
+    with mock.patch.dict(BASE, {"body.weight": weight}):
+        values = [changed] * changing_count + [weight] * (4 - changing_count)
+        updates = [create_update(seed) | {"body.weight": item} for seed, item in enumerate(values)]
+        secure_round = SecureRound(create_study(4), updates, [100] * 4)
+        scale = replace(secure_round.scale, withheld_tensors={"body.weight": reason} if reason else {})
+        assert len(secure_round.list_errors(scale)) == 1
+
+
 def test_frozen_layer_is_not_reported():
     study = create_study(3)
     updates = [create_update(seed, head_factor=0) for seed in range(3)]
@@ -176,7 +209,10 @@ def test_consortium_with_a_site_of_half_of_the_samples_is_merged(min_updates, st
     sample_counts = [*np.geomspace(100, 9400, 39).astype(int).tolist(), 90_000]
     updates = [create_update(seed, (count / 90_000) ** step_exponent) for seed, count in enumerate(sample_counts)]
     study = create_study(40, min_updates=min_updates)
-    assert SecureRound(study, updates, sample_counts).scale.withheld_tensors == {}
+    secure_round = SecureRound(study, updates, sample_counts)
+    assert secure_round.scale.withheld_tensors == {}
+    headers = [replace(item, matrix_distance=item.distance) for item in secure_round.masked_list.updates]
+    assert not study.state.find_outliers(headers)
 
 
 def test_voter_refuses_a_scale_that_exposes_a_site_unless_it_precedes_the_upgrade():
@@ -231,6 +267,21 @@ def test_extended_codes_remain_if_the_first_round_shows_that_narrow_codes_are_to
     assert results == [(24, {})] * 3
 
 
+@pytest.mark.parametrize("other_step_size", [0, 1])
+def test_extended_codes_remain_while_the_matrix_that_needs_them_is_unchanged(other_step_size):
+    weight = np.random.default_rng(0).normal(0, 0.5, (16, 32)).astype(ml_dtypes.bfloat16)
+    weight[:, 7] = 2.0**20
+    study, state = create_study(3), None
+    with mock.patch.dict(BASE, {"body.weight": weight}):
+        for is_trained in (True, False, False, True):
+            updates = [create_update(seed, 1 if is_trained else other_step_size) for seed in range(3)]
+            for update in updates:
+                update["body.weight"] = update["body.weight"].astype(weight.dtype) if is_trained else weight
+            secure_round = SecureRound(study, updates, [100] * 3, state)
+            state = secure_round.next_state
+            assert secure_round.scale.withheld_tensors == {}
+
+
 def test_steps_that_vary_around_the_limit_of_narrow_codes_are_never_withheld():
     """The range of `large_value` includes the limit."""
     weight = np.random.default_rng(0).normal(0, 0.02, (16, 32)).astype(ml_dtypes.bfloat16)
@@ -283,13 +334,18 @@ def test_small_bfloat16_step_is_never_withheld(step_sizes):
     assert secure_round.scale.withheld_tensors == {}
 
 
-@pytest.mark.xfail(strict=True, reason="the outlier rule does not exclude every update that causes withholding")
 @pytest.mark.parametrize(
     ("step_sizes", "sample_counts", "max_distance_ratio"),
     [
         ([1, 1, 1, 1, 100], [120, 120, 120, 120, 520], 1000),
         ([1, 1, 1, 1, 1, 950, 950], [100] * 7, 1000),
         ([1, 1, 1, 1, 400], [100] * 5, 10**6),
+        pytest.param(
+            [1, 1, 1, 1, 50],
+            [75, 75, 75, 75, 700],
+            1000,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct step may grow with the data"),
+        ),
     ],
 )
 def test_diverged_sites_do_not_stop_the_merge_of_the_other_sites(step_sizes, sample_counts, max_distance_ratio):
