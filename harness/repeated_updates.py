@@ -4,6 +4,7 @@ It imports nothing from swarmledger and reads no `earlier_sums`. The peers decid
 each count has a lower and an upper bound.
 """
 
+import copy
 import itertools
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -57,6 +58,7 @@ class Repeats:
         """`tensor_names` has the matrices and the float vectors."""
         self.earlier, self.is_masked = earlier, bool(earlier.entry.get("secure_aggregation"))
         self._base_model, self._tensor_names = base_model, tensor_names
+        self._update_pairs: dict[str, tuple[Mapping[str, Array], Mapping[str, Array]]] = {}
         self._distances: dict[str, float] = {}
         self._weight_ratios: dict[str, float] = {}
         self.assumed: set[str] = set()
@@ -69,6 +71,7 @@ class Repeats:
         for fields, update in zip(entry["updates"], updates, strict=True):
             if (name := fields["member"]) in earlier_updates:
                 old_fields, old_update = earlier_updates[name]
+                self._update_pairs[name] = update, old_update
                 distances = (_compare_steps(base_model, update, old_update, names) for names in tensor_names)
                 self._distances[name] = next((item for item in distances if not math.isnan(item)), math.inf)
                 self._weight_ratios[name] = _get_weight(entry, fields) / _get_weight(earlier.entry, old_fields)
@@ -78,6 +81,16 @@ class Repeats:
         has_sketches = self.is_masked and earlier.has_same_members
         self.certain = self._select_sites(_CERTAIN_REPEAT_DISTANCE if has_sketches else 0)
         self.possible = self._select_sites(_POSSIBLE_REPEAT_DISTANCE) | self.assumed
+
+    def select_matrix(self, matrix_name: str) -> "Repeats":
+        """Return a copy in which a site that repeats only the matrix `matrix_name` is a possible repeat too."""
+        selected = copy.copy(self)
+        selected.possible = self.possible | {
+            name
+            for name, (new, old) in self._update_pairs.items()
+            if self.is_masked and _compare_steps(self._base_model, new, old, [matrix_name]) == 0
+        }
+        return selected
 
     def is_exact_multiple(self, new: Contributors, old: Contributors) -> bool:
         names = new.possible | old.possible
@@ -90,7 +103,8 @@ class Repeats:
         if updates is None or not (has_same_members and other.has_same_members):
             return True
         repeats = Repeats(entry, self._base_model, updates, other, self._tensor_names)
-        return bool(repeats._select_sites(_DISSIMILAR_DISTANCE))
+        has_equal_matrix = any(repeats.select_matrix(name).possible for name in self._tensor_names[0])
+        return has_equal_matrix or bool(repeats._select_sites(_DISSIMILAR_DISTANCE))
 
     def list_weight_ratios(self, names: set[str]) -> list[dict[str, float]]:
         """Return the weight ratios of the possible repeats among `names`, for each earlier group that has any."""

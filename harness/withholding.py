@@ -72,7 +72,8 @@ def list_withholding_errors(
             allowed, required = (
                 _find_exposures(changes[name], limits, is_certain=is_certain) for is_certain in (False, True)
             )
-            may_expose, must_expose = _check_differences(entry, name, base_model[name], updates, repeats, limits)
+            selected = [item.select_matrix(name) for item in repeats]
+            may_expose, must_expose = _check_differences(entry, name, base_model[name], updates, selected, limits)
             allowed |= {"repeated_update"} if may_expose else set()
             required |= {"repeated_update"} if must_expose else set()
             allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()

@@ -24,7 +24,7 @@ The noise stands in for a GPU's; none was measured.
 |---|---|
 | Eight sums and a threshold of 0.1% missed 17% of the repeats at 0.07%, and two misses let a round merge. | 32 sums and a threshold of 0.2%. The estimate is the root of F(32, 32): it misses 8 in 100,000 repeats at 0.1%, and counts 30% of the steps at 0.22%. |
 | A model that trains only vectors, or only late rows of a large matrix, had a sketch of 0. | The vectors are sketched if the matrices' sums are 0, and runs are sampled with a stride. |
-| A repeated sum recreated the earlier model under another hash, so the next round's repeats were not compared. | `find_equivalent_models` follows repeated sums. Reweighting them instead would stall every study of *k* sites. |
+| A repeated sum recreated the earlier model under another hash, so the next round's repeats were not compared. | `list_comparable_rounds` follows repeated sums. Reweighting them instead would stall every study of *k* sites. |
 | A matrix that the earlier round had withheld was withheld again as `repeated_update`. | A sum of 0 has no difference. |
 
 Replayed steps drift apart, so in some round the threshold splits the sites, and *k* sites would stall there. A step within 5% is therefore `is_similar`, which counts only toward a repeat of the whole sum. A stall now needs one site below 0.2% and another above 5%, or a clipped update whose rounded distance changes.

@@ -21,7 +21,7 @@ Earlier sums that are multiples of each other count once, and a new multiple is 
 
 - One more field in each `EarlierSum`.
 - Deterministic trainers that return to one base model with a third set of sites or weights need at least *k* + 2 sites, and with a fourth they stall at any size, until they change their seeds. The bound is not tight there, so some refused sums would be safe. The same holds for small groups that were rearranged after the earlier round.
-- The harness computes the bound from the submitted tensors, for a withheld matrix and for the simulator's refused sums. It stays more lenient than the peers: with several repeated or overlapping sums it counts no absent site, and an uncertain repeat always cancels. A refused sum is checked only in a study of one group whose members never changed.
+- The harness computes the bound from the submitted tensors, for a withheld matrix and for the simulator's refused sums. It stays more lenient than the peers: with several repeated or overlapping sums it counts no absent site, and an uncertain repeat always cancels. A refused sum is checked only in a study of one group whose members never changed. In 1,500 random histories of eight sites, it accepted all 645 refusals, and would have accepted one for 17 of the 855 merged sums.
 
 ## Tests
 

@@ -89,13 +89,12 @@ def submit_steps(cluster, steps):
     round_number = cluster.get_committed_round() + 1
     base = load_model(cluster[0], round_number - 1)
     for index, peer in enumerate(cluster):
-        if index not in steps:
-            peer.request("POST", "/v1/trainer/end")
-    for index, tensors in steps.items():
+        # An absent site submits the base model, so that the round waits for every site.
+        tensors = steps.get(index, {})
         update = base | {name: (base[name] + step).astype("f4") for name, step in tensors.items()}
-        submit_weights(cluster[index], round_number, update)
+        submit_weights(peer, round_number, update)
     cluster.wait_for_round(round_number)
-    return {name: len(steps) * (values - base[name]) for name, values in load_model(cluster[0], round_number).items()}
+    return {name: len(cluster) * (values - base[name]) for name, values in load_model(cluster[0], round_number).items()}
 
 
 def replay_rounds(cluster, rounds):

@@ -31,6 +31,7 @@ class EarlierSum(Record, frozen=True):
     `deviation_level` rises by 1 with each doubling of the two steps' relative distance, and is 0 if that is unknown.
     `is_overlapping` says that a sum of another round, and no multiple of this one, has an update of this sum's round,
     or a similar one. It is None before format 4.
+    `repeated_matrices` has the indices of the matrices that repeat, at `weight_ratio`, in an update that does not.
     """
 
     round: int
@@ -47,6 +48,7 @@ class EarlierSum(Record, frozen=True):
     is_similar: bool = False
     deviation_level: int = 0
     is_overlapping: bool | None = None
+    repeated_matrices: tuple[int, ...] = ()
 
     @property
     def is_repeated_or_similar(self) -> bool:

@@ -8,7 +8,7 @@ then cancels more than a fifth of the repeated updates, or a twelfth in a second
 import collections
 import itertools
 import math
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable, Container, Sequence
 
 from msgspec.structs import replace
 
@@ -30,8 +30,10 @@ from swarmledger.masking.sketches import (
     apply_sketch_pad,
     compute_deviation_level,
     estimate_relative_distance,
+    list_equal_matrices,
 )
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.merge.ring.segments import get_ring_layout
 
 # Any two differ by more than CANCELLING_WEIGHT_RATIO. The first is the median, and the first few are the closest.
@@ -69,18 +71,58 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     is_merged_model = (
         bool(updates) and updates[0].round == state.round and updates[0].base_model_hash != state.model_hash
     )
+    if header.matrix_distance and not any(update.matrix_distance for update in updates):
+        return True
     # A merge of repeated updates can reproduce a model that was a base model before.
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
-async def find_equivalent_models(
-    history: History, model_hash: bytes, read_entry: Callable[[int], Awaitable[Entry]]
-) -> set[bytes]:
-    """Return the hashes of the models that equal `model_hash` up to the rounding of a secure merge.
+async def list_comparable_rounds(
+    history: History, header: UpdateHeader, read_entry: Callable[[int], Awaitable[Entry]]
+) -> list[int]:
+    """Return the committed rounds with a sum that `header` may repeat.
+
+    Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
+    Such a merge is listed only if its base is equivalent, so that a header does not grow with their number.
+    """
+    hashes = history.model_hashes[: history.state.round + 1]
+    originals = await _find_original_models(hashes, read_entry)
+    models = [originals[item] for item in hashes]
+    base = originals.get(header.base_model_hash, header.base_model_hash)
+    adjacent_rounds = collections.defaultdict(list)
+    if history.state.settings.secure_aggregation and header.matrix_distance:
+        for number, pair in enumerate(itertools.pairwise(models), 1):
+            for model in pair if pair[0] != pair[1] else ():
+                adjacent_rounds[model].append(number)
+    reached_models, pending_models, skipped_rounds = {base}, [base], set()
+    while pending_models:
+        for number in adjacent_rounds[pending_models.pop()]:
+            new_models = {models[number - 1], models[number]} - reached_models
+            if new_models and _keeps_matrices(await read_entry(number)):
+                reached_models |= new_models
+                pending_models += new_models
+                if models[number - 1] != base:
+                    skipped_rounds.add(number)
+    base_hashes = {item for item, original in originals.items() if original in reached_models}
+    return [number for number in list_rounds_with_base(history, base_hashes) if number not in skipped_rounds]
+
+
+def _keeps_matrices(entry: Entry) -> bool:
+    """Return whether `entry` is a secure merge that changes no matrix, or withholds one as `repeated_update`."""
+    masked_list = find_masked_list(entry.decisions)
+    if not entry.updates or masked_list is None or has_format_2_scale(masked_list):
+        return False
+    reasons = decode_scale(masked_list.scale).withheld_tensors.values()
+    return "repeated_update" in reasons or not any(update.matrix_distance for update in entry.updates)
+
+
+async def _find_original_models(
+    hashes: Sequence[bytes], read_entry: Callable[[int], Awaitable[Entry]]
+) -> dict[bytes, bytes]:
+    """Map each round's model hash to that of the first model which equals it up to the rounding of a secure merge.
 
     A repeated sum recreates an earlier model under another hash. Only a round whose base was merged before is read.
     """
-    hashes = history.model_hashes[: history.state.round + 1]
     originals, merged_bases = {hashes[0]: hashes[0]}, set()
     for round_number, (base_hash, merged_hash) in enumerate(itertools.pairwise(hashes), 1):
         if merged_hash in originals:
@@ -91,7 +133,7 @@ async def find_equivalent_models(
         earlier_models = (originals[hashes[number]] for number in numbers if hashes[number] != hashes[number - 1])
         originals[merged_hash] = next(earlier_models, merged_hash)
         merged_bases.add(originals[base_hash])
-    return {item for item, original in originals.items() if original == originals.get(model_hash)}
+    return originals
 
 
 def list_rounds_with_base(history: History, base_model_hashes: Container[bytes]) -> list[int]:
@@ -118,7 +160,7 @@ def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
     round_numbers: set[int] = set()
     for updates in groups.values():
         records = (record for update in updates for record in update.earlier_sums)
-        repeated_rounds = {record.round for record in records if record.is_repeated_or_similar}
+        repeated_rounds = {item.round for item in records if item.is_repeated_or_similar or item.repeated_matrices}
         round_numbers |= repeated_rounds.difference(list_repeated_rounds(updates))
     return round_numbers and round_numbers | {entry.round}
 
@@ -170,15 +212,20 @@ def list_earlier_sums(
     # Only its signer can check a blinded hash.
     is_assumed = listed.signer != signer.key and listed in similar
     distance, level = math.inf, 0
+    equal_matrices: tuple[int, ...] = ()
     if listed.signer == signer.key and listed.sketch:
-        distance = estimate_relative_distance(header.sketch, apply_sketch_pad(signer, listed))
+        earlier_sketch = apply_sketch_pad(signer, listed)
+        distance = estimate_relative_distance(header.sketch, earlier_sketch)
+        equal_matrices = list_equal_matrices(header.sketch, earlier_sketch)
         level = compute_deviation_level(min(distance, MAX_SIMILAR_DISTANCE))
     elif listed.signer == signer.key and _has_repeat_distances(listed, distances):
         # Release 0.3.0 wrote no sketches, so a step of nearly the same length may be a repeat, of unknown deviation.
         distance = 0.0
     is_near = not is_repeated and distance < MAX_SIMILAR_DISTANCE
     weight_ratio = None
-    if (is_repeated or is_assumed or is_near) and (listed_weight := _compute_weight(listed, settings)):
+    if (is_repeated or is_assumed or is_near or equal_matrices) and (
+        listed_weight := _compute_weight(listed, settings)
+    ):
         weight_ratio = _compute_weight(header, history.state.settings) / listed_weight
     records = describe_earlier_sums(listed.signer, updates, members, settings, weight_ratio, not is_assumed)
     if is_near and weight_ratio is not None:
@@ -187,6 +234,8 @@ def list_earlier_sums(
             replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar, deviation_level=level)
             for item in records
         ]
+    if equal_matrices and not is_repeated and distance >= MAX_REPEAT_DISTANCE:
+        records = [replace(item, is_repeated=False, repeated_matrices=equal_matrices) for item in records]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio

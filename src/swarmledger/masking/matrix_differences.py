@@ -39,7 +39,7 @@ def find_repeated_matrices(
     updates: Sequence[UpdateHeader], members: MemberSet, layout: RingLayout, rule: ExposureRule
 ) -> list[str]:
     """Return the matrices in which the repeats in a sum of `updates` cancel, and leave too few contributors."""
-    if not any(record.is_repeated for update in updates for record in update.earlier_sums):
+    if not any(record.is_repeated or record.repeated_matrices for update in updates for record in update.earlier_sums):
         return []
     indices: set[int] = set()
     group_sums: dict[SumId, dict[Key, EarlierSum]] = collections.defaultdict(dict)
@@ -71,6 +71,7 @@ def _find_exposed_indices(
                 earlier_sums[record.round, record.group_index][update.signer] = record
     group_sums = {sum_id: records for sum_id, records in group_sums.items() if sum_id in earlier_sums}
     all_records = [item for records in (*earlier_sums.values(), *group_sums.values()) for item in records.values()]
+    repeated_indices = [set(record.repeated_matrices) for record in all_records]
     indices = set()
     # Most matrices have the same contributors, so each combination is checked once.
     results: dict[object, bool] = {}
@@ -78,7 +79,8 @@ def _find_exposed_indices(
         if not (contributors := {keys[number] for number in np.flatnonzero(column)}):
             continue
         counts = tuple(record.matrix_counts[index] for record in all_records)
-        if (combination := (column.tobytes(), counts)) not in results:
+        repeats = tuple(index in item for item in repeated_indices)
+        if (combination := (column.tobytes(), counts, repeats)) not in results:
             own_sums = {key: item for key, records in earlier_sums.items() if (item := _select_matrix(records, index))}
             matrix_sums = {sum_id: _select_matrix(records, index) for sum_id, records in group_sums.items()}
             results[combination] = _is_matrix_exposed(own_sums, matrix_sums, contributors, required_count)
@@ -103,7 +105,12 @@ def _select_matrix(records: dict[Key, EarlierSum], index: int) -> dict[Key, Earl
     """The result is empty if the earlier sum of that matrix was 0, as for a withheld one."""
     pairs = {key: divmod(record.matrix_counts[index], 2) for key, record in records.items()}
     return {
-        key: replace(records[key], contributor_count=count, was_contributor=bool(own_count))
+        key: replace(
+            records[key],
+            contributor_count=count,
+            was_contributor=bool(own_count),
+            is_repeated=records[key].is_repeated or index in records[key].repeated_matrices,
+        )
         for key, (count, own_count) in pairs.items()
         if count
     }

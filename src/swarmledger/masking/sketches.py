@@ -2,13 +2,13 @@
 
 A *sketch* is a few signed sums over a sample of the matrices' differences, or of the vectors' if those are 0. So the
 relative distance of two sketches estimates that of their updates. The header keeps it encrypted under the site's own
-key, so it survives a lost disk.
+key, so it survives a lost disk. A digest of each matrix's sums follows, because a single matrix can repeat too.
 """
 
 import hashlib
 import math
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -27,25 +27,52 @@ MAX_SIMILAR_DISTANCE = 0.05
 _SKETCH_RESOLUTION = 2.0**-24
 _SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
+_SUMS_SIZE = 4 * _SUM_COUNT
+_DIGEST_SIZE = 4
 
 
-def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> FloatArray:
-    """Return the sums of the matrices, and in a second row those of the float vectors."""
-    sums = np.zeros((2, _SUM_COUNT))
+class ChunkSketch(NamedTuple):
+    """`matrix_sums` has the sums of each matrix in the chunk, by name."""
+
+    matrix_sums: dict[str, FloatArray]
+    vector_sums: FloatArray
+
+
+def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> ChunkSketch:
+    matrix_sums, vector_sums = {}, np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
         for run in layout.matrix_runs[index]:
             dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-            sums[0] += _compute_run_sums(index, run.byte_range, dtype, chunk, base)
+            matrix_sums[run.name] = _compute_run_sums(index, run.byte_range, dtype, chunk, base)
         for vector_run in layout.vector_runs[index]:
             if vector_run.vector is not None:
-                sums[1] += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
-    return sums
+                vector_sums += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
+    return ChunkSketch(matrix_sums, vector_sums)
 
 
-def encode_sketch(chunk_sketches: Iterable[FloatArray]) -> bytes:
+def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
+    """`chunk_sketches` has all chunks in order. The digest of an unchanged matrix is 0."""
+    matrix_sums: dict[str, FloatArray] = {}
+    vector_sums = np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
-        matrix_sums, vector_sums = sum(chunk_sketches, np.zeros((2, _SUM_COUNT)))
-        return np.asarray(matrix_sums if matrix_sums.any() else vector_sums, "<f4").tobytes()
+        for sketch in chunk_sketches:
+            vector_sums += sketch.vector_sums
+            for name, sums in sketch.matrix_sums.items():
+                matrix_sums[name] = sums + matrix_sums.get(name, 0.0)
+        total = sum(matrix_sums.values(), np.zeros(_SUM_COUNT))
+        encoded_sums = np.asarray(total if total.any() else vector_sums, "<f4").tobytes()
+    return encoded_sums + b"".join(
+        hashlib.shake_128(sums.tobytes()).digest(_DIGEST_SIZE) if sums.any() else bytes(_DIGEST_SIZE)
+        for sums in matrix_sums.values()
+    )
+
+
+def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
+    """Return the indices of the changed matrices whose samples have equal steps. Both sketches are plain."""
+    if len(sketch) != len(earlier_sketch):
+        return ()
+    digests, earlier = (np.frombuffer(data[_SUMS_SIZE:], f"<u{_DIGEST_SIZE}") for data in (sketch, earlier_sketch))
+    return tuple(np.flatnonzero((digests == earlier) & (digests != 0)).tolist())
 
 
 def apply_sketch_pad(signer: Signer, header: UpdateHeader) -> bytes:
@@ -59,7 +86,9 @@ def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
     if not sketch or len(sketch) != len(earlier_sketch):
         return math.inf
     with np.errstate(all="ignore"):
-        sums, earlier_sums = (np.frombuffer(data, "<f4").astype(np.float64) for data in (sketch, earlier_sketch))
+        sums, earlier_sums = (
+            np.frombuffer(data[:_SUMS_SIZE], "<f4").astype(np.float64) for data in (sketch, earlier_sketch)
+        )
         distance = float(np.linalg.norm(sums - earlier_sums) / np.linalg.norm(earlier_sums))
     return math.inf if math.isnan(distance) else distance
 

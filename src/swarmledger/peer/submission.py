@@ -13,8 +13,8 @@ from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
     choose_weight_factor,
-    find_equivalent_models,
     find_overlapping_rounds,
+    list_comparable_rounds,
     list_earlier_sums,
     list_rounds_with_base,
     may_have_earlier_sums,
@@ -176,8 +176,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
 
     earlier_sums: list[EarlierSum] = []
     overlapping_rounds: set[int] = set()
-    base_model_hashes = await find_equivalent_models(history, header.base_model_hash, load_entry)
-    for round_number in list_rounds_with_base(history, base_model_hashes):
+    for round_number in await list_comparable_rounds(history, header, load_entry):
         entry = await load_entry(round_number)
         records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
         if any(record.is_repeated for record in records):

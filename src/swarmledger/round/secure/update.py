@@ -16,11 +16,11 @@ from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
-from swarmledger.masking.sketches import compute_chunk_sketch, encode_sketch
+from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketch, encode_sketch
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets, MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
-from swarmledger.merge.ring.segments import FloatArray, get_ring_layout
+from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.inputs import Inputs
@@ -81,7 +81,7 @@ class StagedSubmission(Submission):
         self._codec = ring.codec
         self._base_hash = b""
         self._measurements: dict[int, Measurement] = {}
-        self._sketches: dict[int, FloatArray] = {}
+        self._sketches: dict[int, ChunkSketch] = {}
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
         self._base_hash = base.model_hash

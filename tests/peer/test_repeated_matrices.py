@@ -1,0 +1,76 @@
+"""A repeated matrix stays hidden although other tensors of the update or of the base model differ."""
+
+import numpy as np
+import pytest
+
+from harness.repeated_updates import EarlierRound
+from harness.withholding import WithholdingLimits, list_withholding_errors
+from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
+from tests.peer.test_sum_combinations import create_step, submit_steps
+
+BASE = WEIGHTS | {"head": WEIGHTS["weight"]}
+
+
+def create_steps(site_count, head_seed):
+    return {
+        index: {"weight": create_step(index, 0), "head": create_step(10 * head_seed + index, 0)}
+        for index in range(site_count)
+    }
+
+
+def create_updates(steps):
+    site_steps = (steps.get(index, {}) for index in range(4))
+    return [BASE | {name: (BASE[name] + step).astype("f4") for name, step in item.items()} for item in site_steps]
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+
+
+def test_matrix_that_is_repeated_beside_a_new_one_is_withheld_until_the_absent_site_returns(cluster):
+    first, second = create_steps(4, 1), create_steps(3, 2)
+    submit_steps(cluster, first)
+    revert_to_initial_model(cluster, cluster.peers)
+    for round_number, steps in enumerate([second, create_steps(3, 3), create_steps(3, 4)], 3):
+        sums = submit_steps(cluster, steps)
+        assert sums["head"].any() and not sums["weight"].any()
+        assert cluster[0].get_entry(round_number)["ring_scale"]["withheld_tensors"] == {"weight": "repeated_update"}
+    earlier = EarlierRound(cluster[0].get_entry(1), create_updates(first), 1000, has_same_members=True)
+    limits = WithholdingLimits(3, 1000, [earlier])
+    assert not list(list_withholding_errors(cluster[0].get_entry(3), BASE, create_updates(second), limits))
+    assert submit_steps(cluster, create_steps(4, 5))["weight"].any()
+
+
+@pytest.mark.parametrize("is_before_revert", [False, True])
+def test_round_that_changes_only_statistics_hides_no_repeat(cluster, is_before_revert):
+    statistics = {index: {"running_mean": create_step(index, 0)[0]} for index in range(4)}
+    if is_before_revert:
+        assert submit_steps(cluster, statistics)["running_mean"].any()
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    if not is_before_revert:
+        assert submit_steps(cluster, statistics)["running_mean"].any()
+    submit_steps(cluster, create_steps(3, 1))
+    assert list_reasons(cluster[0].get_entry(4)) == ["repeated_update"] * 4
+    assert submit_steps(cluster, create_steps(3, 1))["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sketch has only a digest of each matrix")
+def test_matrix_that_is_nearly_repeated_beside_a_new_one_is_withheld(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = create_steps(3, 2)
+    for index, tensors in steps.items():
+        tensors["weight"] += np.random.default_rng([1, index]).normal(0, 1e-7, (64, 64))
+    assert not submit_steps(cluster, steps)["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no hash of a single matrix")
+def test_round_that_freezes_a_matrix_hides_no_repeat(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    submit_steps(cluster, {index: {"head": tensors["head"]} for index, tensors in create_steps(4, 2).items()})
+    assert not submit_steps(cluster, create_steps(3, 3))["weight"].any()
