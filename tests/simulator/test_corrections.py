@@ -302,6 +302,46 @@ def test_last_correction_is_renewed_after_a_request_that_agrees_with_the_mistake
     assert_scenario_passes(run_scenario, 3)
 
 
+def test_last_correction_is_renewed_after_a_request_that_ends_a_confirmation():
+    async def run_scenario(study):
+        await open_round(study)
+        await apply_change(study, set_rate(5))
+        await open_round(study)
+        site, *others = study.sites
+        mistake, correction = SetSettings({"training.rate": 9, "training.decay": 9}), SetSettings({"training.decay": 1})
+        for change in (mistake, set_rate(5), set_rate(9), correction):
+            await propose_at_sites(study, [site], change)
+        await propose_at_sites(study, others, mistake)
+        await open_round(study)
+        assert study.checker.state.settings.training == {"rate": 9, "decay": 9}
+        assert list_approved_changes(site) == [correction]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("applied_indices", [(2,), (1, 2)])
+def test_renewed_correction_keeps_its_inherited_mistakes(applied_indices):
+    tables = {"rate": 9, "epochs": 9}, {"rate": 1, "decay": 1}, {"decay": 2}, {"decay": 3}, {"epochs": 1}
+    changes = [SetSettings({f"training.{key}": value for key, value in table.items()}) for table in tables]
+
+    async def run_scenario(study):
+        await open_round(study)
+        site, *others = study.sites
+        for change in changes[:-1]:
+            await propose_at_sites(study, [site], change)
+        for index in applied_indices:
+            await propose_at_sites(study, others, changes[index])
+            await open_round(study)
+        await propose_at_sites(study, [site], changes[-1])
+        await propose_at_sites(study, others, changes[0])
+        await open_round(study)
+        assert study.checker.state.settings.training["epochs"] == 9
+        # An entry with the second change ends the first proposal, so the others' approval is a new decision.
+        assert (changes[-1] in list_approved_changes(site)) == (1 not in applied_indices)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
 async def apply_corrected_revert(study):
     """Return the applied mistake and its ID. The first site has corrected it, and is then offline."""
     await open_round(study)

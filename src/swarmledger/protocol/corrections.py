@@ -41,14 +41,14 @@ def add_corrections(
 ) -> Corrections:
     """Return `corrections` after a request that has `replaced` some approvals, and leaves those of `approved_ids`."""
     state, changes = history.state, [*confirm, *(proposal.change for proposal in approve)]
-    mistakes, unlisted, remaining = list(replaced), list[Proposal](), dict[bytes, Correction]()
+    mistakes, unlisted, remaining = list(replaced), list[tuple[Change, Proposal]](), dict[bytes, Correction]()
     for correction in corrections:
         proposal_id = compute_proposal_id(state.study_id, correction.proposal)
         # The request may correct another key of a mistake that has already lost this site's approval.
         earlier = [*correction.replaced, *(item for item in correction.inherited if _is_current(history, item))]
         mistakes += earlier
         if any(is_contradiction(state.settings, correction.proposal.change, change) for change in changes):
-            unlisted += earlier
+            unlisted += [(correction.proposal.change, item) for item in earlier]
             continue
         if correction.is_confirmation or proposal_id in approved_ids:
             remaining[proposal_id] = correction
@@ -57,12 +57,16 @@ def add_corrections(
     for proposal_id, proposal in _index_proposals(history, (*approve, *confirmed)).items():
         corrected = [item for item in mistakes if is_contradiction(state.settings, item.change, proposal.change)]
         corrected += remaining[proposal_id].replaced if proposal_id in remaining else ()
-        if distinct := _index_proposals(history, corrected):
-            others = [*unlisted, *(remaining[proposal_id].inherited if proposal_id in remaining else ())]
-            inherited = (item for key, item in _index_proposals(history, others).items() if key not in distinct)
-            is_confirmation = proposal_id not in approved_ids
+        distinct = _index_proposals(history, corrected)
+        others = [item for ended, item in unlisted if is_contradiction(state.settings, ended, proposal.change)]
+        others += remaining[proposal_id].inherited if proposal_id in remaining else ()
+        is_confirmation = proposal_id not in approved_ids
+        listed_ids = {*distinct} if is_confirmation else {*distinct, proposal_id}
+        inherited = tuple(item for key, item in _index_proposals(history, others).items() if key not in listed_ids)
+        # A request that ends a confirmation replaces no approval, but inherits its mistakes.
+        if distinct or inherited:
             remaining[proposal_id] = Correction(
-                proposal, tuple(distinct.values()), is_confirmation, inherited=tuple(inherited)
+                proposal, tuple(distinct.values()), is_confirmation, inherited=inherited
             )
     return tuple(remaining.values())
 
@@ -82,8 +86,9 @@ def update_corrections(
                 renewals.append(renewal)
                 # The other sites may go on to the site's next earlier request, which that entry has ended too.
                 changes = (item.change for item in correction.replaced if not _is_applied(history, item))
-                if replaced := tuple(create_proposal(history, change) for change in changes):
-                    remaining.append(Correction(renewal, replaced))
+                replaced = tuple(create_proposal(history, change) for change in changes)
+                if replaced or correction.inherited:
+                    remaining.append(Correction(renewal, replaced, inherited=correction.inherited))
         elif not correction.is_confirmation or pending.proposals.keys() & _index_mistakes(history, correction):
             remaining.append(msgspec.structs.replace(correction, last_round=None))
         elif state.round < (last_round := correction.last_round or state.round + _CONFIRMATION_ROUND_COUNT):
