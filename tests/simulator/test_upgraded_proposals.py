@@ -9,7 +9,7 @@ from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import Proposal, SetSettings, compute_proposal_id
-from swarmledger.peer.approvals import approve_all_proposals, approve_proposal, withdraw_approval
+from swarmledger.peer.approvals import approve_all_proposals, approve_proposal, list_proposals, withdraw_approval
 from swarmledger.peer.view import create_view
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_corrections import list_approved_changes
@@ -177,5 +177,27 @@ def test_approving_all_skips_an_own_approval_that_needs_a_repetition():
         marked_id = (await send_request(study, site, approve_proposal, proposal_id))["proposal_id"]
         response = await send_request(study, site, approve_all_proposals)
         assert set(response["proposal_ids"]) == {proposal_id, marked_id} and not response["skipped_proposal_ids"]
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("approver_count", [1, 2])
+def test_needed_approvals_include_those_that_need_a_repetition(approver_count):
+    async def run_scenario(study):
+        with use_format_3_entries():
+            await open_round(study)
+            await propose_at_sites(study, study.sites, set_rate(1))
+            await open_round(study)
+        for site in study.sites[:approver_count]:
+            await approve_unmarked_proposal(study, site, set_rate(2))
+        for index, site in enumerate(study.sites[:2]):
+            await asyncio.sleep(3)
+            descriptions = list_proposals(create_view(site.peer))
+            assert [item["approvals_needed"] for item in descriptions] == [2 - index] * (1 + index)
+            for item in descriptions:
+                assert set(item["missing_approvers"]) == {other.name for other in study.sites[index:]}
+            await propose_at_sites(study, [site], set_rate(2))
+        await wait_for_more_rounds(study, 2)
+        assert study.checker.state.settings.training == {"rate": 2}
 
     assert_scenario_passes(run_scenario, 3)

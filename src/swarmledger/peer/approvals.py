@@ -213,17 +213,20 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
     for proposal_id, proposal in pending.proposals.items():
         approvers, is_approved = pending.approvers[proposal_id], proposal_id in pending.approved
         required_count = count_required_approvals(change := proposal.change, members)
+        applicable_id = proposal_id
+        if needs_repetition(view.history, proposal):
+            _, applicable_id = list_proposal_ids(view.history, proposal)
+            reasons[proposal_id] = REPETITION_REASON
         if isinstance(change, Revert) and is_target_pruned(view.history, change.round):
             reasons[proposal_id] = describe_pruned_target(change.round)
-        elif needs_repetition(view.history, proposal):
-            reasons[proposal_id] = REPETITION_REASON
+        valid_approvers = pending.approvers.get(applicable_id, set())
         descriptions.append(
             {
                 "proposal_id": proposal_id.hex(),
                 "change": describe_change(proposal.change),
                 "approvers": [member.name for member in members if member.key in approvers],
-                "missing_approvers": [member.name for member in members if member.key not in approvers],
-                "approvals_needed": 0 if is_approved else required_count - len(approvers),
+                "missing_approvers": [member.name for member in members if member.key not in valid_approvers],
+                "approvals_needed": 0 if applicable_id in pending.approved else required_count - len(valid_approvers),
                 "is_approved": is_approved,
                 "is_approved_by_this_site": view.key in approvers,
                 "deferral_reason": reasons.get(proposal_id),
