@@ -4,15 +4,18 @@ import asyncio
 
 import pytest
 
+from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
 from swarmledger.archive.backfill import Backfill
-from swarmledger.ledger.governance import RemoveMember
+from swarmledger.ledger.governance import AddMember, RemoveMember
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.view import get_peer_state
 from swarmledger.transport.frames import Packet, PacketKind, create_packet, encode_frame
 from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import destroy_initial_model
+from tests.simulator.test_proposal_requests import propose_at_sites
+from tests.simulator.test_score_copies import restart_with_disk
 
 KEEPS_RIGHTS = pytest.mark.xfail(strict=True, reason="a handover needs relays, and the ledger does not record its end")
 
@@ -85,3 +88,34 @@ def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypa
         assert sum(study.genesis.model_hash in site.peer.store.held for site in (relay, *others)) >= 2
 
     assert_scenario_passes(run_scenario, 4, parameter_count=600_000, outbound_only_indices=(1, 2, 3))
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+@pytest.mark.parametrize("seed", [3, 4, 6])
+def test_former_member_replaces_relays_that_have_left_and_keep_running(seed, is_disk_lost):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        # With seven members in three groups, this key does not select the group of site 2.
+        leaver = next(site for site in study.sites[3:] if int.from_bytes(site.key[:2]) % 3 != 2)
+        leaver.seeds, relays = (), study.sites[:2]
+        for site in (leaver, *relays):
+            await apply_change(study, RemoveMember(site.name, site.key))
+            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+            site.stop_process(loses_power=False)
+        for site in [leaver] if is_disk_lost else [*relays, leaver]:
+            study.start_site(site)
+            await asyncio.sleep(5)
+        approvers = [site for site in study.sites[2:] if site is not leaver]
+        await propose_at_sites(study, approvers, AddMember(leaver.member))
+        await wait_until(study, lambda: leaver in study.members, "the readmission")
+        if is_disk_lost:
+            for site in relays:
+                study.start_site(site)
+            await wait_for_more_rounds(study, 3)
+            restart_with_disk(study, leaver, SimulatedDisk(leaver.generator))
+        target_round = study.checker.state.round + 3
+        await wait_until(study, lambda: leaver.peer and leaver.peer.history.state.round >= target_round, "the catch-up")
+
+    assert_scenario_passes(
+        run_scenario, 8, seed=seed, outbound_only_indices=range(3, 8), max_group_size=3, min_updates=2
+    )
