@@ -1,6 +1,7 @@
 """The answers to requests while a member's removal of itself is pending, deferred or applied."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -49,5 +50,29 @@ def test_site_that_is_removed_while_it_approves_all_reports_no_skipped_proposal(
 
         approvals.publish_approvals = publish_until_removal
         assert await send_request(study, site, approvals.approve_all_proposals) == {"state": "not_member"}
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_approval_that_overlaps_the_removal_of_its_site_is_refused(is_by_id):
+    async def run_scenario(study):
+        await open_round(study)
+        first, *_, site = study.sites
+        (response,) = await propose_at_sites(study, [first], set_rate(1))
+        await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
+        publish_approvals = approvals.publish_approvals
+
+        async def publish_after_removal(peer, *arguments):
+            await peer.stepper.wait_until(lambda: peer.key not in peer.history.state.members)
+            await publish_approvals(peer, *arguments)
+
+        assert site in study.members
+        with mock.patch.object(approvals, "publish_approvals", publish_after_removal):
+            if is_by_id:
+                response = await send_request(study, site, approvals.approve_proposal, response["proposal_id"])
+            else:
+                (response,) = await propose_at_sites(study, [site], set_rate(2))
+        assert response == {"state": "not_member"}
 
     assert_scenario_passes(run_scenario, 5)

@@ -283,7 +283,11 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
         return [proposal]
 
     leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
-    return await _change_approvals(peer, select_proposals)
+    replaced = await _change_approvals(peer, select_proposals)
+    if not _is_applied(peer, compute_proposal_id(peer.history.state.study_id, proposal)):
+        # A removal since the request has ended this site's approval.
+        require_membership(peer)
+    return replaced
 
 
 async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | None:
