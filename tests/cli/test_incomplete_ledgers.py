@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from swarmledger.doctor.checks import inspect_site
 from swarmledger.ledger.genesis import format_genesis
-from swarmledger.ledger.governance import AddMember, RemoveMember, SignedApprovals
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SignedApprovals
 from swarmledger.ledger.segment import Fork, Segment
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_entry
@@ -133,6 +133,14 @@ def test_audit_prefers_the_round_that_reproduced_a_reverted_model(cli):
     assert (summary["round"], summary["reverted_by"]) == (4, None)
 
 
+def audit_newest_model(cli, study, create_entries):
+    with SiteReader(write_site(cli, study, create_entries)) as reader:
+        bundle = create_bundle(reader, find_model_round(reader, study.state.model_hash))
+        write_bundle(Path("bundle.json"), bundle, reader.iterate_encoded_entries(bundle.summary["last_round"]))
+    scores = cli.get_json("verify", "--bundle", "bundle.json")["evaluations"]
+    return {item["member"]: item["metrics"]["auc"] for item in scores}
+
+
 @pytest.mark.parametrize("has_leaver", [False, True])
 def test_audit_of_a_reproduced_model_has_the_scores_of_its_reverted_round(cli, has_leaver):
     study = Study()
@@ -148,11 +156,26 @@ def test_audit_of_a_reproduced_model_has_the_scores_of_its_reverted_round(cli, h
             yield study.create_entry(proposals=[proposal], approvers=[0, 1])
         yield replace(study.create_entry([study.create_update(1)]), model_hash=study.history.model_hashes[2])
 
-    with SiteReader(write_site(cli, study, create_entries)) as reader:
-        bundle = create_bundle(reader, find_model_round(reader, study.state.model_hash))
-        write_bundle(Path("bundle.json"), bundle, reader.iterate_encoded_entries(bundle.summary["last_round"]))
-    scores = cli.get_json("verify", "--bundle", "bundle.json")["evaluations"]
-    assert {item["member"]: item["metrics"]["auc"] for item in scores} == {"site-0": 0.1, "site-2": 0.2}
+    assert audit_newest_model(cli, study, create_entries) == {"site-0": 0.1, "site-2": 0.2}
+
+
+def test_audit_omits_the_corrected_score_of_a_renamed_site(cli):
+    study = Study()
+
+    def create_entries():
+        for _ in range(2):
+            yield study.create_entry([study.create_update(1)])
+        yield replace(study.create_revert(1), evaluations=(study.create_evaluation(0, 2, auc=0.1),))
+        for change in (
+            ReplaceMember("site-0", study.keys[0], replace(study.records[5], name="site-0")),
+            RemoveMember("site-0", study.keys[5]),
+            AddMember(study.records[5]),
+        ):
+            yield study.create_entry(proposals=[study.create_proposal(change)], approvers=[1, 2])
+        entry, correction = study.create_entry([study.create_update(1)]), study.create_evaluation(5, 2, auc=0.9)
+        yield replace(entry, model_hash=study.history.model_hashes[2], evaluations=(correction,))
+
+    assert audit_newest_model(cli, study, create_entries) == {"site-5": 0.9}
 
 
 def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger.governance import AddMember, ReplaceMember
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.views import describe_best_round, describe_evaluations
 from swarmledger.site.site_rounds import iterate_site_rounds
@@ -81,6 +81,19 @@ def test_return_to_a_former_key_keeps_a_correction_of_the_previous_release():
     study.commit_entry(replace(study.create_entry(), evaluations=(study.create_evaluation(5, 0, auc=0.9),)))
     study.commit_change(ReplaceMember("site-0", study.keys[5], study.records[0]))
     assert study.history.scoreboard.get_values(0, "auc")[study.keys[0]][1] == 0.9
+
+
+def test_replaced_key_stays_with_its_site_after_a_readmission_under_another_name():
+    study = Study()
+    commit_round(study, 0.1)
+    replace_key(study, 0, 5)
+    study.commit_entry(replace(study.create_entry(), evaluations=(study.create_evaluation(5, 0, auc=0.9),)))
+    name_reuse = AddMember(replace(study.records[6], name="site-0"))
+    for change in (RemoveMember("site-0", study.keys[5]), AddMember(study.records[5]), name_reuse):
+        study.commit_change(change)
+        assert study.history.scoreboard.get_values(0, "auc") == {study.keys[5]: (100, 0.9)}
+    replace_key(study, 5, 7)
+    assert study.history.scoreboard.get_values(0, "auc") == {study.keys[7]: (100, 0.9)}
 
 
 def test_models_are_compared_across_the_replacement_of_all_keys():

@@ -98,7 +98,7 @@ class History:
         self.retained = RetainedModels(state.round, state.model_hash, self.scoreboard)
         self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
         self.departures = dict(departures)
-        self._link_keys()
+        self.scoreboard.link_keys(self.departures, self.state.members)
         self.last_merged_rounds: dict[Key, int] = {}
         self.absences: dict[Key, Absence] = {}
         """For each member that the last merge excluded, its consecutive exclusions."""
@@ -251,12 +251,7 @@ class History:
             self.rows.set_row(f"checkpoint/{entry.round}", encode_value(create_checkpoint(previous)))
             self.membership_rounds.append(entry.round)
             record_departures(self.departures, entry, previous.members, self.state.members)
-            self._link_keys()
-
-    def _link_keys(self) -> None:
-        departures = sorted(self.departures.items(), key=lambda item: (item[1].round, item[0]))
-        former_names = [(key, departure.name) for key, departure in departures]
-        self.scoreboard.link_keys([*former_names, *((member.key, member.name) for member in self.state.members)])
+            self.scoreboard.link_keys(self.departures, self.state.members)
 
 
 @functools.lru_cache(maxsize=2)

@@ -15,9 +15,11 @@ from typing import NamedTuple, Self
 
 import msgspec
 
+from swarmledger.ledger.checkpoint import Departure
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Entry, Evaluation, UpdateHeader
 from swarmledger.ledger.governance import find_revert
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.ranking import Candidate, compute_mean, find_best_candidate
 from swarmledger.ledger.reports import (
     Report,
@@ -63,7 +65,7 @@ class ScoreIndex(msgspec.Struct):
     reverts: dict[int, int] = {}
     """The target of each round that reverts."""
     successor_keys: dict[Key, Key] = {}
-    """For each former key whose name another key has taken, the newest such key. The oldest former key is first."""
+    """For each former key whose site has had a later key, the newest one. The oldest former key is first."""
     data_sizes: dict[Key, int] = {}
     """The sample count of each site's newest merged update."""
     first_data_sizes: dict[Key, tuple[int, int]] = {}
@@ -88,11 +90,16 @@ class Scoreboard:
     def copy_index(self) -> ScoreIndex:
         return ScoreIndex(*map(copy.copy, msgspec.structs.astuple(self.index)))
 
-    def link_keys(self, named_keys: Iterable[tuple[Key, str]]) -> None:
-        """Make the keys of one name one site. `named_keys` has the former and current members, the oldest first."""
-        names, index = dict(named_keys), self.index
+    def link_keys(self, departures: Mapping[Key, Departure], members: MemberSet) -> None:
+        """Make the keys of one name one site. A former key stays with its site if that returns under another name."""
+        ordered_departures = sorted(departures.items(), key=lambda item: (item[1].round, item[0]))
+        names = {key: item.name for key, item in ordered_departures} | {item.key: item.name for item in members}
+        index, site_keys = self.index, dict[Key, Key]()
         newest_keys = {name: key for key, name in names.items()}
-        index.successor_keys = {key: newest_keys[name] for key, name in names.items() if newest_keys[name] != key}
+        for key, departure in reversed(ordered_departures):
+            successor_key = index.successor_keys.get(key, newest_keys[departure.name])
+            site_keys[key] = site_keys.get(successor_key, successor_key)
+        index.successor_keys = {key: site_key for key, site_key in reversed(site_keys.items()) if site_key != key}
         for key, newest_key in reversed(index.successor_keys.items()):
             if key in index.data_sizes:
                 index.data_sizes.setdefault(newest_key, index.data_sizes[key])

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import DECODE_ERRORS, LEDGER_FORMAT_VERSION, encode_value
 from swarmledger.ledger.entry import Evaluation, UpdateHeader, find_masked_list
 from swarmledger.ledger.format_1 import ENTRY_VIEW_FIELDS
@@ -22,6 +23,7 @@ from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.reverts import list_reverted_ranges
+from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
@@ -48,6 +50,8 @@ class _AuditedModel(NamedTuple):
     """The state after the model's round."""
     names: dict[Key, str]
     """The members after the first round with that model, and after each later one of the bundle."""
+    scoreboard: Scoreboard
+    """It has no score, and links the keys as after the bundle's last round."""
 
 
 def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
@@ -76,7 +80,7 @@ def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCal
     summary, model = _summarize_entries(
         reader.genesis, contents, outline, model_round, LEDGER_FORMAT_VERSION, on_progress
     )
-    summary["evaluations"] = summarize_scores(model.state, model.names, scores, LEDGER_FORMAT_VERSION)
+    summary["evaluations"] = summarize_scores(*model, scores, LEDGER_FORMAT_VERSION)
     if reader.database_error is not None or reader.fork is not None:
         _mark_incomplete(summary, reader.committed_round)
     encoded_scores = ([encode_value(record) for record in records] for records in scores)
@@ -105,7 +109,7 @@ def verify_bundle(
         raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
     contents = iterate_bundle_entries(path, {})
     summary, model = _summarize_entries(genesis, contents, outline, model_round, bundle.format_version, on_progress)
-    summary["evaluations"] = summarize_scores(model.state, model.names, scores, bundle.format_version)
+    summary["evaluations"] = summarize_scores(*model, scores, bundle.format_version)
     if type(known_round := bundle.summary.get("unknown_after_round")) is int and bundle.format_version >= 4:
         _mark_incomplete(summary, max(known_round, outline.entry_count))
     if bundle.format_version <= 2:
@@ -147,18 +151,20 @@ def _summarize_entries(
     undone_ranges.append(range(model_round + 1, outline.entry_count + 1))
     entry_view, later_names, entry_count = describe_genesis(history), dict[Key, str](), 0
     contributors: dict[Key, dict[str, Any]] = {}
-    first_rounds, last_memberships = {genesis.model_hash: 0}, dict[Key, tuple[int, str]]()
+    first_rounds, departures, scoreboard = {genesis.model_hash: 0}, dict[Key, Departure](), Scoreboard()
     for state, committed in verify_entries(history.state, contents):
         entry, entry_count = committed.entry, entry_count + 1
         first_rounds.setdefault(entry.model_hash, entry.round)
-        if entry.round <= model_round and entry.changes_members:
-            last_memberships |= {member.key: (entry.round, member.name) for member in state.members}
+        if entry.changes_members:
+            members = apply_entry(state, entry).members
+            record_departures(departures, entry, state.members, members)
+            scoreboard.link_keys(departures, members)
+            if entry.round > model_round:
+                later_names |= {member.key: member.name for member in members}
         if entry.round == model_round:
             history.start_at_state(state, {})
             history.append_entry(entry)
             entry_view = describe_entry(history, committed)
-        elif entry.round > model_round and entry.changes_members:
-            later_names |= {member.key: member.name for member in apply_entry(state, entry).members}
         if revert := find_revert(entry.proposals):
             reverts[entry.round] = revert.round
         # A secure round that has withheld every changed tensor lists updates, but keeps the model.
@@ -179,13 +185,8 @@ def _summarize_entries(
         on_progress(1)
     if (entry_count, reverts) != outline:
         raise SwarmLedgerError("the entries changed while they were read")
-    member_names = {member.key: member.name for member in history.state.members}
-    earlier_names = {
-        key: name
-        for key, (last_round, name) in sorted(last_memberships.items(), key=lambda item: item[1])
-        if last_round > first_rounds[history.state.model_hash] and key not in member_names and key not in later_names
-    }
-    names = earlier_names | member_names | {key: name for key, name in later_names.items() if key not in member_names}
+    names = {key: item.name for key, item in departures.items() if item.round > first_rounds[history.state.model_hash]}
+    names |= later_names | {member.key: member.name for member in history.state.members}
     reverting_rounds = [rounds.stop for rounds in list_reverted_ranges(reverts) if model_round in rounds]
     frozen_tensors = describe_frozen_tensors(genesis.tensor_catalog)
     summary = {
@@ -200,4 +201,4 @@ def _summarize_entries(
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,
     }
-    return summary, _AuditedModel(history.state, names)
+    return summary, _AuditedModel(history.state, names, scoreboard)

@@ -48,11 +48,11 @@ def find_last_admission(history: History, model_round: int, scores: ModelScores)
 
 
 def summarize_scores(
-    state: StudyState, names: Mapping[Key, str], scores: ModelScores, format_version: int
+    state: StudyState, names: Mapping[Key, str], scoreboard: Scoreboard, scores: ModelScores, format_version: int
 ) -> list[dict[str, Any]]:
     """Verify the scores of the model of `state`.
 
-    `names` has the members of that and of the bundle's later rounds, in the order of their admissions.
+    `names` has the keys that may have scored it. `scoreboard` links each site's keys, and receives the scores.
     """
     records: list[tuple[Evaluation | UpdateHeader, bytes]] = [(item, item.model_hash) for item in scores.evaluations]
     records += ((item, item.base_model_hash) for item in scores.next_updates)
@@ -61,8 +61,6 @@ def summarize_scores(
             raise SwarmLedgerError(f"a score is not one of a member for the model of round {state.round}")
         if not verify_record(state.study_id, record):
             raise SwarmLedgerError(f"the score of {names[record.signer]!r} has an invalid signature")
-    scoreboard = Scoreboard()
-    scoreboard.link_keys(names.items())
     scoreboard.add_reports(0, [record for record, _ in records])
     descriptions = []
     for key, site_scores in scoreboard.get_site_scores(0, format_version).items():
