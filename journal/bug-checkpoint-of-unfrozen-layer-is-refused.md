@@ -4,12 +4,16 @@
 
 **Cause.** After a site's first update, each local tensor that was not stored had to have the founder's values at the start.
 
-**Fix.** One that is trainable at the start may differ, as in a site's first round. It is compared before the next update unless the training changes it, or at once if the study has finished. The site reports no score until then.
+**First fix.** One that is trainable at the start may differ, as in a site's first round. It is compared before the next update unless the training changes it, or at once if the study has finished. The site reports no score until then.
 
-**Cost.** One model has no score of that site.
+That still refused a script which restarts with the layer frozen. A model acting as tester of the callbacks showed the same for a study that has finished meanwhile. The committed model needs the founder's values of that layer, of which the site had only a hash.
 
-**Open.** A script that restarts with the layer frozen is still refused. Nothing was stored in that round, so its module and files are those of a site that has loaded a wrong backbone, which `on_train_begin` must refuse. Recording the first change would need a comparison and a write before each of the script's checkpoints, which the callback does not see.
+**Second fix.** A hook writes a layer's committed values to the history directory at its first gradient, which precedes its first step and so every checkpoint of it. A restart that finds other values in that layer loads the file, compares the result with the genesis as before, and reports its score. The update that stores the layer deletes the file. Without a file, the first fix applies.
 
-**Test.** `test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue`.
+**Rejected.** Storing all frozen tensors at the start would keep a copy of every backbone, although few are ever unfrozen.
 
-**Open after the finish.** A model acting as tester of the callbacks showed that such a checkpoint is also refused, with the layer unfrozen, if the study has finished meanwhile. The final model needs the founder's values of that layer, of which the site has only a hash, so the module cannot hold that model. A restart without the checkpoint has them (`test_checkpoint_of_the_round_that_unfreezes_a_layer_may_restart_after_the_finish`).
+**Cost.** One `state_dict` and one hook per frozen local parameter in each round, and one synchronous write per layer that gets a gradient. A layer that gets gradients but no steps keeps its file. Not measured. The restart discards the layer's training of the interrupted round, as for every other tensor.
+
+**Open.** No gradient precedes a direct write to a frozen layer. A checkpoint from the round of that write is still refused if the layer is frozen or the study has finished, as is one for whose file the disk had no room. Only the rejected copy, which was not implemented, could restore the first (`test_checkpoint_of_a_directly_overwritten_layer_may_continue`).
+
+**Tests.** `tests/client/test_initial_layers.py`, and the three `test_checkpoint_of_the_round_that_unfreezes_a_layer_*`.

@@ -290,7 +290,9 @@ def test_replay_passes_a_warm_up_that_ended_before_a_group_was_added(extends_sch
     assert expected_rates[1] < 0.01
 
 
-@pytest.mark.xfail(strict=True, reason="a checkpoint of 0.3.0 lacks an added group's position and first rate")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a checkpoint of 0.3.0 lacks an added group's position and first rate"
+)
 def test_added_group_of_an_earlier_release_does_not_decay_twice():
     schedule = StudySchedule(lr_scheduler.ExponentialLR(optimizer := create_optimizer(), 0.5), 20)
     optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})

@@ -557,7 +557,13 @@ def test_validation_step_calibrates_a_shared_parameter(
 
 
 @pytest.mark.parametrize(
-    "is_threshold", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="it looks like a sample"))]
+    "is_threshold",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a sample")
+        ),
+    ],
 )
 def test_validation_shares_a_threshold_in_a_buffer_but_no_sample(peer, create_trainer, serialize_model, is_threshold):
     """The two scripts make the same calls."""

@@ -221,7 +221,9 @@ def test_sigterm_during_a_step_submits_and_does_not_wait_for_the_commit(start_st
     assert next(status_counter) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the callback cannot tell a script's own average from any other tensor")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the callback cannot tell a script's own average from any other tensor"
+)
 def test_average_in_a_plain_tensor_forgets_reverted_rounds(start_study):
     model = nn.Linear(1, 1)
     peer, average = start_study(model), model.bias.detach().clone()
@@ -537,7 +539,14 @@ def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path
         ("int8", None, 0),
         ("lossless", {"study_id": "0" * 64, "round": 1}, 0),
         ("lossless", None, 1),
-        pytest.param("int8", None, 1, marks=pytest.mark.xfail(strict=True, reason="rounding leaves the same values")),
+        pytest.param(
+            "int8",
+            None,
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="rounding leaves the same values"
+            ),
+        ),
     ],
 )
 def test_tied_module_refuses_close_values_that_were_trained_separately(

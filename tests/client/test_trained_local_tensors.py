@@ -282,7 +282,9 @@ def test_lost_file_of_an_earlier_study_is_noticed_although_its_tensors_are_froze
         start_trainer(create_model().requires_grad_(False))
 
 
-@pytest.mark.xfail(strict=True, reason="trainers before format 4 wrote no file if nothing was trained")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="trainers before format 4 wrote no file if nothing was trained"
+)
 def test_lost_file_of_an_earlier_study_is_noticed_although_the_founder_froze_its_tensors(
     start_fake_peer, serialize_model
 ):
@@ -306,7 +308,13 @@ def has_disk_space(request, monkeypatch):
 @pytest.mark.usefixtures("has_disk_space")
 @pytest.mark.parametrize(
     "has_disk_space",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a hash cannot restore the values"))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hash cannot restore the values"),
+        ),
+    ],
     indirect=True,
 )
 def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(start_trainer, monkeypatch):
@@ -472,7 +480,7 @@ def test_discarded_write_of_a_block_is_reported_once(start_trainer, caplog):
     assert caplog.text.count("the training's values continue") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a reset and an accumulation can leave the same values")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reset and an accumulation can leave the same values")
 def test_block_resets_a_buffer_that_the_training_has_changed(start_trainer):
     reset_trained_buffer(model := create_model(), start_trainer(model))
     assert model.head.prototypes.tolist() == [-1, -1]
@@ -604,12 +612,14 @@ def test_load_model_accepts_the_model_before_the_first_local_training(found_stud
 
 @pytest.mark.parametrize("next_action", ["train", "skip_head", "finish"])
 def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue(peer, start_trainer, next_action):
+    """The file of the layer's initial values is missing, as after a full disk."""
     (model := create_model()).head.requires_grad_(False)
     callback = start_trainer(model)
     for step in range(3):
         train_step(model.requires_grad_(True) if step == 2 else model, callback)
     (resumed_model := create_model()).load_state_dict(model.state_dict())
     callback.close()
+    next(peer.site_directory.rglob("*.initial.safetensors")).unlink()
     if next_action == "finish":
         peer.state = "finished"
     refusal = pytest.raises(SwarmLedgerError, match="has other values than in the study")
@@ -677,7 +687,6 @@ def test_load_model_needs_the_site_file_although_the_founder_froze_all_local_ten
     assert_same_state(loaded_model.state_dict(), model.state_dict())
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the checkpoint looks like a wrong backbone")
 def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue_with_that_layer_frozen(start_trainer):
     (model := create_model()).head.requires_grad_(False)
     callback = start_trainer(model)
@@ -687,6 +696,7 @@ def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_continue_with_that_l
     callback.close()
     resumed_model.head.requires_grad_(False)
     start_trainer(resumed_model).close()
+    assert_same_state(resumed_model.head.state_dict(), create_model().head.state_dict())
 
 
 @pytest.mark.usefixtures("has_disk_space")
@@ -711,7 +721,6 @@ def test_large_frozen_parameter_is_restored_after_a_block_that_loads_another_mod
     callback.close()
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the final model's values of the layer are not stored")
 def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_restart_after_the_finish(peer, start_trainer):
     (model := create_model()).head.requires_grad_(False)
     callback = start_trainer(model)
@@ -721,3 +730,5 @@ def test_checkpoint_of_the_round_that_unfreezes_a_layer_may_restart_after_the_fi
     callback.close()
     peer.state = "finished"
     start_trainer(resumed_model).close()
+    assert_same_state(resumed_model.state_dict(), model.state_dict())
+    assert_same_state(resumed_model.head.state_dict(), create_model().head.state_dict())

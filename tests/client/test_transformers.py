@@ -518,7 +518,7 @@ def test_scaling_in_the_last_step_is_inverted_once(peer, run_trainer):
     assert list_committed_weights(peer) == [0, 4, 6]
 
 
-@pytest.mark.xfail(strict=True, reason="the same callback's earlier change was permanent")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same callback's earlier change was permanent")
 def test_swap_after_a_permanent_change_of_the_same_callback_is_not_submitted(peer, run_trainer):
     class ShiftCallback(type(create_swap_callback("on_step_end", "on_step_begin"))):
         def on_step_end(self, args, state, control, model, **context):

@@ -141,14 +141,8 @@ class LocalFiles:
                 else dict(json.loads(metadata["metrics"]))
             )
         byte_count = sum(value.nbytes for value in tensors.values()) + sum(map(len, extra_state.values()))
-        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * byte_count
-        if shutil.disk_usage(self.path.parent).free < required_bytes:
-            logger.warning(
-                "%s has less than %d free bytes, so the local tensors of round %d are not kept for load_model",
-                self.path.parent,
-                required_bytes,
-                round_number,
-            )
+        if problem := self.describe_missing_space(byte_count):
+            logger.warning("%s, so the local tensors of round %d are not kept for load_model", problem, round_number)
             return metrics
         self.history_directory.mkdir(parents=True, exist_ok=True)
         for outdated_path in self.history_directory.glob(f"{model_hash}-*.safetensors"):
@@ -158,6 +152,13 @@ class LocalFiles:
             path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)} | extra_state
         )
         return metrics
+
+    def describe_missing_space(self, byte_count: int) -> str | None:
+        """Return why the history has no room for a file of `byte_count` bytes, or None."""
+        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * byte_count
+        if shutil.disk_usage(self.path.parent).free < required_bytes:
+            return f"{self.path.parent} has less than {required_bytes} free bytes"
+        return None
 
     def remove_abandoned_files(self) -> None:
         """Delete the temporary files of writes that were killed. Other processes may write to the same directory."""

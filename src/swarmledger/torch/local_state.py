@@ -5,7 +5,7 @@ flag within a round, and buffers and writes to `.data` have neither. See journal
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -32,6 +32,16 @@ logger = logging.getLogger("swarmledger.torch")
 # Frozen parameters beyond this total size, such as a large backbone, have a copy on the disk until they
 # change. If that fails, they have only a hash.
 _MAX_FROZEN_COPY_BYTES = 256 * 1024**2
+
+
+def watch_gradient(parameter: torch.Tensor, function: Callable[[], None]) -> Callable[[], None]:
+    """Call `function` at each gradient of a plain `parameter`, frozen now or not, until the result is called."""
+    if type(parameter) is not torch.nn.Parameter or parameter.is_inference() or not parameter.is_floating_point():
+        return lambda: None
+    requires_grad, hook = parameter.requires_grad, torch.utils.hooks.unserializable_hook(lambda gradient: function())
+    remove_hook: Callable[[], None] = parameter.requires_grad_(True).register_hook(hook).remove
+    parameter.requires_grad_(requires_grad)
+    return remove_hook
 
 
 class LocalState:
@@ -150,17 +160,13 @@ class LocalState:
         return changes
 
     def _watch_gradients(self) -> None:
-        """Copy a large parameter at its first gradient, which precedes its first step. A hook outlasts the flag."""
+        """Copy a large parameter at its first gradient, which precedes its first step."""
         for name, parameter in self._module.named_parameters(remove_duplicate=False):
-            is_plain = type(parameter) is torch.nn.Parameter and not parameter.is_inference()
-            if normalize_name(name) in self._digests and is_plain and parameter.is_floating_point():
-                hook = torch.utils.hooks.unserializable_hook(
-                    partial(self._copy_parameter, normalize_name(name), parameter)
-                )
-                self._gradient_hooks.callback(parameter.requires_grad_(True).register_hook(hook).remove)
-                parameter.requires_grad_(False)
+            if normalize_name(name) in self._digests:
+                hook = partial(self._copy_parameter, normalize_name(name), parameter)
+                self._gradient_hooks.callback(watch_gradient(parameter, hook))
 
-    def _copy_parameter(self, name: str, parameter: torch.Tensor, gradient: torch.Tensor) -> None:
+    def _copy_parameter(self, name: str, parameter: torch.Tensor) -> None:
         if name not in self.snapshot:
             self.trainable_names.add(name)
             self.snapshot |= copy_to_cpu({name: parameter.detach()})

@@ -27,6 +27,7 @@ from swarmledger.torch.frozen_tensors import (
     list_frozen_names,
     list_trainable_names,
 )
+from swarmledger.torch.initial_layers import InitialLayers
 from swarmledger.torch.local_files import (
     FIRST_REQUIRED_FILE_FORMAT_VERSION,
     HISTORIES_KEY,
@@ -73,6 +74,9 @@ class LocalTensorKeeper:
         directory = find_state_directory(site_directory)
         self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
         self._history_names = [] if self._files is None else self._files.list_history_names({})
+        self._initial_layers = (
+            None if self._files is None else InitialLayers(module, selection, self._catalog, self._files)
+        )
         self._dry_run = dry_run
         self._extra_state = ExtraState(module, selection)
         self._stored_metadata: dict[str, str] = {}
@@ -97,10 +101,18 @@ class LocalTensorKeeper:
         stored_tensors: Tensors = {}
         ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
         tensors = ranks.broadcast_tensors(stored_tensors)
-        load_tensors(self._module, tensors, allow_resize=True)
+        initial_tensors: Tensors = {}
+        ranks.run_on_rank_zero(lambda: initial_tensors.update(self._read_initial_tensors(tensors)))
+        load_tensors(self._module, ranks.broadcast_tensors(initial_tensors) | tensors, allow_resize=True)
         self._extra_state.load_metadata(ranks.run_on_rank_zero(lambda: self._stored_metadata))
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
+
+    def watch_untrained_layers(self, local_state: LocalState) -> None:
+        """Call after each load of a model."""
+        if self._initial_layers and self._selection.matched_names and self._is_writable() and not self._dry_run:
+            names = self._list_founder_names() - self._stored_names - self._differing_names
+            self._initial_layers.watch_gradients(local_state, names)
 
     def check_unchanged_tensors(self, local_state: LocalState, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         """Compare the tensors that the first training has left unchanged with the genesis, whatever their flags.
@@ -117,7 +129,7 @@ class LocalTensorKeeper:
         check_frozen_tensors(self._module, self._selection, self._catalog, unchanged_names)
         self._stored_names |= trained_names
         self._differing_names, self._is_classified = set(), True
-        self.release()
+        self._gradient_hooks.close()
 
     @property
     def has_unchecked_tensors(self) -> bool:
@@ -125,6 +137,8 @@ class LocalTensorKeeper:
 
     def release(self) -> None:
         self._gradient_hooks.close()
+        if self._initial_layers:
+            self._initial_layers.release()
 
     def save(self, local_state: LocalState, tensors: Tensors, round_number: int) -> None:
         """Store the trained ones of `tensors`, from which a restart continues once `round_number` is merged."""
@@ -147,6 +161,8 @@ class LocalTensorKeeper:
         write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
+        if self._initial_layers:
+            self._initial_layers.remove_files(self._stored_names)
 
     def confirm_round(self, local_state: LocalState, round_number: int) -> None:
         """Record that the file is current as of the last round, for a successor that continues from it."""
@@ -197,6 +213,15 @@ class LocalTensorKeeper:
         self._files.remove_abandoned_files()
         if study["retained_models"] is not None:
             self._files.prune_history(set(study["retained_models"]), study["committed_round"])
+
+    def _list_founder_names(self) -> set[str]:
+        """Return the tensors that have the founder's values in the committed state, unless they are stored."""
+        return (list_comparable_names if self._is_classified else list_frozen_names)(self._selection)
+
+    def _read_initial_tensors(self, stored_names: Collection[str]) -> Tensors:
+        if self._initial_layers is None:
+            return {}
+        return self._initial_layers.read_tensors(self._list_founder_names(), stored_names)
 
     def _compare_with_genesis(self, restored_names: set[str]) -> None:
         """A layer that the site has trained may be frozen again in a restarted script."""
