@@ -8,7 +8,7 @@ import copy
 import inspect
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
 from typing import Any, Unpack
 
@@ -153,11 +153,11 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         swarm.framework.create_evaluation_scope = lambda: _hide_evaluation(trainer)
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
-        adapter.add_override(wrap_method(trainer, "evaluate", lambda: _evaluate_committed_model(trainer, swarm)))
+        self._override_step_end(trainer)
+        adapter.add_override(_override_evaluate(trainer, swarm, self._swaps))
         adapter.add_override(wrap_method(trainer, "_load_best_model", lambda: self._end_training_first(trainer)))
         for name in ("evaluate", "predict", "save_model"):
             adapter.share_method(swarm, trainer, name)
-        self._override_step_end(trainer)
         get_batch_samples = type(trainer).get_batch_samples
 
         def end_epoch_with_stream(trainer: Any, *arguments: Any, **options: Any) -> Any:
@@ -282,22 +282,36 @@ def _get_metric_name(args: Any) -> str | None:
     return None if args.metric_for_best_model is None else "eval_" + args.metric_for_best_model.removeprefix("eval_")
 
 
-@contextmanager
-def _evaluate_committed_model(trainer: Any, swarm: torch_callback.SwarmCallback) -> Iterator[None]:
-    """A subclass may score the module in `evaluate` itself.
+def _override_evaluate(
+    trainer: Any, swarm: torch_callback.SwarmCallback, swaps: SwapTracker
+) -> AbstractContextManager[None]:
+    """Run `evaluate` on the committed model, since a subclass or `on_evaluate` may score or save the module itself.
 
-    `on_evaluate` runs afterward, because a callback may use it to swap the training's weights back into the module.
+    If the module may hold a swap, `on_evaluate` runs afterward, because it may swap the training's weights back.
     """
-    calls = []
+    evaluate, handler = type(trainer).evaluate, trainer.callback_handler
 
-    def defer_call(handler: Any, *arguments: Any, **options: Any) -> Any:
-        calls.append((arguments, options))
-        return trainer.control
+    def evaluate_committed_model(*arguments: Any, **options: Any) -> Any:
+        if swaps.has_training_weights():
+            with swaps.use_committed_model(), wrap_method(handler, "on_evaluate", swaps.watch_evaluate_hooks):
+                return evaluate(*arguments, **options)
+        calls = []
 
-    with override_members(trainer.callback_handler, on_evaluate=defer_call), swarm.use_committed_model():
-        yield
-    for arguments, options in calls:
-        trainer.control = trainer.callback_handler.on_evaluate(*arguments, **options)
+        def defer_call(handler: Any, args: Any, state: Any, control: Any, metrics: Any, **context: Any) -> Any:
+            calls.append((metrics, context))
+            return trainer.control
+
+        with override_members(handler, on_evaluate=defer_call), swarm.use_committed_model():
+            result = evaluate(*arguments, **options)
+        for metrics, context in calls:
+            previous_metrics = copy.copy(metrics)
+            trainer.control = handler.on_evaluate(trainer.args, trainer.state, trainer.control, metrics, **context)
+            if isinstance(result, dict) and isinstance(metrics, dict):
+                # With several evaluation sets, `result` is a copy of their metrics.
+                result |= {name: value for name, value in metrics.items() if value is not previous_metrics.get(name)}
+        return result
+
+    return override_members(trainer, evaluate=evaluate_committed_model)
 
 
 @contextmanager

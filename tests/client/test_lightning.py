@@ -812,3 +812,43 @@ def test_validation_samples_in_a_frozen_parameter_stay_at_the_site(peer, create_
     peer.models[0] = serialize_model(module)
     create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
     assert len(peer.models) > 2 and not safetensors.torch.load(peer.models[-1])["memory_bank"].any()
+
+
+def test_constraint_of_all_weights_in_a_validation_step_does_not_end_the_training(peer, create_trainer):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.weight.data.clamp_(max=0.5)
+
+    create_trainer(max_epochs=1).fit(Module(), LOADER, LOADER)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_swap_in_a_validation_step_that_a_training_hook_undoes_is_refused(peer, create_trainer):
+    backups = []
+
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            if batch_index == 0 and not self.trainer.sanity_checking:
+                backups.append(self.weight.item())
+                self.weight.data.fill_(-100)
+
+        def on_train_batch_start(self, batch, batch_index):
+            if backups:
+                self.weight.data.fill_(backups.pop())
+
+    with pytest.raises(SwarmLedgerError, match="swapped that model back over the round's training"):
+        create_trainer(max_epochs=1).fit(Module(), LOADER, LOADER)
+    assert list_committed_weights(peer) == [0, 4]
+
+
+def test_alternating_rounding_error_of_a_normalization_is_no_swap(peer, create_trainer, calibrated_module):
+    class Module(CounterModule):
+        def on_train_batch_start(self, batch, batch_index):
+            if batch_index == 0:
+                self.other.data.fill_(1 + 2**-23 if self.other[0] == 1 else 1)
+
+        validation_step = on_train_batch_start
+
+    calibrated_module.__class__, peer.max_steps = Module, 8
+    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
+    assert list_committed_weights(peer)[-1] == 32

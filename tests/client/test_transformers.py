@@ -603,3 +603,60 @@ def test_swap_before_a_first_permanent_change_of_another_layer_is_not_submitted(
     arguments, dataset = create_trainer(tmp_path, [], save_steps=2).args, transformers_trainer.DATASET
     transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
     assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 1000)
+
+
+class StepShiftCallback(TrainerCallback):
+    def on_step_end(self, args, state, control, model, **context):
+        model.weight.data += 10
+
+
+@pytest.mark.parametrize(
+    "callbacks",
+    [
+        [],
+        pytest.param(
+            [StepShiftCallback()],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="on_evaluate may undo the step's change"
+            ),
+        ),
+    ],
+)
+def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks):
+    differences = []
+
+    class ScoreCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, metrics, **context):
+            differences.append(model.weight.item() + metrics["eval_loss"])
+
+    run_trainer(callbacks=[*callbacks, ScoreCallback()], eval_strategy="steps", eval_steps=6)
+    assert differences == [0, 0, 0]
+
+
+def test_swap_in_on_evaluate_that_on_save_undoes_is_discarded(peer, run_trainer, caplog):
+    callback = create_swap_callback("on_evaluate", "on_save", True)
+    run_trainer(callbacks=[callback], eval_strategy="epoch", save_strategy="epoch")
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    assert caplog.text.count("on_evaluate runs on the committed model") == 1
+
+
+def test_swap_in_on_evaluate_that_a_training_hook_undoes_is_refused(peer, run_trainer):
+    with pytest.raises(SwarmLedgerError, match="swapped that model back over the round's training"):
+        run_trainer(callbacks=[create_swap_callback("on_evaluate", "on_step_begin", True)], eval_strategy="epoch")
+    assert list_committed_weights(peer) == [0, 4]
+
+
+@pytest.mark.parametrize("has_swap", [False, True])
+def test_metric_of_on_evaluate_selects_the_best_model_of_several_evaluation_sets(peer, tmp_path, has_swap):
+    class MetricCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, metrics, **context):
+            if "eval_first_loss" in metrics:
+                metrics["eval_score"] = -metrics["eval_first_loss"]
+
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), MetricCallback()]
+    callbacks += [create_swap_callback("on_step_end", "on_evaluate")] * has_swap
+    settings = {"eval_strategy": "steps", "eval_steps": 6, "save_strategy": "steps", "save_steps": 6}
+    trainer = create_trainer(tmp_path, callbacks, metric_for_best_model="score", **settings)
+    trainer.eval_dataset = dict.fromkeys(("first", "second"), trainer.eval_dataset)
+    trainer.train()
+    assert (trainer.state.best_metric, list_committed_weights(peer)) == (16, [0, 4, 8, 12, 16])

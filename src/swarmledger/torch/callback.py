@@ -658,6 +658,7 @@ class SwarmCallback:
         try:
             with (
                 self.framework.create_evaluation_scope(),
+                self._replica.preserve_shared_tensors(),
                 undo_renormalization(self._model),
                 use_evaluation_mode(self._model),
             ):

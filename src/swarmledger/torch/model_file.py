@@ -120,6 +120,9 @@ def load_model(
     with use_mode(module, is_training=True):
         selection = TensorSelection(module, local_tensors)
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
+        if not selection.trainable_names:
+            # In a module that is frozen for inference, a loss's frozen parameter may be one that the study has trained.
+            selection.loss_buffer_names -= selection.parameter_names
         match = selection.match_file(sources, allow_cast=True)
         if match.distant_tied_names and (genesis is None or genesis.settings.merged_encoding == "lossless"):
             raise SchemaError(
@@ -181,10 +184,25 @@ def load_model(
                 checkpoint_path,
                 format_list(sorted(unknown_names)),
             )
+        _report_skipped_loss_parameters(module, selection, match.constants)
         selection.load_file(match, trained_tensors)
         load_tensors(module, trained_tensors, allow_resize=True)
         if record is not None:
             ExtraState(module, selection).load_metadata(record[1])
+
+
+def _report_skipped_loss_parameters(module: torch.nn.Module, selection: TensorSelection, constants: Tensors) -> None:
+    state, names = (
+        get_state(module),
+        (selection.loss_buffer_names & selection.parameter_names) - selection.matched_names,
+    )
+    for file_name, name in selection.resolve_names(constants).items():
+        if name in names and not are_identical(state[name], constants[file_name]):
+            logger.warning(
+                "%r is a frozen parameter of a loss, so it keeps the module's values although the file has others; "
+                "if the study has trained it, freeze it after load_model",
+                name,
+            )
 
 
 def _report_missing_site_file(site_directory: Path, genesis: Genesis, checkpoint_path: Path) -> None:

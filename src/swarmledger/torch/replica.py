@@ -7,10 +7,12 @@ from pathlib import Path
 from typing import Any
 
 import torch
+from torch.nn.modules.module import register_module_forward_hook, register_module_forward_pre_hook
 
 from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
+from swarmledger.text import format_list
 from swarmledger.torch.evaluation import undo_renormalization, use_mode
 from swarmledger.torch.frozen_tensors import list_unused_means
 from swarmledger.torch.local_state import LocalState
@@ -20,6 +22,7 @@ from swarmledger.torch.state import (
     are_identical,
     convert_to_array,
     copy_to_cpu,
+    get_class_names,
     get_state,
     is_finite,
     load_tensors,
@@ -53,6 +56,7 @@ class Replica:
         self._site_statistics_names: set[str] = set()
         self._is_holding = False
         self._conflicting_names: set[str] = set()
+        self._discarded_names: set[str] = set()
 
     def load_committed_model(self, tensors: Tensors, restored_names: Collection[str]) -> None:
         """`restored_names` are the local tensors that an earlier process has trained."""
@@ -134,6 +138,27 @@ class Replica:
                             value = torch.where(is_untrained, value, trained_value)
                         trained_state[name] = value
                 load_tensors(self._module, trained_state)
+
+    @contextmanager
+    def preserve_shared_tensors(self) -> Iterator[None]:
+        """Undo what `evaluate_model` writes to shared tensors, since it may stem from validation samples."""
+        with use_mode(self._module, is_training=True):
+            state = self._get_current_state()
+            tensors = self._match.values | copy_to_cpu({name: state[name] for name in self.iterate_changed_names()})
+        try:
+            yield
+        finally:
+            with use_mode(self._module, is_training=True):
+                state = self._get_current_state()
+                if names := {name for name, value in tensors.items() if not are_identical(state[name], value)}:
+                    load_tensors(self._module, tensors, allow_resize=True)
+            if new_names := names - self._discarded_names:
+                self._discarded_names |= new_names
+                logger.warning(
+                    "evaluate_model has changed the shared tensors %s, and that change is discarded; to keep it, make "
+                    "it in the training, or list them in local_tensors",
+                    format_list(sorted(new_names)),
+                )
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """The result shares no memory with the local tensors that the training changes."""
@@ -229,7 +254,7 @@ class Replica:
         for layer in self._frozen_layers.keys() - layers:
             self._frozen_layers.pop(layer).release()
         for layer in layers - self._frozen_layers.keys():
-            self._frozen_layers[layer] = _FrozenLayer(layer)
+            self._frozen_layers[layer] = _FrozenLayer(layer, self._module)
 
     def _warn_about_discarded_write(self, name: str) -> None:
         if name not in self._conflicting_names:
@@ -262,11 +287,30 @@ class Replica:
 class _FrozenLayer:
     """Runs a layer in evaluation mode until the script unfreezes it, which may happen within a round."""
 
-    def __init__(self, layer: torch.nn.Module) -> None:
+    def __init__(self, layer: torch.nn.Module, module: torch.nn.Module) -> None:
         self._was_training = layer.training
+        if "RecursiveScriptModule" not in get_class_names(layer):
+            self._hooks = [
+                layer.register_forward_pre_hook(self._enter_evaluation_mode),
+                layer.register_forward_hook(self._restore_mode, always_call=True),
+            ]
+            return
+        # TorchScript runs only global hooks, and only for the outermost module of a call.
+        owners = {
+            item for item in module.modules() if isinstance(item, torch.jit.ScriptModule) and layer in item.modules()
+        }
+
+        def enter_call(owner: torch.nn.Module, inputs: object) -> None:
+            if owner in owners:
+                self._enter_evaluation_mode(layer, inputs)
+
+        def exit_call(owner: torch.nn.Module, inputs: object, output: object) -> None:
+            if owner in owners:
+                self._restore_mode(layer, inputs, output)
+
         self._hooks = [
-            layer.register_forward_pre_hook(self._enter_evaluation_mode),
-            layer.register_forward_hook(self._restore_mode, always_call=True),
+            register_module_forward_pre_hook(enter_call),
+            register_module_forward_hook(exit_call, always_call=True),
         ]
 
     def release(self) -> None:
@@ -279,3 +323,8 @@ class _FrozenLayer:
 
     def _restore_mode(self, layer: torch.nn.Module, inputs: object, output: object) -> None:
         layer.training = self._was_training
+
+
+def _enter_evaluation_mode(layer: torch.nn.Module, inputs: object) -> None:
+    """A module that was pickled during a training with 0.3.0 or earlier refers to this hook by its name."""
+    layer.training = False

@@ -170,6 +170,9 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *
         if allow_resize:
             _resize_buffers(module, tensors)
         _make_buffers_writable(module)
+        if not tensors:
+            # A module's own `load_state_dict` may read a key.
+            return
         state_dict = replace_values(module.state_dict(), tensors)
         # PyTorch's quantized layers require their keys even without `strict`, so they load their own values.
         quantized_prefixes = tuple(

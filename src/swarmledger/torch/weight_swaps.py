@@ -3,6 +3,7 @@
 Only the later hooks show which it is, so the end of such a step is postponed. The methods are collective.
 """
 
+import logging
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from enum import IntEnum
@@ -16,6 +17,8 @@ from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.continuity import have_most_values_changed, sample_parameters, select_sampled_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.state import copy_to_cpu, get_state, is_dense_tensor, load_tensors, normalize_name
+
+logger = logging.getLogger("swarmledger.torch")
 
 _SWAP_REMEDY = "swap other weights in during on_step_end, and restore them in on_evaluate"
 # A callback may invert its change by arithmetic. The weights are restored if this fraction of the change remains.
@@ -53,6 +56,11 @@ class _WeightSample:
     def compute_change_mask(self) -> torch.Tensor:
         return ~torch.isclose(self._read_values(), self._values, rtol=0, atol=0, equal_nan=True)
 
+    def compute_distant_mask(self) -> torch.Tensor:
+        """Ignores rounding errors: a repeated normalization may alternate between two neighboring values."""
+        epsilon = max((torch.finfo(value.dtype).eps for value in self._parameters), default=0.0)
+        return ~torch.isclose(self._read_values(), self._values, rtol=4 * epsilon, atol=0, equal_nan=True)
+
     def measure_differences(self) -> torch.Tensor:
         return self._read_values() - self._values
 
@@ -60,6 +68,42 @@ class _WeightSample:
         sample = sample_parameters(self._sampled_parameters)
         with torch.no_grad():
             return torch.cat([sample, *(value.as_strided((1,), (1,)).to(sample.device) for value in self._parameters)])
+
+
+class DiscardedSwapCheck:
+    """A swap in the committed model is discarded. If a later hook swaps back, that model replaces the training."""
+
+    def __init__(self, module: torch.nn.Module, remedy: str) -> None:
+        self._module = module
+        self._remedy = remedy
+        self._changes: list[tuple[_WeightSample, torch.Tensor]] = []
+        """The committed weights before each change, and its change mask."""
+
+    @property
+    def has_changes(self) -> bool:
+        return bool(self._changes)
+
+    @contextmanager
+    def watch_changes(self) -> Iterator[None]:
+        """The module holds the committed model."""
+        sample = _WeightSample(self._module)
+        yield
+        if (mask := sample.compute_change_mask()).any():
+            self._changes.append((sample, mask))
+
+    def record_training_weights(self) -> None:
+        """Call once they are back. Only the values in which they differ from the committed model can be lost."""
+        changes = [(sample, mask & sample.compute_distant_mask()) for sample, mask in self._changes]
+        self._changes = [(sample, mask) for sample, mask in changes if mask.any()]
+
+    def check_training_weights(self) -> None:
+        """Call before the next optimizer step or update."""
+        changes, self._changes = self._changes, []
+        if any(not (sample.compute_change_mask() & mask).any() for sample, mask in changes):
+            raise SwarmLedgerError(
+                "an evaluation, which runs on the committed model, has left other weights in it, and a later hook has "
+                f"swapped that model back over the round's training; {self._remedy}"
+            )
 
 
 class SwapTracker:
@@ -92,6 +136,8 @@ class SwapTracker:
         """The changes of this step that exceed those, each with the weights before it and its change mask."""
         self._is_restored_at_step_begin = False
         self._is_restored_by_actions = False
+        self._discarded_swaps = DiscardedSwapCheck(module, _SWAP_REMEDY)
+        self._has_reported_change = False
         self.record_training_weights()
 
     def record_training_weights(self) -> None:
@@ -124,6 +170,29 @@ class SwapTracker:
             if not self._new_changes:
                 self._training_sample = sample
             self._new_changes[id(callback)] = (change, sample, sample.compute_change_mask())
+
+    def has_training_weights(self) -> bool:
+        """Not collective. False if a hook has changed them since the step, or the module holds the committed model."""
+        return not self._training_sample.measure_change()
+
+    @contextmanager
+    def use_committed_model(self) -> Iterator[None]:
+        """Encloses `watch_evaluate_hooks`."""
+        with self._swarm.use_committed_model():
+            yield
+        self._discarded_swaps.record_training_weights()
+
+    @contextmanager
+    def watch_evaluate_hooks(self) -> Iterator[None]:
+        """The block runs `on_evaluate` on the committed model."""
+        with self._discarded_swaps.watch_changes():
+            yield
+        if self._discarded_swaps.has_changes and not self._has_reported_change:
+            self._has_reported_change = True
+            logger.warning(
+                "on_evaluate runs on the committed model, so its change of shared parameters is discarded; to keep "
+                "it, make it in on_step_end"
+            )
 
     @contextmanager
     def watch_save(self) -> Iterator[None]:
@@ -158,6 +227,7 @@ class SwapTracker:
         previous_sample = _WeightSample(self._module)
         previous_differences = self._training_sample.measure_differences() if self._is_postponed else None
         yield
+        self._discarded_swaps.check_training_weights()
         change = self._measure_change(previous_sample)
         if not change and not self._is_postponed:
             self._perturbation = _Extent.NONE
@@ -184,6 +254,7 @@ class SwapTracker:
 
     def finish_training(self, end_hooks: Iterable[Callable[[], object]]) -> None:
         """A change that neither the omitted hooks nor the pending `end_hooks` undo is permanent."""
+        self._discarded_swaps.check_training_weights()
         if self._is_postponed:
             self._finish_if_restored(self._omitted_hooks, end_hooks)
         if self._is_postponed:
@@ -236,6 +307,7 @@ class SwapTracker:
                 for key, (change, sample, mask) in self._new_changes.items()
                 if (sample.compute_change_mask() & mask).any()
             }
+        self._discarded_swaps.check_training_weights()
         self._end_step()
         self.record_training_weights()
 

@@ -1,0 +1,13 @@
+# `load_model` skipped a loss's trained parameters in a module that was frozen for inference
+
+**Found by** a model acting as tester of the clients, with the class centers of a cosine loss.
+
+**Cause.** A loss's frozen parameter counts as the site's own, like class weights.
+
+**Fix.** If the module has no trainable parameter, its flags tell nothing, and every parameter that the file has is loaded.
+
+**Cost.** Such a module also gets the founder's class weights, if they are a parameter and the initial model is not from `save_model`.
+
+**Open.** Beside trainable parameters, a loss's frozen parameter keeps its values, in the callback too, and `load_model` warns. The file and the module are those of a study that was founded from a whole `state_dict` with class weights, which the manual of 0.3.0 promises to keep. Telling them apart by the study's catalog or initial model was not tried.
+
+**Tests.** `test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module` and the two after it in `tests/client/test_module_kinds.py`.

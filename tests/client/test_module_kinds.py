@@ -1,0 +1,138 @@
+"""Modules whose forward pass, loss or `load_state_dict` has side effects, and those of TorchScript."""
+
+import copy
+import pickle
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import safetensors.torch  # noqa: E402
+from torch import nn  # noqa: E402
+
+from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
+from tests.client.test_trained_local_tensors import assert_same_state  # noqa: E402
+
+INPUTS = torch.arange(8.0).reshape(2, 4)
+
+
+class ConstrainedLayer(nn.Linear):
+    """Each forward pass limits the norm of the weights, and keeps its inputs."""
+
+    def __init__(self):
+        torch.manual_seed(0)
+        super().__init__(4, 2)
+        self.register_buffer("last_inputs", torch.zeros(2, 4))
+
+    def forward(self, inputs):
+        self.last_inputs = inputs.clone()
+        self.weight.data = self.weight.data.renorm(2, 0, 0.1)
+        return super().forward(inputs)
+
+
+def take_step(model, optimizer):
+    optimizer.zero_grad()
+    model.train()(INPUTS).sum().backward()
+    optimizer.step()
+
+
+@pytest.fixture
+def run_study(start_fake_peer, serialize_model):
+    def run(model, initial_model=None, **options):
+        model_bytes = serialize_model(initial_model or model, options.get("local_tensors", ()))
+        peer = start_fake_peer(model_bytes, auto_commit=True, max_rounds=2)
+        peer.max_steps, peer.seconds_left = 2, 10**6
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer, **options)
+        callback.on_train_begin()
+        while not callback.should_stop:
+            take_step(model, optimizer)
+            callback.on_batch_end()
+        callback.on_train_end()
+        return [safetensors.torch.load(item) for item in peer.models]
+
+    return run
+
+
+def train_alone():
+    optimizer = torch.optim.SGD((model := ConstrainedLayer()).parameters(), lr=0.01)
+    for _ in range(4):
+        take_step(model, optimizer)
+    return model.state_dict()
+
+
+@pytest.mark.parametrize("batch_size", [2, 3])
+def test_evaluate_model_changes_neither_an_update_nor_the_merged_model(run_study, caplog, batch_size):
+    hook_states = []
+    states = run_study(
+        ConstrainedLayer(),
+        evaluate_model=lambda module: {"sum": module(torch.ones(batch_size, 4)).sum()},
+        on_merged_model=lambda module, round_number: hook_states.append(copy.deepcopy(module.state_dict())),
+    )
+    assert_same_state(states[-1], train_alone())
+    for hook_state, state in zip(hook_states, states[1:], strict=True):
+        assert_same_state(hook_state, state)
+    assert caplog.text.count("evaluate_model has changed the shared tensors") == 1
+
+
+def test_constraint_of_a_forward_pass_before_the_training_is_no_copy_of_the_weights(run_study):
+    (model := ConstrainedLayer())(INPUTS)
+    assert_same_state(run_study(model, ConstrainedLayer())[-1], train_alone())
+
+
+def test_load_state_dict_gets_no_empty_state(run_study):
+    class CheckedLayer(nn.Linear):
+        def load_state_dict(self, state_dict, **options):
+            assert state_dict["weight"].shape == self.weight.shape
+            return super().load_state_dict(state_dict, **options)
+
+    assert len(run_study(CheckedLayer(4, 2))) == 3
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_frozen_torchscript_backbone_keeps_its_statistics(run_study):
+    backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)).requires_grad_(False)
+    model = nn.Sequential(torch.jit.script(copy.deepcopy(backbone)), nn.Linear(4, 2))
+    run_study(model, local_tensors="0.*")
+    assert_same_state(model[0].state_dict(), backbone.state_dict())
+    model(INPUTS)
+    assert model.state_dict()["0.1.num_batches_tracked"] == 1
+
+
+def test_hook_in_a_pickled_module_of_an_earlier_release_is_loaded():
+    hook = pickle.loads(b"cswarmledger.torch.replica\n_enter_evaluation_mode\n.")
+    (layer := nn.BatchNorm1d(4)).register_forward_pre_hook(hook)
+    layer(INPUTS)
+    assert layer.num_batches_tracked == 0
+
+
+def create_loss_model(center):
+    model = nn.ModuleDict({"encoder": nn.Linear(4, 2), "loss": nn.MSELoss()})
+    model.loss.center = nn.Parameter(torch.tensor(center))
+    model.loss.register_buffer("class_weight", torch.tensor(center))
+    return model
+
+
+@pytest.mark.parametrize(("is_trained", "expected_center"), [(True, 1), (False, 2)])
+def test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module(tmp_path, is_trained, expected_center):
+    (model := create_loss_model(1.0)).loss.requires_grad_(is_trained)
+    save_model(model, path := tmp_path / "model")
+    load_model(loaded_model := create_loss_model(2.0).requires_grad_(False), path)
+    assert (loaded_model.loss.center, loaded_model.loss.class_weight) == (expected_center, 2)
+
+
+def load_partly_frozen_model(path):
+    save_model(create_loss_model(1.0), path)
+    (model := create_loss_model(2.0)).loss.requires_grad_(False)
+    load_model(model, path)
+    return model
+
+
+def test_skipped_loss_parameter_is_reported(tmp_path, caplog):
+    load_partly_frozen_model(tmp_path / "model")
+    assert "'loss.center' is a frozen parameter of a loss" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the site's own class weights")
+def test_load_model_sets_a_frozen_loss_parameter_beside_trainable_ones(tmp_path):
+    assert load_partly_frozen_model(tmp_path / "model").loss.center == 1
