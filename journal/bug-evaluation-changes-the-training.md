@@ -12,13 +12,15 @@
 | Early stopping ignored a second evaluation set | The first set spent the model's one call | Only a call with the metric counts |
 | A Lightning hook after the callback's was missing from the update | Order of the hooks | They run before a submission |
 
-**Hugging Face.** Its steps now end after all `on_step_end` hooks. A first attempt was removed, because a callback that swaps in an average for an evaluation had its average submitted, as one before this callback always did. If most sampled weights change in those hooks, the step now ends after the evaluation (`bug-swapped-average-is-submitted.md`). That evaluation scores the previous model, and a study that ends there costs one discarded step. For the same swap, `on_evaluate` runs after the committed model has left the module.
+**Hugging Face.** Its steps now end after all `on_step_end` hooks. A first attempt was removed, because a callback that swaps in an average for an evaluation had its average submitted, as one before this callback always did. If most sampled weights change in those hooks, the step now ends after the evaluation (`bug-swapped-average-is-submitted.md`). That evaluation scores the previous model, and a study that ends there costs one discarded step. During such a swap, `on_evaluate` runs after the committed model has left the module.
 
 **`max_norm`.** A forward pass scales rows of such an embedding in place. After `evaluate_model`, `on_merged_model` therefore saved other bytes than the ledger's, and a module with no other shared parameter seemed to hold another model. Evaluations and hooks now restore the rows that were only scaled.
 
 **`save_model`** wrote the folded weights of a `loralib` layer in evaluation mode, so the adapter was applied twice after a load. A model acting as tester of the clients found it. It now reads in training mode too.
 
 **Regressions.** A model acting as tester of this fix found three, each now with a test: `train()` raised for a module of `torch.export`, the skipped Lightning hook made the module unpicklable, and a subset that `on_merged_model` drew from NumPy was the same in every round.
+
+**Open.** A model acting as tester of the clients showed that the hidden `trainer.evaluate()` lacks a metric which `on_evaluate` adds, unlike in 0.3.0. The same hook may save or count the best model, and nothing tells that before its call, so showing it the local weights would bring back the fourth symptom silently. The changelog has an upgrade step (`test_evaluate_model_gets_a_metric_that_on_evaluate_adds`).
 
 **Cost.** Each Lightning checkpoint swaps the weights.
 

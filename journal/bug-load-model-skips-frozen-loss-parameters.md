@@ -4,10 +4,10 @@
 
 **Cause.** A loss's frozen parameter counts as the site's own, like class weights.
 
-**Fix.** If the module has no trainable parameter, its flags tell nothing, and every parameter that the file has is loaded.
+**Fix.** If the module has no trainable parameter, its flags tell nothing, and every parameter that the file has is loaded. In a study of format 4, the callback and `load_model` with its genesis do so whatever the flags. Before, a trainer that started with the centers frozen neither loaded nor merged them.
 
-**Cost.** Such a module also gets the founder's class weights, if they are a parameter and the initial model is not from `save_model`.
+**Cost.** Such a module, and every site of a new study, also gets the founder's class weights, if they are a parameter and the initial model is not from `save_model`.
 
-**Open.** Beside trainable parameters, a loss's frozen parameter keeps its values, in the callback too, and `load_model` warns. The file and the module are those of a study that was founded from a whole `state_dict` with class weights, which the manual of 0.3.0 promises to keep. Telling them apart by the study's catalog or initial model was not tried.
+**Open.** In an earlier study, or without `genesis_path`, a loss's frozen parameter beside trainable ones keeps its values, and `load_model` warns. The file and the module are those of a study that was founded from a whole `state_dict` with class weights, which the manual of 0.3.0 promises to keep. Telling them apart by the study's catalog or initial model was not tried.
 
-**Tests.** `test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module` and the two after it in `tests/client/test_module_kinds.py`.
+**Tests.** `test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module` and the three after it in `tests/client/test_module_kinds.py`.

@@ -10,8 +10,10 @@ torch = pytest.importorskip("torch")
 import safetensors.torch  # noqa: E402
 from torch import nn  # noqa: E402
 
+from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
 from tests.client.test_trained_local_tensors import assert_same_state  # noqa: E402
+from tests.support.cluster import run_command  # noqa: E402
 
 INPUTS = torch.arange(8.0).reshape(2, 4)
 
@@ -136,3 +138,42 @@ def test_skipped_loss_parameter_is_reported(tmp_path, caplog):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the site's own class weights")
 def test_load_model_sets_a_frozen_loss_parameter_beside_trainable_ones(tmp_path):
     assert load_partly_frozen_model(tmp_path / "model").loss.center == 1
+
+
+def test_new_study_loads_and_merges_a_loss_parameter_that_is_frozen_at_the_start(found_study, tmp_path):
+    save_model(create_loss_model(1.0), tmp_path / "initial")
+    site = found_study(tmp_path / "initial")[0].path
+    (model := create_loss_model(2.0)).loss.requires_grad_(False)
+    loaded_model = copy.deepcopy(model)
+    (callback := SwarmCallback(model, site, sample_count=1, sync_frequency=1)).on_train_begin()
+    assert model.loss.center == 1
+    model.loss.center.data += 10
+    callback.on_batch_end()
+    callback.close()
+    run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
+    load_model(loaded_model, path, genesis_path=site / "genesis.json")
+    assert safetensors.torch.load_file(path)["loss.center"] == loaded_model.loss.center == 11
+
+
+@pytest.mark.parametrize(("path", "expected_modes"), [("", [True, True, True]), ("1", [True, True, False])])
+def test_hook_changes_the_mode_of_a_layer_but_not_of_the_whole_module(run_study, path, expected_modes):
+    model = nn.Sequential(nn.Linear(4, 2), nn.Dropout())
+    run_study(model, on_merged_model=lambda module, round_number: module.get_submodule(path).eval())
+    assert [layer.training for layer in model.modules()] == expected_modes
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the rounding error counts as a change of the backbone")
+def test_checkpoint_of_a_backbone_that_each_forward_pass_rounds_fits_the_original(run_study, tmp_path):
+    """PEFT merges and unmerges a LoRA of `nn.MultiheadAttention` in each forward pass."""
+
+    class MergingLayer(nn.Linear):
+        def forward(self, inputs):
+            self.weight.data = self.weight.data + 0.3 - 0.3
+            return super().forward(inputs)
+
+    torch.manual_seed(0)
+    model = nn.Sequential(MergingLayer(4, 4).requires_grad_(False), nn.Linear(4, 2))
+    new_model = copy.deepcopy(model)
+    run_study(model, local_tensors="0.*")
+    save_model(model, tmp_path / "final", "0.*")
+    load_model(new_model, tmp_path / "final", "0.*")

@@ -660,3 +660,16 @@ def test_metric_of_on_evaluate_selects_the_best_model_of_several_evaluation_sets
     trainer.eval_dataset = dict.fromkeys(("first", "second"), trainer.eval_dataset)
     trainer.train()
     assert (trainer.state.best_metric, list_committed_weights(peer)) == (16, [0, 4, 8, 12, 16])
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="the same hook might count the local weights as the best")
+def test_evaluate_model_gets_a_metric_that_on_evaluate_adds(peer, tmp_path):
+    class MetricCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, metrics, **context):
+            metrics["eval_score"] = -metrics["eval_loss"]
+
+    options = {"evaluate_model": lambda module: {"score": trainer.evaluate()["eval_score"]}}
+    trainer = create_trainer(
+        tmp_path, [MetricCallback(), SwarmCallback(peer.site_directory, sample_count=6, **options)]
+    )
+    trainer.train()

@@ -26,6 +26,7 @@ from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import (
     preserve_random_state,
     select_finite_metrics,
+    undo_evaluation_mode,
     undo_renormalization,
     use_evaluation_mode,
     use_mode,
@@ -627,7 +628,11 @@ class SwarmCallback:
     def _run_script_hook(self, hook: ModelHook | None, round_number: int) -> None:
         def run_hook(session: StudySession) -> None:
             if hook is not None:
-                with preserve_random_state(self._model), undo_renormalization(self._model):
+                with (
+                    preserve_random_state(self._model),
+                    undo_evaluation_mode(self._model),
+                    undo_renormalization(self._model),
+                ):
                     hook(self._model, round_number)
 
         self._run_session(run_hook)

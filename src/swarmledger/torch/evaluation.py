@@ -40,8 +40,7 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
 
     Weights are read and written in training mode, where no layer holds values that it has derived from them.
     """
-    # A module of `torch.jit.freeze` has no mode.
-    training_modes = {submodule: submodule.training for submodule in module.modules() if hasattr(submodule, "training")}
+    training_modes = _get_modes(module)
     if not (is_training and all(training_modes.values())):
         # A module of `torch.export` has no modes to switch, so its weights can move but it cannot be evaluated.
         with suppress(NotImplementedError) if is_training else nullcontext():
@@ -49,11 +48,31 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
     try:
         yield
     finally:
-        # A parent precedes its children, and sets their modes too.
-        for submodule, was_training in training_modes.items():
-            if submodule.training != was_training:
-                _set_mode(submodule, was_training)
-                submodule.training = was_training
+        _restore_modes(training_modes)
+
+
+@contextmanager
+def undo_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
+    """Undo the block's `module.eval()`. A change of single layers stays, since it may be meant for the training."""
+    training_modes = _get_modes(module)
+    try:
+        yield
+    finally:
+        if training_modes.get(module) and not any(_get_modes(module).values()):
+            _restore_modes(training_modes)
+
+
+def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
+    """A module of `torch.jit.freeze` has no mode."""
+    return {submodule: submodule.training for submodule in module.modules() if hasattr(submodule, "training")}
+
+
+def _restore_modes(training_modes: dict[torch.nn.Module, bool]) -> None:
+    # A parent precedes its children, and sets their modes too.
+    for submodule, was_training in training_modes.items():
+        if submodule.training != was_training:
+            _set_mode(submodule, was_training)
+            submodule.training = was_training
 
 
 def _set_mode(module: torch.nn.Module, is_training: bool) -> None:

@@ -41,7 +41,7 @@ from swarmledger.torch.local_files import (
 from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.selection import TensorSelection
+from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, TensorSelection
 from swarmledger.torch.state import Tensors, hash_tensors, load_tensors, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
@@ -96,6 +96,8 @@ class LocalTensorKeeper:
     def start(self, ranks: RankGroup, committed_tensors: Tensors) -> set[str]:
         """Check the frozen tensors and restore the trained ones, before the first model is loaded. Return those."""
         self._selection.omit_buffers([item.name for item in self._catalog.local_tensors if item.sha256 is None])
+        if self._study["format_version"] >= FIRST_SHARED_LOSS_FORMAT_VERSION:
+            self._selection.share_loss_parameters(committed_tensors)
         match = self._selection.match_file(committed_tensors, allow_cast=False)
         self._check_random_tensors(committed_tensors)
         stored_tensors: Tensors = {}

@@ -47,7 +47,7 @@ from swarmledger.torch.local_files import (
     read_tensor_file,
 )
 from swarmledger.torch.saved_names import has_pretrained_model
-from swarmledger.torch.selection import Patterns, TensorSelection
+from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, Patterns, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
@@ -120,9 +120,9 @@ def load_model(
     with use_mode(module, is_training=True):
         selection = TensorSelection(module, local_tensors)
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
-        if not selection.trainable_names:
+        if not selection.trainable_names or (genesis and genesis.format_version >= FIRST_SHARED_LOSS_FORMAT_VERSION):
             # In a module that is frozen for inference, a loss's frozen parameter may be one that the study has trained.
-            selection.loss_buffer_names -= selection.parameter_names
+            selection.share_loss_parameters(sources)
         match = selection.match_file(sources, allow_cast=True)
         if match.distant_tied_names and (genesis is None or genesis.settings.merged_encoding == "lossless"):
             raise SchemaError(

@@ -34,10 +34,12 @@ from swarmledger.torch.state import (
     remove_wrapper_components,
 )
 
-__all__ = ["FileMatch", "Patterns", "TensorSelection"]
+__all__ = ["FIRST_SHARED_LOSS_FORMAT_VERSION", "FileMatch", "Patterns", "TensorSelection"]
 
 logger = logging.getLogger("swarmledger.torch")
 
+# In a study that was founded with this format, the model's loss parameters are shared even where they are frozen.
+FIRST_SHARED_LOSS_FORMAT_VERSION = 4
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 _FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
@@ -141,6 +143,10 @@ class TensorSelection:
     def omit_buffers(self, names: Iterable[str]) -> None:
         """Keep buffers local that the founder's file omitted, such as one whose infinity a checkpoint has replaced."""
         self._omitted_names |= (self._state.keys() & names) - (self.parameter_names - self.constant_parameter_names)
+
+    def share_loss_parameters(self, file_names: Iterable[str]) -> None:
+        """Treat a loss's frozen parameter like any other if the file has it: it was trainable for `save_model`."""
+        self.loss_buffer_names -= self.parameter_names.intersection(self.resolve_names(file_names).values())
 
     def is_recorded_file(self, file_names: Collection[str]) -> bool:
         """Return whether `file_names` are those of the file that was last loaded into the module."""
