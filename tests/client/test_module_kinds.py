@@ -168,7 +168,7 @@ def test_checkpoint_of_a_backbone_that_each_forward_pass_rounds_fits_the_origina
 
     class MergingLayer(nn.Linear):
         def forward(self, inputs):
-            self.weight.data = self.weight.data + 0.3 - 0.3
+            self.weight.data = self.weight.data + 3 - 3
             return super().forward(inputs)
 
     torch.manual_seed(0)
