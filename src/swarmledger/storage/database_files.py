@@ -66,8 +66,9 @@ class _Frame(NamedTuple):
 
     def is_outside_generation(self, salts: _Pair) -> bool:
         """The frames of a large transaction may have neither salts nor checksums until it commits."""
-        is_other = _is_later_generation(self.salts, salts) or _is_later_generation(salts, self.salts)
-        return is_other or (any(self.content[:4]) and self.salts == self.checksum == (0, 0))
+        if self.salts == (0, 0):
+            return any(self.content[:4]) and self.checksum == (0, 0)
+        return _is_later_generation(self.salts, salts) or _is_later_generation(salts, self.salts)
 
 
 def find_header_damage(path: Path) -> str | None:
