@@ -8,5 +8,6 @@
 - **Second cause:** the event loop reads old scores, members and settings from SQLite, and waited for the lock of a frozen write. A trace of every disk call in 24 simulated schedules found no other access that can block.
 - **Second fix:** these rows have their own connection, which reads during a write. A read after a commit also wrote a mark into the log's mapped index, so the writer now sets that mark. That costs two descriptors, 128 KiB and one read per commit.
 - **Rejected:** moving the reads to threads. Applying an entry reads rows too, and must be atomic on the event loop.
+- **Failed attempt:** a prototype loaded an entry's rows into the cache before applying it. A simulated study with 83 late scores still made 6,589 reads on the event loop, when it signed a score, checked whether one is recorded, or copied the scoreboard. The checks of earlier masked sums and of a round's members read rows there too, and a new `keep_best` policy needs more rows than the cache holds. Retrying after a miss is unsafe, because `append_entry` changes the state before it reads.
 - **Open:** a device that also hangs reads, unlike a frozen volume, still blocks the event loop at a row that the kernel has not cached. The peer then counts as paused, which is safe. `test_saved_rows_are_not_read_on_the_event_loop` shows such a read, and is expected to fail. The other tests hold a write open; no volume was frozen for them.
 - **Tests:** `tests/peer/test_threads.py`, `tests/storage/test_row_reads.py`, `tests/simulator/test_event_loop.py`
