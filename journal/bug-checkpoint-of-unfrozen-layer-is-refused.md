@@ -10,10 +10,10 @@ That still refused a script which restarts with the layer frozen. A model acting
 
 **Second fix.** A hook writes a layer's committed values to the history directory at its first gradient, which precedes its first step and so every checkpoint of it. A restart that finds other values in that layer loads the file, compares the result with the genesis as before, and reports its score. The update that stores the layer deletes the file. Without a file, the first fix applies.
 
-**Rejected.** Storing all frozen tensors at the start would keep a copy of every backbone, although few are ever unfrozen.
+**Rejected.** Storing all frozen layers at the start was tried. It also covers the open case below, but keeps a permanent copy of every backbone, although few are ever changed, and a restart with a wrong backbone was overwritten instead of refused.
 
 **Cost.** One `state_dict` and one hook per frozen local parameter in each round, and one synchronous write per layer that gets a gradient. A layer that gets gradients but no steps keeps its file. Not measured. The restart discards the layer's training of the interrupted round, as for every other tensor.
 
-**Open.** No gradient precedes a direct write to a frozen layer. A checkpoint from the round of that write is still refused if the layer is frozen or the study has finished, as is one for whose file the disk had no room. Only the rejected copy, which was not implemented, could restore the first (`test_checkpoint_of_a_directly_overwritten_layer_may_continue`).
+**Open.** No gradient precedes a direct write to a frozen layer. A checkpoint from the round of that write is still refused if the layer is frozen or the study has finished, as is one for whose file the disk had no room. Only the rejected copy restores the first (`test_checkpoint_of_a_directly_overwritten_layer_may_continue`).
 
 **Tests.** `tests/client/test_initial_layers.py`, and the three `test_checkpoint_of_the_round_that_unfreezes_a_layer_*`.

@@ -12,7 +12,7 @@
 
 **Large frozen parameters.** No hook precedes a direct write, as to a momentum encoder, and a hash cannot restore values. In the round of that first write, `use_committed_model` showed the current value, and a NaN raised. Each rank now copies these parameters to an unnamed file in its state directory, and moves a copy into the snapshot once the parameter differs from it. That costs their size on the disk per rank, one write at the start, and a comparison four times per round and twice per validation or checkpoint, instead of one hash per round. For 1 GiB on a heavily loaded machine with four threads, the write took 6 s, a comparison 0.6 to 0.9 s, and the hash 0.9 s.
 
-**Open.** Without a writable state directory, or if the copy would leave less than 1 GiB and three times its size free, the parameters still have only a hash, and the callback warns. Refusing would stop every LoRA trainer on such a machine, and a copy in memory could exhaust it.
+**Open.** Without a writable state directory, or if the copy would leave less than 1 GiB and three times its size free, the parameters still have only a hash, and the callback warns. Refusing would stop every LoRA trainer on such a machine. A copy in memory, if it can be allocated, was tried: it passed `test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten`, but a trainer with a backbone of 1 GiB and 2 GiB left under its limit then failed to allocate 1.25 GiB. The training's peak is unknown when the copy is made. Pages that the kernel may reclaim (`MADV_FREE`) were not tried.
 
 **Open.** A model acting as tester of the clients showed that a validation's reset of a buffer is lost in the elements that the training has changed. A block that turns -1 into -2 may have assigned or subtracted, and the training's value must be dropped in one case and kept in the other. Both rules were tried, and each failed a tester's script. Leaving such a buffer out of the committed state would score the committed model with later values. The callback warns if the block changed such an element.
 
