@@ -14,6 +14,7 @@ from swarmledger.transport.frames import Packet, PacketKind, create_packet, enco
 from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import destroy_initial_model
+from tests.simulator.test_outdated_ledgers import split_network
 from tests.simulator.test_proposal_requests import propose_at_sites
 from tests.simulator.test_score_copies import restart_with_disk
 
@@ -119,3 +120,21 @@ def test_former_member_replaces_relays_that_have_left_and_keep_running(seed, is_
     assert_scenario_passes(
         run_scenario, 8, seed=seed, outbound_only_indices=range(3, 8), max_group_size=3, min_updates=2
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site that was never readmitted gets the same entries")
+def test_wiped_member_that_reaches_only_a_former_member_does_not_report_its_earlier_removal():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        member, former_member, *others = study.sites
+        for site in (member, former_member):
+            await apply_change(study, RemoveMember(site.name, site.key))
+            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+        await propose_at_sites(study, others, AddMember(member.member))
+        await wait_until(study, lambda: member in study.members, "the readmission")
+        split_network(study, [member, former_member])
+        restart_with_disk(study, member, SimulatedDisk(member.generator))
+        await asyncio.sleep(30)
+        assert get_peer_state(member.peer) not in ("leaving", "removed")
+
+    assert_scenario_passes(run_scenario, 5)
