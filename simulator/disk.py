@@ -246,6 +246,12 @@ class SimulatedDisk:
     def find_log_damage(self) -> str | None:
         return None
 
+    def set_log_damage_flag(self) -> None:
+        """A simulated database has no log."""
+
+    def clear_log_damage_flag(self) -> None:
+        """A simulated database has no log."""
+
     def connect_database(self) -> sqlite3.Connection:
         connection = sqlite3.connect(":memory:", isolation_level=None, factory=_Connection)
         connection.disk = self

@@ -3,13 +3,13 @@
 import itertools
 import random
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
 from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage import database_files
+from swarmledger.storage import data_directory, database_files
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
@@ -23,6 +23,7 @@ from tests.storage.test_damaged_header import (
     store_entry,
     write_database_files,
 )
+from tests.support.mounts import mount_privately
 
 LOG_NAME, INDEX_NAME = f"{DATABASE_NAME}-wal", f"{DATABASE_NAME}-shm"
 FRAME_BYTES, SECTOR_BYTES = 24 + 4096, 512
@@ -55,6 +56,25 @@ def test_damage_to_a_synced_transaction_is_found(tmp_path, snapshots, has_index)
         assert find_damage(tmp_path, files, flip_bit(log, offset)), offset
     for offset, value in itertools.product(range(0, end_offset - 4096, 4096), (b"\0", b"\xa5")):
         assert find_damage(tmp_path, files, log[:offset] + value * 8 + bytes(4088) + log[offset + 4096 :]), offset
+
+
+def test_zeroed_sector_with_part_of_a_frame_header_is_found(tmp_path):
+    """The headers of frames 42, 106 and 170 have a sector boundary before their salts."""
+    with closing(Database(LocalDisk(tmp_path))) as database:
+        database.write({"value": random.Random(0).randbytes(720_000)})
+        files = read_database_files(tmp_path)
+    log = files[LOG_NAME]
+    header_offsets = range(32, len(log), FRAME_BYTES)
+    for offset in (item for item in header_offsets if item % SECTOR_BYTES + 24 > SECTOR_BYTES):
+        for start in (offset // SECTOR_BYTES * SECTOR_BYTES + shift for shift in (0, SECTOR_BYTES)):
+            assert find_damage(tmp_path, files, log[:start] + bytes(SECTOR_BYTES) + log[start + SECTOR_BYTES :]), start
+
+
+def test_copy_of_a_frame_without_salts_is_no_damage(tmp_path, snapshots):
+    """The copy reads frame 42 before the commit of a large transaction completes its header."""
+    log, offset = snapshots[20][LOG_NAME], 32 + 41 * FRAME_BYTES + 8
+    assert find_damage(tmp_path, snapshots[20], flip_bit(log, offset + 100))
+    assert find_damage(tmp_path, snapshots[20], log[:offset] + bytes(16) + log[offset + 16 :]) is None
 
 
 def test_torn_transaction_is_no_damage(tmp_path, snapshots):
@@ -158,6 +178,54 @@ def test_readers_keep_the_evidence_and_the_peer_counts_its_state_as_lost(tmp_pat
     assert (stored.distrust_cause, stored.voter.has_lost_state) == (DistrustCause.CORRUPT, True)
     with SiteReader(site, is_thorough=True) as reader:
         assert (reader.database_error, reader.committed_round) == (None, expected_round)
+
+
+def raise_interrupt(*_arguments, **_options):
+    raise InterruptedError
+
+
+@pytest.mark.parametrize("function_name", ["check_study", "write_voter"])
+def test_interrupted_start_keeps_the_evidence(tmp_path, monkeypatch, function_name):
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: flip_bit(log, len(log) - 100))
+    with monkeypatch.context() as patch:
+        patch.setattr(data_directory, function_name, raise_interrupt)
+        for _ in range(2):
+            with pytest.raises(InterruptedError):
+                open_site(site, study)
+    with SiteReader(site) as reader:
+        assert "write-ahead log" in str(reader.database_error)
+    for expected_cause in (DistrustCause.CORRUPT, None):
+        stored = open_site(site, study)
+        stored.database.close()
+        assert (stored.distrust_cause, stored.voter.has_lost_state) == (expected_cause, True)
+
+
+def test_damaged_log_opens_without_a_free_inode_or_block(tmp_path):
+    study = Study()
+    with mount_privately(tmp_path, "-t", "tmpfs", "-o", "size=16m,nr_inodes=60", "tmpfs"):
+        site = create_crashed_site(tmp_path / "site", study, lambda log: flip_bit(log, len(log) - 100))
+        with suppress(OSError):
+            (tmp_path / "filler").write_bytes(bytes(2**25))
+        with suppress(OSError):
+            for number in itertools.count():
+                (tmp_path / str(number)).touch()
+        stored = open_site(site, study)
+        stored.database.close()
+        assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 2)
+
+
+def test_interrupted_discard_leaves_no_database_without_its_log(tmp_path, monkeypatch):
+    """If only the log has the corrupt value, such a database is intact, but lacks votes."""
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: log)
+    disk = LocalDisk(site.data_path)
+    monkeypatch.setattr(disk, "rename_file", lambda *names: raise_interrupt(LocalDisk.rename_file(disk, *names)))
+    with pytest.raises(InterruptedError):
+        disk.discard_database()
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.voter.has_lost_state
 
 
 @pytest.mark.parametrize("offset", [0, 17, 25, 100, 5000, 30_000])

@@ -27,6 +27,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
+from swarmledger.storage.reserve import retry_with_reserve
 from swarmledger.storage.scratch import clear_scratch
 from swarmledger.storage.votes import (
     build_known_sequences,
@@ -105,11 +106,16 @@ def open_data_directory(
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
     clear_scratch(disk)
     disk.sync_stored_files()
+    if has_damaged_log := disk.find_log_damage() is not None:
+        # The connection keeps the transactions before the damage, and removes the others with the evidence.
+        retry_with_reserve(disk, disk.set_log_damage_flag)
     try:
         stored = _read_state(disk, genesis, key)
     except CorruptDatabaseError:
         disk.discard_database()
         stored = _read_state(disk, genesis, key)
+        stored.distrust_cause = DistrustCause.CORRUPT
+    if has_damaged_log:
         stored.distrust_cause = DistrustCause.CORRUPT
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
@@ -129,6 +135,8 @@ def open_data_directory(
     values |= {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)}
     # A killed process may have left a vote unsynced or its marker behind. This write completes both.
     write_voter(disk, stored.database, stored.voter, values, is_start=True)
+    if has_damaged_log:
+        disk.clear_log_damage_flag()
     stored.database.refill_reserve()
     return stored
 
@@ -165,8 +173,6 @@ def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter:
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
     if damage := disk.find_header_damage():
         raise CorruptDatabaseError(damage)
-    # The transactions before the damage are kept, as after a rollback. The connection removes the others.
-    has_damaged_log = disk.find_log_damage() is not None
     with contextlib.ExitStack() as stack:
         database = stack.enter_context(contextlib.closing(Database(disk)))
         check_study(database, genesis)
@@ -202,7 +208,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             approval_records=database.read_values(APPROVALS_PREFIX, SignedApprovals),
             proposals=database.read_values(PROPOSAL_PREFIX, Proposal),
             evaluations=database.read_values(EVALUATION_PREFIX, Evaluation),
-            distrust_cause=DistrustCause.CORRUPT if has_damaged_log else cause,
+            distrust_cause=cause,
         )
         stack.pop_all()
     return stored

@@ -65,9 +65,13 @@ class _Frame(NamedTuple):
         return self.checksum == _compute_checksum(self.checksummed_content, byte_order, previous_checksum)
 
     def is_outside_generation(self, salts: _Pair) -> bool:
-        """The frames of a large transaction may have neither salts nor checksums until it commits."""
+        """The frames of a large transaction may have neither salts nor checksums until it commits.
+
+        A zeroed sector that starts at the salts leaves the same header, but also zeroes the start of the page.
+        """
         if self.salts == (0, 0):
-            return any(self.content[:4]) and self.checksum == (0, 0)
+            is_sector_zeroed = (self.offset + 8) % _SECTOR_BYTES == 0 and not any(self.content[8 : 8 + _SECTOR_BYTES])
+            return any(self.content[:4]) and self.checksum == (0, 0) and not is_sector_zeroed
         return _is_later_generation(self.salts, salts) or _is_later_generation(salts, self.salts)
 
 

@@ -25,6 +25,7 @@ from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
 
 DATABASE_NAME = "ledger.sqlite3"
+_LOG_DAMAGE_FLAG_NAME = "damaged-log"
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -110,6 +111,10 @@ class Disk(Protocol):
     def find_log_damage(self) -> str | None:
         """The same for its write-ahead log. A connection sees only the transactions before that damage."""
 
+    def set_log_damage_flag(self) -> None:
+        """Durably make `find_log_damage` report damage, even after a connection has removed the damaged frames."""
+
+    def clear_log_damage_flag(self) -> None: ...
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
 
@@ -298,7 +303,21 @@ class LocalDisk:
 
     def find_log_damage(self) -> str | None:
         self._log_damage = find_log_damage(self._root / DATABASE_NAME)
-        return None if self._log_damage is None else self._log_damage.describe_damage()
+        if self._log_damage is not None:
+            return self._log_damage.describe_damage()
+        # A reader reports a directory that it cannot access when it connects.
+        with contextlib.suppress(PermissionError):
+            if (self._root / _LOG_DAMAGE_FLAG_NAME).exists():
+                return "its write-ahead log was damaged, and committed transactions are lost"
+        return None
+
+    def set_log_damage_flag(self) -> None:
+        self.open_file(_LOG_DAMAGE_FLAG_NAME, create=True).sync()
+        self.sync_directory(".")
+
+    def clear_log_damage_flag(self) -> None:
+        self.remove_file(_LOG_DAMAGE_FLAG_NAME)
+        self.sync_directory(".")
 
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME
@@ -328,10 +347,12 @@ class LocalDisk:
             raise PermissionError(errno.EPERM, "the database is not writable", str(path))
 
     def discard_database(self) -> None:
-        for suffix in ("-wal", "-shm", ""):
+        # A crash must not leave the database without its log, because it may then be intact, but lack votes.
+        # SQLite deletes a log that remains beside a new database.
+        for suffix in ("", "-wal", "-shm"):
             with contextlib.suppress(FileNotFoundError):
                 self.rename_file(DATABASE_NAME + suffix, f"corrupt-{DATABASE_NAME}{suffix}")
-        self.sync_directory(".")
+            self.sync_directory(".")
 
 
 def _check_log_index_space(root: Path) -> None:
