@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
-from swarmledger.storage.database_files import LogDamage, find_header_damage, find_log_damage
+from swarmledger.storage.database_files import LogDamage, find_header_damage, find_log_damage, read_index_header
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
@@ -194,6 +194,7 @@ class LocalDisk:
         self._read_only = read_only
         self._device_number = 0
         self._log_damage: LogDamage | None = None
+        self._is_index_unreadable = False
         if not read_only:
             check_local_file_system(root)
             root.mkdir(mode=0o700, exist_ok=True)
@@ -303,6 +304,7 @@ class LocalDisk:
 
     def find_log_damage(self) -> str | None:
         self._log_damage = find_log_damage(self._root / DATABASE_NAME)
+        self._is_index_unreadable = read_index_header(self._root / DATABASE_NAME) is None
         if self._log_damage is not None:
             return self._log_damage.describe_damage()
         # A reader reports a directory that it cannot access when it connects.
@@ -323,7 +325,12 @@ class LocalDisk:
         path = self._root / DATABASE_NAME
         _check_log_index_space(self._root)
         if self._read_only:
-            return _connect_read_only(path, keeps_index=bool(self._log_damage and self._log_damage.frame_number))
+            has_damaged_frame = bool(self._log_damage and self._log_damage.frame_number)
+            return _connect_read_only(path, keeps_index=has_damaged_frame or self._is_index_unreadable)
+        if self._is_index_unreadable:
+            # SQLite rebuilds the index from the log, but keeps the file's first block.
+            self.remove_file(f"{DATABASE_NAME}-shm")
+            self._is_index_unreadable = False
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
         # this process's POSIX locks on it.
         path.touch(SECRET_MODE)

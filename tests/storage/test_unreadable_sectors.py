@@ -1,0 +1,72 @@
+"""A sector of SQLite's files that fails with EIO is damage, from which the next start recovers."""
+
+import errno
+import io
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from swarmledger.site.reader import SiteReader
+from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from tests.ledger.builders import Study
+from tests.storage.test_damaged_header import open_site
+from tests.storage.test_damaged_log import INDEX_NAME, LOG_NAME, create_crashed_site
+
+
+def inject_read_error(monkeypatch, damaged_path, offset):
+    """Fail each read of `offset` in Python. SQLite's own reads succeed."""
+    open_path = Path.open
+
+    class DamagedFile(io.FileIO):
+        def read(self, byte_count):
+            if self.tell() <= offset < self.tell() + byte_count:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(byte_count)
+
+    def open_file(path, *arguments, **options):
+        return DamagedFile(path) if path == damaged_path else open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_file)
+
+
+@pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
+def test_unreadable_sector_counts_as_lost_state(tmp_path, monkeypatch, name, offset):
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: log)
+    inject_read_error(monkeypatch, site.data_path / name, offset)
+    with SiteReader(site) as reader:
+        assert "the database is corrupt" in reader.database_error
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.voter.has_lost_state
+
+
+def test_unreadable_index_is_replaced(tmp_path, monkeypatch):
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: log)
+    (tmp_path / INDEX_NAME).hardlink_to(site.data_path / INDEX_NAME)
+    inject_read_error(monkeypatch, site.data_path / INDEX_NAME, 0)
+    with SiteReader(site) as reader:
+        assert (reader.database_error, reader.committed_round) == (None, 3)
+    stored = open_site(site, study)
+    is_replaced = not (tmp_path / INDEX_NAME).samefile(site.data_path / INDEX_NAME)
+    stored.database.close()
+    assert (is_replaced, stored.voter.has_lost_state, stored.history.state.round) == (True, False, 3)
+
+
+def test_database_that_sqlite_cannot_read_is_moved_aside(tmp_path, monkeypatch):
+    study, connect_database = Study(), LocalDisk.connect_database
+    site = create_crashed_site(tmp_path / "site", study, lambda log: log)
+
+    def connect_after_discard(disk):
+        if not (site.data_path / f"corrupt-{DATABASE_NAME}").exists():
+            error = sqlite3.OperationalError("disk I/O error")
+            error.sqlite_errorcode = sqlite3.SQLITE_IOERR_CORRUPTFS
+            raise error
+        return connect_database(disk)
+
+    monkeypatch.setattr(LocalDisk, "connect_database", connect_after_discard)
+    stored = open_site(site, study)
+    stored.database.close()
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 0)
