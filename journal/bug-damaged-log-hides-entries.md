@@ -9,5 +9,6 @@
 - **Undetectable**, because an undamaged site can have the same bytes:
   - A log that is truncated or deleted, or has frames of another generation in place of its own. A copy of a running peer looks the same.
   - Damage to the last transaction if the index is missing or older, as it can be after a power loss. A torn transaction looks the same. Without the index, the header of the preceding commit frame may be no proof either.
+- **Open:** `confirm-disk` accepts such a disk. With a log truncated after frame 41, round 6 of 12 got a second model.
 - **Cost:** each start and command reads the log once more. A copy that caught one frame half written, and the next ones complete, has the bytes of real damage and is reported too.
 - **Tests:** `tests/storage/test_damaged_log.py`, with the expected failure `test_truncated_log_is_damage`; `test_verify_fails_on_a_damaged_log`; `test_successor_needs_the_votes_that_a_damaged_log_hides`.
