@@ -73,3 +73,53 @@ def test_leader_reads_the_scores_of_a_majority_before_it_applies_a_policy(delay_
         assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
 
     assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+def withhold_scores_unless_read(site):
+    """`site` gets no evaluation from the other members, except through a read of all their records."""
+    gossip, read_count = site.peer.gossip, 0
+    store_records, pull_all_records = gossip.store_records, gossip.pull_all_records
+
+    async def store_without_scores(records):
+        if records.evaluations and not read_count:
+            await store_records(ProposalRecords(records.approval_records, records.proposals, (), ()))
+            raise TimeoutError
+        await store_records(records)
+
+    async def pull_with_scores(source, *, is_approvals_only=False):
+        nonlocal read_count
+        read_count += not is_approvals_only
+        await pull_all_records(source, is_approvals_only=is_approvals_only)
+
+    gossip.store_records, gossip.pull_all_records = store_without_scores, pull_with_scores
+
+
+def test_leader_after_a_full_entry_reads_the_omitted_scores():
+    async def run_scenario(study):
+        entry_builder.MAX_ENTRY_EVALUATION_COUNT = keep_best.MAX_ENTRY_EVALUATION_COUNT = 3
+        leader = await pause_after_score_timeout(study)
+        successor = next(site for site in study.sites if site is not leader)
+        entry_builder.choose_next_leader = lambda *_: successor.key
+        withhold_scores_unless_read(successor)
+        await report_scores(study, leader)
+        await set_policy(study)
+        await apply_change(study, SetLifecycle("resume"))
+        assert study.checker.history.last_entry.leader == successor.key
+        assert SCORES.keys() & study.checker.history.retained.model_hashes.keys() == {4}
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+def test_leader_reads_the_scores_before_a_merge_ends_their_timeout():
+    async def run_scenario(study):
+        leader, scorer = study.sites[:2]
+        entry_builder.choose_next_leader = lambda *_: leader.key
+        await wait_for_more_rounds(study, len(SCORES) + 1, 1000)
+        await study.loop.start_task(scorer.process, submit_evaluation(scorer.peer, 0, 40, {"auc": 0.1}))
+        await set_policy(study)
+        withhold_scores_unless_read(leader)
+        await report_scores(study, scorer)
+        await wait_for_more_rounds(study, keep_best.MAX_SCORE_TIMEOUT_MERGES, 1000)
+        assert 4 in study.checker.history.retained.model_hashes
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)

@@ -314,9 +314,9 @@ class Gossip:
 
     async def _pull_for_ballot(self, builder: EntryBuilder, source: Key) -> None:
         try:
-            policy = builder.compared_policy
-            await self.pull_all_records(source, is_approvals_only=policy is None)
-            if policy is builder.compared_policy:
+            inputs = builder.compared_inputs
+            await self.pull_all_records(source, is_approvals_only=not inputs)
+            if inputs == builder.compared_inputs:
                 builder.record_approval_source(source)
             self._context.on_change()
         finally:

@@ -8,7 +8,6 @@ from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
-from swarmledger.ledger.settings import Retention
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.changes import (
@@ -52,8 +51,8 @@ class EntryBuilder:
         """Whether this peer has each approval record that a majority stored before the ballot's promises."""
         self.approval_sources: list[Key] = []
         """During a comparison, the members that have promised the ballot and hold other records."""
-        self.compared_policy: Retention | None = None
-        """A new policy with `keep_best`, for which the comparison is repeated and includes the evaluations."""
+        self.compared_inputs = frozenset[bytes]()
+        """The model hashes and proposal IDs for which the comparison was repeated, including the evaluations."""
         self._is_comparing = True
         self._compared_members: dict[Key, bool] = {}
         self._history = history
@@ -148,7 +147,7 @@ class EntryBuilder:
                 own_voter.promised,
             )
             if has_promised and key in members and not self._compared_members.get(key):
-                if self.compared_policy is None:
+                if not self.compared_inputs:
                     is_equal = seen.progress.approval_digest == pending.approval_digest
                 else:
                     is_equal = seen.progress.proposal_digest == pending.digest
@@ -159,12 +158,12 @@ class EntryBuilder:
         if has_read_quorum(members, self._compared_members):
             self.has_all_approvals, self._is_comparing, self.approval_sources = True, False, []
 
-    def _lacks_evaluations(self, policy: Retention) -> bool:
-        """A new policy ranks models whose waits are over, so it needs every evaluation that preceded its approval."""
-        if policy.keep_best is None or policy == self._history.state.settings.retention:
+    def _lacks_evaluations(self, model: ModelId, changes: ChangeSet) -> bool:
+        """With `keep_best`, any entry may prune, so it needs every evaluation that preceded its merge or approvals."""
+        if changes.configuration.settings.retention.keep_best is None:
             return False
-        if policy != self.compared_policy:
-            self.compared_policy, self._is_comparing, self._compared_members = policy, True, {}
+        if not (inputs := {model.model_hash, *changes.proposals}) <= self.compared_inputs:
+            self.compared_inputs, self._is_comparing, self._compared_members = self.compared_inputs | inputs, True, {}
             self._compare_approvals()
         return self._is_comparing
 
@@ -264,7 +263,7 @@ class EntryBuilder:
 
     def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry | None:
         """A revert merges nothing, and ignores the announced updates."""
-        if self._lacks_evaluations(changes.configuration.settings.retention):
+        if self._lacks_evaluations(model, changes):
             return None
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
         own_key, online, next_members = self._detector.key, self._detector.online, changes.configuration.members
