@@ -13,6 +13,7 @@ from swarmledger.api.warnings.erasure import check_erasure
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetLifecycle
+from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
@@ -284,3 +285,81 @@ def test_new_disk_votes_once_the_holders_have_verified_a_slow_archive():
         await wait_until_voting(study, replaced)
 
     assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True])
+def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accepted(is_destroyed):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        holder, *others = study.sites
+        study.is_healed = True
+        holder.stop_process(loses_power=False)
+        for site in others:
+            damage_model(study, site)
+        await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
+        await asyncio.sleep(10)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(holder.name, holder.key)))
+        for site in others:
+            await asyncio.sleep(30)
+            assert holder.key in study.checker.state.members
+            if is_destroyed:
+                site.peer.model_replicas.accept_model_loss()
+        if not is_destroyed:
+            study.start_site(holder)
+        await wait_until(study, removal.done, "the removal")
+        if is_destroyed:
+            assert "model_lost" in list_warning_codes(others[0])
+        else:
+            await wait_until(study, lambda: get_peer_state(holder.peer) == "removed", "the handover")
+            assert_models_are_on_a_majority(study)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("action", ["pause", "finish"])
+def test_check_fails_until_the_pending_scores_are_on_a_majority_of_the_other_disks(action):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        await apply_change(study, SetLifecycle(action))
+        await asyncio.sleep(5)
+        scorer, gossip = study.sites[0], study.sites[2].peer.gossip
+
+        async def refuse_records(records):
+            raise TimeoutError
+
+        store_records, gossip.store_records = gossip.store_records, refuse_records
+        await study.loop.start_task(scorer.process, submit_evaluation(scorer.peer, 2, 40, {"auc": 0.9}))
+        assert await run_check(study, scorer) == ["under_replicated"]
+        gossip.store_records = store_records
+        assert await run_check(study, scorer) == []
+        assert gossip.pending.evaluations
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_finished_study_warns_while_a_disk_refuses_writes():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        await finish_study(study)
+        scorer, _, faulty = study.sites
+        faulty.disk.write_error_probability = 1.0
+        await study.loop.start_task(scorer.process, submit_evaluation(scorer.peer, 2, 40, {"auc": 0.9}))
+        await wait_until(study, lambda: "disk_stalled" in list_warning_codes(scorer), "the warning")
+        faulty.disk.write_error_probability = 0.0
+        await wait_until(study, lambda: not list_warning_codes(scorer), "the end of the warning")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_check_stops_waiting_for_a_read_that_hangs():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 3)
+        await finish_study(study)
+        site, _, faulty = study.sites
+        faulty.peer.store._verify_file = lambda model_hash: asyncio.sleep(10_000)
+        assert (await study.loop.start_task(site.process, check_erasure(site.peer, 0))).is_verifying
+        await asyncio.sleep(100)
+        result = await study.loop.start_task(site.process, check_erasure(site.peer, 200))
+        assert result.alerts and not result.is_verifying
+
+    assert_scenario_passes(run_scenario, 3)

@@ -24,6 +24,7 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
     member: str = ""
     record: dict[str, Any] = {}
     settings: dict[str, Any] = {}
+    accept_model_loss: bool = False
 
 
 async def list_proposals(request: web.Request) -> web.Response:
@@ -32,6 +33,8 @@ async def list_proposals(request: web.Request) -> web.Response:
 
 async def create_proposal(request: web.Request) -> web.Response:
     peer, body = request.app[PEER], await read_json_body(request, _ProposalBody, "invalid_proposal")
+    if body.accept_model_loss and body.type != "remove":
+        raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove"')
     if body.type == "revert" and body.round is not None:
         return await _run_shielded(approvals.propose_revert(peer, body.round))
     try:
@@ -40,6 +43,8 @@ async def create_proposal(request: web.Request) -> web.Response:
         raise
     except SwarmLedgerError as error:
         raise RequestError("invalid_proposal", str(error)) from error
+    if body.accept_model_loss:
+        peer.model_replicas.accept_model_loss()
     return await _run_shielded(approvals.propose_change(peer, change))
 
 

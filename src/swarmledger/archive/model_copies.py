@@ -41,7 +41,7 @@ class ModelCopyTracker:
         """This peer's report."""
         self.count: ModelCopyCount | None = None
         self.lost_hashes = lost_hashes
-        """The retained models that every member lacked at one time, and that have not been found since."""
+        """The retained models that every member once lacked, or whose loss was accepted, until they are found."""
         self._key = key
         self._history = history
         self._store = store
@@ -72,6 +72,16 @@ class ModelCopyTracker:
         """Return the replicated rounds that this peer lacks, and whether it lacks another obtainable one."""
         self._update_report()
         return classify_missing_rounds(self.missing_rounds, self.count, last_round)
+
+    def find_unavailable_hashes(self) -> set[bytes]:
+        """Return the missing models that only an offline member may hold, except those in `lost_hashes`."""
+        states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
+        rounds, missing = (states == ModelCopyState.UNAVAILABLE).nonzero()[0].tolist(), self._store.missing
+        return {missing[number] for number in rounds if number in missing} - self.lost_hashes
+
+    def accept_model_loss(self) -> None:
+        """Take the operator's statement that the offline members will not supply the currently unavailable models."""
+        self.lost_hashes |= self.find_unavailable_hashes()
 
     def list_held_rounds(self, last_round: int) -> list[int]:
         """A pruned round counts as held, because of its entry."""

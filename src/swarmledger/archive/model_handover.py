@@ -83,11 +83,13 @@ class ModelHandover:
     def is_awaiting_copies(self, quorum_gained_at: float | None) -> bool:
         """Return whether a change of members must not rely on this peer. The argument is None until it has caught up.
 
-        A member is awaiting while it lacks an obtainable model that is on no majority. The leader checks the newest.
+        A member is awaiting while it lacks a model that is neither on a majority nor lost. The leader checks the
+        newest.
         """
         state = self._history.state
         if self._key in state.members:
-            return self._replicas.classify_missing_rounds(max(state.round - 1, 0))[1]
+            _, lacks_obtainable_model = self._replicas.classify_missing_rounds(max(state.round - 1, 0))
+            return lacks_obtainable_model or bool(self._replicas.find_unavailable_hashes())
         return quorum_gained_at is None or not self._may_join(quorum_gained_at)
 
     def start_job(self) -> None:

@@ -48,10 +48,14 @@ def add_member(site_directory: Path, member_path: Path, as_json: bool) -> None:
 @member_command.command("remove")
 @site_argument
 @click.argument("name")
+@click.option(
+    "--accept-model-loss", is_flag=True, help="Do not wait for the retained models that no online member holds."
+)
 @json_option
-def remove_member(site_directory: Path, name: str, as_json: bool) -> None:
+def remove_member(site_directory: Path, name: str, accept_model_loss: bool, as_json: bool) -> None:
     """Propose and approve the removal of a member. A member may remove itself alone."""
-    _propose_change(site_directory, {"type": "remove", "member": normalize_name(name)}, as_json)
+    change = {"type": "remove", "member": normalize_name(name)}
+    _propose_change(site_directory, {**change, "accept_model_loss": True} if accept_model_loss else change, as_json)
 
 
 @member_command.command("replace")

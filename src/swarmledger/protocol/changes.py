@@ -209,7 +209,10 @@ def _check_readiness(
     # An online leaver hands its models over afterwards, so the removal of a stolen key that is in use never waits.
     if isinstance(change, RemoveMember) and change.key not in online:
         if sum(key in members and not status.awaits_model_copies for key, status in online.items()) < members.majority:
-            raise LedgerError("a majority of the next members does not have all retained models yet")
+            raise LedgerError(
+                "a majority of the next members does not have all retained models yet; if no online member has them, "
+                f"start {change.name!r}, or repeat `member remove` with --accept-model-loss at a majority"
+            )
 
 
 def _check_order(state: StudyState, pending: PendingProposals, change: Change, waiting_ids: Collection[bytes]) -> None:

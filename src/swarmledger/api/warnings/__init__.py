@@ -22,8 +22,10 @@ def find_warnings(view: PeerView) -> list[Alert]:
     """Return the current warnings, those that stall rounds first."""
     if view.state_name == "forked":
         return [*ledger.check_fork(view)]
-    if view.state_name in ("finished", "removed"):
-        return [*models.check_replicas(view)] if view.state_name == "finished" else []
+    if view.state_name == "removed":
+        return []
+    if view.state_name == "finished":
+        return [*members.check_stalled_disks(view), *models.check_replicas(view)]
     unreachable = members.find_unreachable_neighbors(view)
     return [
         *members.check_quorum(view, unreachable),
