@@ -67,10 +67,37 @@ def test_matrix_that_is_nearly_repeated_beside_a_new_one_is_withheld(cluster):
     assert not submit_steps(cluster, steps)["weight"].any()
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no hash of a single matrix")
-def test_round_that_freezes_a_matrix_hides_no_repeat(cluster):
+def create_head_steps(head_seed):
+    return {index: {"head": tensors["head"]} for index, tensors in create_steps(4, head_seed).items()}
+
+
+@pytest.mark.parametrize(("count_before_revert", "count_after_revert"), [(0, 1), (0, 3), (2, 0)])
+def test_round_that_freezes_a_matrix_hides_no_repeat(cluster, count_before_revert, count_after_revert):
+    for number in range(count_before_revert):
+        submit_steps(cluster, create_head_steps(10 + number))
     submit_steps(cluster, create_steps(4, 1))
     revert_to_initial_model(cluster, cluster.peers)
-    submit_steps(cluster, {index: {"head": tensors["head"]} for index, tensors in create_steps(4, 2).items()})
+    for number in range(count_after_revert):
+        submit_steps(cluster, create_head_steps(20 + number))
+    for head_seed in (3, 4):
+        sums = submit_steps(cluster, create_steps(3, head_seed))
+        assert sums["head"].any() and not sums["weight"].any()
+    assert submit_steps(cluster, create_steps(4, 5))["weight"].any()
+
+
+def test_new_steps_in_a_matrix_that_was_frozen_are_merged(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    submit_steps(cluster, create_head_steps(2))
+    assert submit_steps(cluster, {index: {"weight": create_step(50 + index, 0)} for index in range(3)})["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no hash of a single matrix")
+def test_round_that_withholds_a_matrix_of_too_few_sites_hides_no_repeat(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = create_head_steps(2)
+    steps[0]["weight"] = create_step(50, 0)
+    submit_steps(cluster, steps)
     assert not submit_steps(cluster, create_steps(3, 3))["weight"].any()

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from swarmledger.ledger.contributions import WEIGHT_FACTOR_COUNT, describe_earlier_sums, list_repeated_rounds
 from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.entry import Entry, ExclusionReason, UpdateHeader, find_masked_list
+from swarmledger.ledger.entry import Entry, ExclusionReason, MaskedList, UpdateHeader, find_masked_list
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
@@ -30,11 +30,13 @@ from swarmledger.masking.sketches import (
     apply_sketch_pad,
     compute_deviation_level,
     estimate_relative_distance,
+    find_changed_matrices,
     list_equal_matrices,
 )
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.merge.ring.segments import get_ring_layout
+from swarmledger.merge.ring.summary import decode_summaries
 
 # Any two differ by more than CANCELLING_WEIGHT_RATIO. The first is the median, and the first few are the closest.
 _WEIGHT_FACTORS = (5, 3, 8, 2, 12)
@@ -77,13 +79,18 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
+def changes_frozen_matrix(state: StudyState, header: UpdateHeader, layout: ModelLayout) -> bool:
+    """Return whether `header` changes a matrix that no update of the last masked list has changed."""
+    return bool(find_changed_matrices(header.sketch) & _find_frozen_matrices(state.previous_masked_list, layout))
+
+
 async def list_comparable_rounds(
-    history: History, header: UpdateHeader, read_entry: Callable[[int], Awaitable[Entry]]
+    history: History, key: Key, header: UpdateHeader, layout: ModelLayout, read_entry: Callable[[int], Awaitable[Entry]]
 ) -> list[int]:
-    """Return the committed rounds with a sum that `header` may repeat.
+    """Return the committed rounds with a sum that `header` of site `key` may repeat.
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
-    Such a merge is listed only if its base is equivalent, so that a header does not grow with their number.
+    Merges that have all frozen one of its changed matrices count too, for a round that has a sketch of `key`.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
@@ -94,17 +101,43 @@ async def list_comparable_rounds(
         for number, pair in enumerate(itertools.pairwise(models), 1):
             for model in pair if pair[0] != pair[1] else ():
                 adjacent_rounds[model].append(number)
-    reached_models, pending_models, skipped_rounds = {base}, [base], set()
-    while pending_models:
-        for number in adjacent_rounds[pending_models.pop()]:
-            new_models = {models[number - 1], models[number]} - reached_models
-            if new_models and _keeps_matrices(await read_entry(number)):
-                reached_models |= new_models
-                pending_models += new_models
-                if models[number - 1] != base:
-                    skipped_rounds.add(number)
-    base_hashes = {item for item, original in originals.items() if original in reached_models}
-    return [number for number in list_rounds_with_base(history, base_hashes) if number not in skipped_rounds]
+
+    async def find_connected_rounds(matrix_indices: set[int]) -> set[int]:
+        """A traversed merge is included only if it started from `base`, so that headers stay small."""
+        shared_matrices, pending_models, skipped_rounds = {base: matrix_indices}, [base], set()
+        while pending_models:
+            model = pending_models.pop()
+            for number in adjacent_rounds[model]:
+                for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
+                    entry, indices = await read_entry(number), shared_matrices[model]
+                    if not (keeps_matrices := _keeps_matrices(entry)):
+                        masked_list = find_masked_list(entry.decisions) if entry.updates and indices else None
+                        indices = indices & _find_frozen_matrices(masked_list, layout)
+                    if keeps_matrices or indices:
+                        shared_matrices[new_model] = indices
+                        pending_models.append(new_model)
+                        if models[number - 1] != base:
+                            skipped_rounds.add(number)
+        base_hashes = {item for item, original in originals.items() if original in shared_matrices}
+        return set(list_rounds_with_base(history, base_hashes)) - skipped_rounds
+
+    round_numbers = await find_connected_rounds(set())
+    # Unless a model recurs, every connected round is a traversed merge.
+    if len(set(models)) < len(models):
+        for number in sorted(await find_connected_rounds(find_changed_matrices(header.sketch)) - round_numbers):
+            masked_list = find_masked_list((await read_entry(number)).decisions)
+            # Without a sketch, any step of the earlier length would count as a repeat.
+            if masked_list and any(update.signer == key and update.sketch for update in masked_list.updates):
+                round_numbers.add(number)
+    return sorted(round_numbers)
+
+
+def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
+    """Return the indices of the matrices that no update of `masked_list` changes."""
+    if masked_list is None or not masked_list.updates or has_format_2_scale(masked_list):
+        return set()
+    norms = decode_summaries(get_ring_layout(layout), [update.amplitudes for update in masked_list.updates]).norms
+    return {index for index, is_changed in enumerate(norms.any(axis=0).flat) if not is_changed}
 
 
 def _keeps_matrices(entry: Entry) -> bool:

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.masked_sums import UNRESOLVED_DEVIATION_LEVEL
@@ -67,11 +68,16 @@ def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
     )
 
 
+def find_changed_matrices(sketch: bytes) -> set[int]:
+    """Return the indices of the matrices whose samples have changed. `sketch` is plain."""
+    return set(np.flatnonzero(_decode_digests(sketch)).tolist())
+
+
 def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
     """Return the indices of the changed matrices whose samples have equal steps. Both sketches are plain."""
     if len(sketch) != len(earlier_sketch):
         return ()
-    digests, earlier = (np.frombuffer(data[_SUMS_SIZE:], f"<u{_DIGEST_SIZE}") for data in (sketch, earlier_sketch))
+    digests, earlier = _decode_digests(sketch), _decode_digests(earlier_sketch)
     return tuple(np.flatnonzero((digests == earlier) & (digests != 0)).tolist())
 
 
@@ -96,6 +102,10 @@ def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
 def compute_deviation_level(relative_distance: float) -> int:
     """Return the `deviation_level` of an `EarlierSum`, for a finite `relative_distance`."""
     return UNRESOLVED_DEVIATION_LEVEL + math.ceil(math.log2(max(1, relative_distance / _SKETCH_RESOLUTION)))
+
+
+def _decode_digests(sketch: bytes) -> NDArray[np.uint32]:
+    return np.frombuffer(sketch[_SUMS_SIZE:], f"<u{_DIGEST_SIZE}")
 
 
 def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:

@@ -12,6 +12,7 @@ from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, chec
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
+    changes_frozen_matrix,
     choose_weight_factor,
     find_overlapping_rounds,
     list_comparable_rounds,
@@ -165,7 +166,7 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
 
 async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submission) -> tuple[EarlierSum, ...]:
     history = peer.history
-    if not may_have_earlier_sums(history.state, header):
+    if not (may_have_earlier_sums(history.state, header) or changes_frozen_matrix(history.state, header, peer.layout)):
         return ()
     await require_history(peer, 0)
     if submission.value_digests is not None:
@@ -176,7 +177,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
 
     earlier_sums: list[EarlierSum] = []
     overlapping_rounds: set[int] = set()
-    for round_number in await list_comparable_rounds(history, header, load_entry):
+    for round_number in await list_comparable_rounds(history, peer.key, header, peer.layout, load_entry):
         entry = await load_entry(round_number)
         records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
         if any(record.is_repeated for record in records):
