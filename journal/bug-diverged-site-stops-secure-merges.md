@@ -26,4 +26,8 @@ So a step of 833 to 1000 times the others' is now always excluded, and a raised 
 
 **Still open.** Its fourth case is expected to fail: a site with 70% of the samples takes steps 50 times the four others', which is 5 times per sample. Its header fits a correct site with more epochs or smaller batches, as under **Rejected**.
 
+**Failed attempt.** A limit of 2 times per sample, instead of 10, passes that case. But it also excludes a correct site, and a step of 3 times per sample still stops the merge. Without any limit, a site whose step is exactly proportional to its data is excluded too.
+
+No rule that reads only the updates separates the two. In a linear regression from zero weights, the heavy site with a learning rate 5.4 times too high had 45.4 times the others' step. With the correct rate and targets 5.4 times as large, it had 45.7 times. The two updates were 0.6% apart, with equal sample and step counts. Excluding both would train a model without 70% of a correct study's data, and merging both would expose the site. So the round still withholds the tensors and warns.
+
 **Tests.** `test_change_that_dominates_a_masked_sum_is_an_outlier` and the two tests after it in `tests/ledger/test_outlier_gaps.py`, and `test_site_that_dominates_the_masked_sum_does_not_stop_the_merge` in `tests/peer/test_contributions.py`.

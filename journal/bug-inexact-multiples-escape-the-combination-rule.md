@@ -16,6 +16,8 @@
 
 **Cost.** From the fourth sum of one base model, a replay in which most sites return to an earlier deviation is refused until the seeds change.
 
-**Still open.** If the other sites' steps move along one line, as *u*, *u* + *d* and *u* + 2*d*, three sums leave one site's deviations. Each site would have to declare its distance from the span of its earlier sketches, which was not tried. With *k* sites, the reweighted sum after a refusal would be worse, because a difference would approximate *k* - 1 whole updates.
+**Still open.** If the other sites' steps move along one line, as *u*, *u* + *d* and *u* + 2*d*, three sums leave one site's deviations.
+
+**Failed attempt.** In a prototype, each site computed its sketch's least-squares distance from the affine span of its similar earlier ones, and declared a repeat below 0.2%. That passed the expected failure on real peers. But three sites, whose steps were all at least 1% from each earlier one, then merged nothing in six further rounds; the current code merges them at once. Four sites were merged one round later with other weights. The prototype was dropped because of that stall. A fix has to refuse this sum, since it is the sum itself that completes the combination, so with *k* sites it costs their progress.
 
 **Tests.** `test_combination_with_inexact_multiples_exposes_no_site` and the three tests after it in `tests/peer/test_sum_combinations.py`.
