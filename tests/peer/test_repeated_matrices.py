@@ -5,7 +5,9 @@ import pytest
 
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
+from swarmledger.masking.sketches import list_equal_matrices
 from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
+from tests.peer.test_near_repeats import create_sketch
 from tests.peer.test_sum_combinations import create_step, submit_steps
 
 BASE = WEIGHTS | {"head": WEIGHTS["weight"]}
@@ -92,8 +94,6 @@ def test_new_steps_in_a_matrix_that_was_frozen_are_merged(cluster):
     assert submit_steps(cluster, {index: {"weight": create_step(50 + index, 0)} for index in range(3)})["weight"].any()
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger has no hash of a single matrix")
 def test_round_that_withholds_a_matrix_of_too_few_sites_hides_no_repeat(cluster):
     submit_steps(cluster, create_steps(4, 1))
     revert_to_initial_model(cluster, cluster.peers)
@@ -101,3 +101,42 @@ def test_round_that_withholds_a_matrix_of_too_few_sites_hides_no_repeat(cluster)
     steps[0]["weight"] = create_step(50, 0)
     submit_steps(cluster, steps)
     assert not submit_steps(cluster, create_steps(3, 3))["weight"].any()
+
+
+def test_matrix_that_differs_only_outside_its_sample_is_no_repeat():
+    step = np.random.default_rng(0).normal(size=(32, 32, 3, 3))
+    other_step = step.copy()
+    other_step[:, :, 1, 1] += 1
+    assert list_equal_matrices(create_sketch(step), create_sketch(step)) == (0,)
+    assert list_equal_matrices(create_sketch(other_step), create_sketch(step)) == ()
+
+
+def test_second_replay_after_a_round_of_only_statistics_is_compared(cluster):
+    second = {index: {"weight": create_step(50 + index, 0)} for index in range(4)}
+    submit_steps(cluster, create_steps(4, 1))
+    submit_steps(cluster, second)
+    revert_to_initial_model(cluster, cluster.peers)
+    submit_steps(cluster, {index: {"running_mean": create_step(index, 0)[0]} for index in range(4)})
+    assert submit_steps(cluster, create_steps(4, 1))["weight"].any()
+    del second[3]
+    assert not submit_steps(cluster, second)["weight"].any()
+
+
+@pytest.mark.parametrize("deviation", [1e-4, 1e-2])
+def test_exact_multiple_of_a_matrix_is_merged_although_one_whole_update_is_similar(cluster, deviation):
+    first, second = create_steps(4, 1), create_steps(4, 2)
+    second[0]["head"] = first[0]["head"] + deviation * second[0]["head"]
+    submit_steps(cluster, first)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert submit_steps(cluster, second)["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last masked list declares no earlier sum")
+def test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat(create_cluster):
+    cluster = create_cluster(5, weights=BASE, secure_aggregation=True, **SETTINGS)
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    for head_seed in (2, 3):
+        submit_steps(cluster, create_head_steps(head_seed) | {4: {"weight": create_step(50 + head_seed, 0)}})
+    assert not submit_steps(cluster, create_steps(3, 4))["weight"].any()

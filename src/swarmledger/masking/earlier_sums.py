@@ -90,7 +90,8 @@ async def list_comparable_rounds(
     """Return the committed rounds with a sum that `header` of site `key` may repeat.
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
-    Merges that have all frozen one of its changed matrices count too, for a round that has a sketch of `key`.
+    Merges that have all frozen or withheld one of its changed matrices count too, for a round that has summed that
+    matrix and has a sketch of `key`.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
@@ -102,8 +103,11 @@ async def list_comparable_rounds(
             for model in pair if pair[0] != pair[1] else ():
                 adjacent_rounds[model].append(number)
 
-    async def find_connected_rounds(matrix_indices: set[int]) -> set[int]:
-        """A traversed merge is included only if it started from `base`, so that headers stay small."""
+    async def find_connected_rounds(matrix_indices: set[int]) -> dict[int, set[int]]:
+        """Map each round to those of `matrix_indices` that its base shares with `base`.
+
+        A traversed merge is included only if it started from `base`, so that headers stay small.
+        """
         shared_matrices, pending_models, skipped_rounds = {base: matrix_indices}, [base], set()
         while pending_models:
             model = pending_models.pop()
@@ -112,22 +116,24 @@ async def list_comparable_rounds(
                     entry, indices = await read_entry(number), shared_matrices[model]
                     if not (keeps_matrices := _keeps_matrices(entry)):
                         masked_list = find_masked_list(entry.decisions) if entry.updates and indices else None
-                        indices = indices & _find_frozen_matrices(masked_list, layout)
+                        indices = indices & _find_unmerged_matrices(masked_list, layout)
                     if keeps_matrices or indices:
                         shared_matrices[new_model] = indices
                         pending_models.append(new_model)
                         if models[number - 1] != base:
                             skipped_rounds.add(number)
         base_hashes = {item for item, original in originals.items() if original in shared_matrices}
-        return set(list_rounds_with_base(history, base_hashes)) - skipped_rounds
+        numbers = set(list_rounds_with_base(history, base_hashes)) - skipped_rounds
+        return {number: shared_matrices[models[number - 1]] for number in sorted(numbers)}
 
-    round_numbers = await find_connected_rounds(set())
+    round_numbers = set(await find_connected_rounds(set()))
     # Unless a model recurs, every connected round is a traversed merge.
     if len(set(models)) < len(models):
-        for number in sorted(await find_connected_rounds(find_changed_matrices(header.sketch)) - round_numbers):
+        for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
             masked_list = find_masked_list((await read_entry(number)).decisions)
             # Without a sketch, any step of the earlier length would count as a repeat.
-            if masked_list and any(update.signer == key and update.sketch for update in masked_list.updates):
+            has_sketch = masked_list and any(update.signer == key and update.sketch for update in masked_list.updates)
+            if has_sketch and indices - _find_unmerged_matrices(masked_list, layout):
                 round_numbers.add(number)
     return sorted(round_numbers)
 
@@ -138,6 +144,14 @@ def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -
         return set()
     norms = decode_summaries(get_ring_layout(layout), [update.amplitudes for update in masked_list.updates]).norms
     return {index for index, is_changed in enumerate(norms.any(axis=0).flat) if not is_changed}
+
+
+def _find_unmerged_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
+    """Return the indices of the matrices that `masked_list` freezes, or withholds for any reason."""
+    if masked_list is None or not masked_list.updates or has_format_2_scale(masked_list):
+        return set()
+    withheld, names = decode_scale(masked_list.scale).withheld_tensors, get_ring_layout(layout).matrix_names
+    return _find_frozen_matrices(masked_list, layout) | {index for index, name in enumerate(names) if name in withheld}
 
 
 def _keeps_matrices(entry: Entry) -> bool:
@@ -154,7 +168,8 @@ async def _find_original_models(
 ) -> dict[bytes, bytes]:
     """Map each round's model hash to that of the first model which equals it up to the rounding of a secure merge.
 
-    A repeated sum recreates an earlier model under another hash. Only a round whose base was merged before is read.
+    A repeated sum recreates an earlier model under another hash. A round is read only if its base was merged before,
+    or results from such a round through merges that keep the matrices or declare earlier sums.
     """
     originals, merged_bases = {hashes[0]: hashes[0]}, set()
     for round_number, (base_hash, merged_hash) in enumerate(itertools.pairwise(hashes), 1):
@@ -162,9 +177,12 @@ async def _find_original_models(
             continue
         numbers = []
         if originals[base_hash] in merged_bases:
-            numbers = list_repeated_rounds((await read_entry(round_number)).updates)
+            entry = await read_entry(round_number)
+            numbers = list_repeated_rounds(entry.updates)
+            if _keeps_matrices(entry) or any(update.earlier_sums for update in entry.updates):
+                merged_bases.add(merged_hash)
         earlier_models = (originals[hashes[number]] for number in numbers if hashes[number] != hashes[number - 1])
-        originals[merged_hash] = next(earlier_models, merged_hash)
+        originals[merged_hash] = next((item for item in earlier_models if item != originals[base_hash]), merged_hash)
         merged_bases.add(originals[base_hash])
     return originals
 
@@ -267,8 +285,9 @@ def list_earlier_sums(
             replace(item, is_exact=False, is_repeated=not is_similar, is_similar=is_similar, deviation_level=level)
             for item in records
         ]
-    if equal_matrices and not is_repeated and distance >= MAX_REPEAT_DISTANCE:
-        records = [replace(item, is_repeated=False, repeated_matrices=equal_matrices) for item in records]
+    if equal_matrices and not is_repeated:
+        is_near_repeat = distance < MAX_REPEAT_DISTANCE and weight_ratio is not None
+        records = [replace(item, is_repeated=is_near_repeat, repeated_matrices=equal_matrices) for item in records]
     if masked_list is None or has_format_2_scale(masked_list):
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio

@@ -104,12 +104,19 @@ def _is_matrix_exposed(
 def _select_matrix(records: dict[Key, EarlierSum], index: int) -> dict[Key, EarlierSum]:
     """The result is empty if the earlier sum of that matrix was 0, as for a withheld one."""
     pairs = {key: divmod(record.matrix_counts[index], 2) for key, record in records.items()}
+    # The deviation of a whole update says nothing about a matrix that all of its earlier contributors repeat exactly.
+    is_exact = all(
+        index in record.repeated_matrices or (record.is_repeated and record.is_exact)
+        for key, record in records.items()
+        if pairs[key][1]
+    )
     return {
         key: replace(
             records[key],
             contributor_count=count,
             was_contributor=bool(own_count),
             is_repeated=records[key].is_repeated or index in records[key].repeated_matrices,
+            is_exact=records[key].is_exact or (is_exact and index in records[key].repeated_matrices),
         )
         for key, (count, own_count) in pairs.items()
         if count

@@ -2,11 +2,12 @@
 
 A *sketch* is a few signed sums over a sample of the matrices' differences, or of the vectors' if those are 0. So the
 relative distance of two sketches estimates that of their updates. The header keeps it encrypted under the site's own
-key, so it survives a lost disk. A digest of each matrix's sums follows, because a single matrix can repeat too.
+key, so it survives a lost disk. A digest of each matrix follows, because a single matrix can repeat too.
 """
 
 import hashlib
 import math
+import zlib
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -33,38 +34,42 @@ _DIGEST_SIZE = 4
 
 
 class ChunkSketch(NamedTuple):
-    """`matrix_sums` has the sums of each matrix in the chunk, by name."""
+    """The sums of each matrix in the chunk, and a checksum of all its bytes there, by name."""
 
     matrix_sums: dict[str, FloatArray]
+    matrix_checksums: dict[str, bytes]
     vector_sums: FloatArray
 
 
 def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> ChunkSketch:
-    matrix_sums, vector_sums = {}, np.zeros(_SUM_COUNT)
+    matrix_sums, matrix_checksums, vector_sums = {}, {}, np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
         for run in layout.matrix_runs[index]:
             dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
             matrix_sums[run.name] = _compute_run_sums(index, run.byte_range, dtype, chunk, base)
+            matrix_checksums[run.name] = zlib.crc32(memoryview(chunk)[run.byte_range]).to_bytes(4, "little")
         for vector_run in layout.vector_runs[index]:
             if vector_run.vector is not None:
                 vector_sums += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
-    return ChunkSketch(matrix_sums, vector_sums)
+    return ChunkSketch(matrix_sums, matrix_checksums, vector_sums)
 
 
 def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
-    """`chunk_sketches` has all chunks in order. The digest of an unchanged matrix is 0."""
+    """`chunk_sketches` has all chunks in order. The digest of a matrix with an unchanged sample is 0."""
     matrix_sums: dict[str, FloatArray] = {}
+    checksums: dict[str, bytes] = {}
     vector_sums = np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
         for sketch in chunk_sketches:
             vector_sums += sketch.vector_sums
             for name, sums in sketch.matrix_sums.items():
                 matrix_sums[name] = sums + matrix_sums.get(name, 0.0)
+                checksums[name] = checksums.get(name, b"") + sketch.matrix_checksums[name]
         total = sum(matrix_sums.values(), np.zeros(_SUM_COUNT))
         encoded_sums = np.asarray(total if total.any() else vector_sums, "<f4").tobytes()
     return encoded_sums + b"".join(
-        hashlib.shake_128(sums.tobytes()).digest(_DIGEST_SIZE) if sums.any() else bytes(_DIGEST_SIZE)
-        for sums in matrix_sums.values()
+        hashlib.shake_128(sums.tobytes() + checksums[name]).digest(_DIGEST_SIZE) if sums.any() else bytes(_DIGEST_SIZE)
+        for name, sums in matrix_sums.items()
     )
 
 
@@ -74,7 +79,7 @@ def find_changed_matrices(sketch: bytes) -> set[int]:
 
 
 def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
-    """Return the indices of the changed matrices whose samples have equal steps. Both sketches are plain."""
+    """Return the indices of the changed matrices that are equal in both updates. Both sketches are plain."""
     if len(sketch) != len(earlier_sketch):
         return ()
     digests, earlier = _decode_digests(sketch), _decode_digests(earlier_sketch)
