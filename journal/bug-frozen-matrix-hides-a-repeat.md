@@ -5,5 +5,5 @@
 - **Cause:** the round between had changed the model hash, so the sites declared no earlier sum.
 - **Fix:** `list_comparable_rounds` also follows a series of secure merges that all leave unchanged a matrix which the new update changes. The updates' summaries show that. Only a round with a sketch of the same key is added, so that an equal step length alone never counts as a repeat. Without a revert or an unrecoverable sum, no round is added.
 - **Cost:** an update that changes a matrix which the last secure round froze needs the whole ledger, so a peer that still fetches old entries answers `catching_up`. If any model hash has recurred, it also reads the entries of the frozen rounds.
-- **Still open:** a round that withheld the matrix for another reason than a repeat, or a plain round that froze it, ends the series. A plain entry has no summaries. A matrix can be withheld in every round, and each submission would then read all those entries. The first case has a test that is expected to fail.
+- **Still open:** a plain round that froze the matrix ends the series, because its entry has no summaries. So does a round that withholds the matrix and declares no earlier sum, as when only a new site trains it. A matrix can be withheld in every round, and looking further would then make each submission read all those entries. `test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat` is expected to fail.
 - **Tests:** `test_round_that_freezes_a_matrix_hides_no_repeat` and the two tests after it in `tests/peer/test_repeated_matrices.py`.

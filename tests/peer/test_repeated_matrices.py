@@ -9,6 +9,7 @@ from swarmledger.masking.sketches import list_equal_matrices
 from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
 from tests.peer.test_near_repeats import create_sketch
 from tests.peer.test_sum_combinations import create_step, submit_steps
+from tests.support.cluster import run_command
 
 BASE = WEIGHTS | {"head": WEIGHTS["weight"]}
 
@@ -104,9 +105,9 @@ def test_round_that_withholds_a_matrix_of_too_few_sites_hides_no_repeat(cluster)
 
 
 def test_matrix_that_differs_only_outside_its_sample_is_no_repeat():
-    step = np.random.default_rng(0).normal(size=(32, 32, 3, 3))
+    step = np.random.default_rng(0).normal(size=(2**15, 256))
     other_step = step.copy()
-    other_step[:, :, 1, 1] += 1
+    other_step[0, 1] += 1
     assert list_equal_matrices(create_sketch(step), create_sketch(step)) == (0,)
     assert list_equal_matrices(create_sketch(other_step), create_sketch(step)) == ()
 
@@ -140,3 +141,14 @@ def test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat(create_c
     for head_seed in (2, 3):
         submit_steps(cluster, create_head_steps(head_seed) | {4: {"weight": create_step(50 + head_seed, 0)}})
     assert not submit_steps(cluster, create_steps(3, 4))["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain header, like one of 0.3.0, has no sketch")
+def test_matrix_that_is_repeated_from_a_plain_round_is_withheld(create_cluster):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    for peer in cluster.peers[:3]:
+        run_command("study", "set", peer.path, "secure_aggregation=true")
+    revert_to_initial_model(cluster, cluster.peers)
+    assert not submit_steps(cluster, create_steps(4, 2))["weight"].any()
