@@ -186,9 +186,9 @@ class SimulatedDisk:
 
     def sync_directory(self, directory: str) -> None:
         self.draw_write_error()
-        prefix = f"{directory}/"
-        self.synced_files = {name: inode for name, inode in self.synced_files.items() if not name.startswith(prefix)}
-        self.synced_files |= {name: inode for name, inode in self.files.items() if name.startswith(prefix)}
+        names = {name for name in (*self.files, *self.synced_files) if (name.rpartition("/")[0] or ".") == directory}
+        self.synced_files = {name: inode for name, inode in self.synced_files.items() if name not in names}
+        self.synced_files |= {name: inode for name, inode in self.files.items() if name in names}
         self.on_operation()
 
     def sync_stored_files(self) -> None:

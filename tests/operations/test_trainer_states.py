@@ -145,9 +145,9 @@ def test_site_that_only_evaluates_needs_no_declaration(create_cluster):
     assert reasons == ["deadline_missed"] * 2 + ["training_ended"] * 3
     # Round 6 gets no update, so warnings about it are correct once it is overdue.
     overdue_pattern = r"round 6 cannot merge, with 0 of|the trainer of site-000[01] has submitted no update for round 6"
-    warnings = [warning for peer in cluster for warning in peer.get_status()["warnings"]]
-    is_overdue = any(peer.get_status()["seconds_to_deadline"] <= 0 for peer in cluster)
-    assert [warning for warning in warnings if not (is_overdue and re.match(overdue_pattern, warning))] == []
+    for status in [peer.get_status() for peer in cluster]:
+        for warning in status["warnings"]:
+            assert status["seconds_to_deadline"] <= 0 and re.match(overdue_pattern, warning), warning
 
 
 def test_trainer_without_a_lease_is_awaited_again_after_a_refused_update(create_cluster):

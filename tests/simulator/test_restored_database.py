@@ -3,6 +3,7 @@
 import pytest
 
 from simulator.disk import SimulatedDisk
+from swarmledger.storage import votes
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_outdated_ledgers import SETTINGS, admit_joiners, assert_stall_and_recovery
 
@@ -17,11 +18,14 @@ async def restore_database_of_founder(study):
     await assert_stall_and_recovery(study, [founder], [founder.disk])
 
 
-def test_database_from_before_a_change_of_the_members_stalls():
+@pytest.mark.parametrize(("owner", "disabled_name"), [(votes, "read_last_vote"), (SimulatedDisk, "renew_identity")])
+def test_database_from_before_a_change_of_the_members_stalls(monkeypatch, owner, disabled_name):
+    monkeypatch.setattr(owner, disabled_name, lambda *arguments: None)
     assert_scenario_passes(restore_database_of_founder, 1, 2, **SETTINGS)
 
 
 def test_the_same_database_forks_without_the_renewal(monkeypatch):
     monkeypatch.setattr(SimulatedDisk, "renew_identity", lambda disk, index: None)
+    monkeypatch.setattr(votes, "read_last_vote", lambda disk: None)
     with pytest.raises(AssertionError, match=r"^agreement: "):
         assert_scenario_passes(restore_database_of_founder, 1, 2, **SETTINGS)

@@ -16,6 +16,7 @@ from swarmledger.ledger.governance import Proposal, RemoveMember
 from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory, open_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from swarmledger.storage.identity import STAMP_NAMES
+from swarmledger.storage.last_vote import LAST_VOTE_NAME
 from swarmledger.storage.marker import VolatileMarker, remove_markers
 from swarmledger.storage.votes import write_voter
 from tests.ledger.builders import Study
@@ -92,6 +93,7 @@ def test_database_from_before_a_vote_that_changes_the_members_is_a_copy(study, t
         wait_for_next_file_time(tmp_path)
         entry = replace(study.create_entry(), proposals=(proposal,))
         write_voter(disk, stored.database, replace(stored.voter, sequence=1, round=1, accepted_entry=entry))
+    (tmp_path / "data" / LAST_VOTE_NAME).unlink()
     overwrite_database(tmp_path / "backup", tmp_path / "data")
     remove_markers(tmp_path)
     assert load_state(tmp_path / "data", study).distrust_cause is DistrustCause.COPIED

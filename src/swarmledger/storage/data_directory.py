@@ -88,8 +88,8 @@ def check_directory_markers(disk: Disk, database: Database) -> tuple[bool, bool]
     marker, voter = read_marker(disk), read_voter(database)
     if voter is None:
         return False, False
-    cause = check_marker(voter, marker) or check_unknown_markers(disk, database)
-    return cause is None, cause is DistrustCause.ROLLED_BACK
+    causes = {check_marker(voter, marker), check_unknown_markers(disk, database)}
+    return causes == {None}, DistrustCause.ROLLED_BACK in causes
 
 
 def check_study(database: Database, genesis: Genesis) -> None:

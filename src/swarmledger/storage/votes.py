@@ -20,6 +20,7 @@ from swarmledger.ledger.encoding import Record, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
+from swarmledger.storage.last_vote import read_last_vote, write_last_vote
 from swarmledger.storage.reserve import retry_with_reserve
 
 _VALUE_NAME = "voter"
@@ -44,7 +45,12 @@ def read_marker(disk: Disk) -> VoteWitness | None:
 
 
 def check_unknown_markers(disk: Disk, database: Database) -> DistrustCause | None:
-    """One unknown marker can be from the trial of a backup. Two show that this very directory lacks a later vote."""
+    """One unknown marker can be from the trial of a backup. Two show that this very directory lacks a later vote.
+
+    So does the directory's own record of its last vote, which is read before the database too.
+    """
+    if (last_vote := read_last_vote(disk)) and last_vote.sequence > _read_sequence(database, last_vote.incarnation):
+        return DistrustCause.ROLLED_BACK
     return (None, DistrustCause.COPIED, DistrustCause.ROLLED_BACK)[len(_list_unknown_markers(disk, database))]
 
 
@@ -90,6 +96,7 @@ def write_voter(
     else:
         database.write(values, entries)
     content, marker = encode_value(VoteWitness(voter.incarnation, voter.sequence)), _decode_witness(disk.read_marker())
+    write_last_vote(disk, content, is_start=is_start)
     # The site marker is written first, so that a start after a crash between the two writes completes both.
     if marker is not None and marker.incarnation == voter.incarnation and marker.sequence < voter.sequence:
         disk.write_site_marker(content)
