@@ -7,7 +7,7 @@ describes the weights that are saved with it. `TrainingArguments` is never modif
 import copy
 import inspect
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
 from typing import Any, Unpack
@@ -150,7 +150,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
         swarm.framework.resumed_round = record["round"]
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
-        swarm.framework.create_evaluation_scope = lambda: _hide_evaluation(trainer)
+        swarm.framework.create_evaluation_scope = partial(_hide_evaluation, trainer, set())
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
         self._override_step_end(trainer)
@@ -261,6 +261,11 @@ def _has_own_step_end(callback: Any) -> bool:
     return not getattr(callback.on_step_end, "__module__", "").startswith("transformers.")
 
 
+def _has_own_evaluate_hook(callback: Any) -> bool:
+    """No `on_evaluate` of Transformers or of this package uses the weights or adds a metric."""
+    return not getattr(callback.on_evaluate, "__module__", "").startswith(("transformers.", "swarmledger."))
+
+
 def _copy_handler(handler: Any, callbacks: list[Any]) -> Any:
     """Return a handler for `callbacks`. A copy has no overridden methods."""
     handler = copy.copy(handler)
@@ -291,6 +296,18 @@ def _override_evaluate(
     """
     evaluate, handler = type(trainer).evaluate, trainer.callback_handler
 
+    def run_hooks(handler: Any, metrics: Any, context: dict[str, Any]) -> None:
+        trainer.control = handler.on_evaluate(trainer.args, trainer.state, trainer.control, metrics, **context)
+
+    def run_hooks_separately(metrics: Any, context: dict[str, Any]) -> None:
+        for callback in handler.callbacks:
+            run_hook = partial(run_hooks, _copy_handler(handler, [callback]), metrics, context)
+            if _has_own_evaluate_hook(callback):
+                swaps.run_evaluate_hook(callback, run_hook)
+            else:
+                run_hook()
+        swaps.check_evaluate_hooks()
+
     def evaluate_committed_model(*arguments: Any, **options: Any) -> Any:
         if swaps.has_training_weights():
             with swaps.use_committed_model(), wrap_method(handler, "on_evaluate", swaps.watch_evaluate_hooks):
@@ -303,9 +320,13 @@ def _override_evaluate(
 
         with override_members(handler, on_evaluate=defer_call), swarm.use_committed_model():
             result = evaluate(*arguments, **options)
+        has_postponed_weights = swaps.has_postponed_weights()
         for metrics, context in calls:
             previous_metrics = copy.copy(metrics)
-            trainer.control = handler.on_evaluate(trainer.args, trainer.state, trainer.control, metrics, **context)
+            if has_postponed_weights:
+                run_hooks_separately(metrics, context)
+            else:
+                run_hooks(handler, metrics, context)
             if isinstance(result, dict) and isinstance(metrics, dict):
                 # With several evaluation sets, `result` is a copy of their metrics.
                 result |= {name: value for name, value in metrics.items() if value is not previous_metrics.get(name)}
@@ -314,15 +335,66 @@ def _override_evaluate(
     return override_members(trainer, evaluate=evaluate_committed_model)
 
 
+class _LazyMetrics(dict[str, Any]):
+    """A lookup of a missing name first adds the result of `compute_metrics(name)`. A copy is a plain dict."""
+
+    def __init__(self, metrics: dict[str, Any], compute_metrics: Callable[[str], dict[str, Any]]) -> None:
+        super().__init__(metrics)
+        self._compute_metrics = compute_metrics
+
+    def __missing__(self, name: str) -> Any:
+        self.update(metrics := self._compute_metrics(name))
+        return metrics[name]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (dict(self),)
+
+
 @contextmanager
-def _hide_evaluation(trainer: Any) -> Iterator[None]:
-    """`evaluate_model` may call `trainer.evaluate()` on the local weights, which no log or callback must count."""
-    handler = trainer.callback_handler
+def _hide_evaluation(trainer: Any, metric_callback_ids: set[int]) -> Iterator[None]:
+    """`evaluate_model` may call `trainer.evaluate()` on the local weights, which no log or callback must count.
+
+    `on_evaluate` runs only for a lookup of a missing metric, until a callback has added it. The first evaluation, which
+    has the committed model, thus fills `metric_callback_ids`, and those callbacks precede the others from then on.
+    """
+    evaluate, handler = type(trainer).evaluate, trainer.callback_handler
     callbacks, handler.callbacks = handler.callbacks, []
+    calls: list[tuple[Any, dict[str, Any]]] = []
+
+    def record_call(handler: Any, args: Any, state: Any, control: Any, metrics: Any, **context: Any) -> Any:
+        calls.append((metrics, context))
+        return control
+
+    def evaluate_without_hooks(*arguments: Any, **options: Any) -> Any:
+        start_index = len(calls)
+        result = evaluate(*arguments, **options)
+        end_index = len(calls)
+        pending_callbacks = [callback for callback in callbacks if _has_own_evaluate_hook(callback)]
+        pending_callbacks.sort(key=lambda callback: id(callback) not in metric_callback_ids)
+
+        def compute_metrics(name: str) -> dict[str, Any]:
+            added_metrics: dict[str, Any] = {}
+            while pending_callbacks and name not in added_metrics:
+                run_hook = _copy_handler(handler, [callback := pending_callbacks.pop(0)]).on_evaluate
+                for metrics, context in calls[start_index:end_index]:
+                    previous_names = set(metrics)
+                    run_hook(trainer.args, trainer.state, copy.copy(trainer.control), metrics, **context)
+                    if new_metrics := {key: value for key, value in metrics.items() if key not in previous_names}:
+                        metric_callback_ids.add(id(callback))
+                        added_metrics |= new_metrics
+            return added_metrics
+
+        return _LazyMetrics(result, compute_metrics) if type(result) is dict else result
+
     try:
-        with override_members(trainer, log=lambda *arguments, **options: None):
+        with (
+            override_members(trainer, log=lambda *arguments, **options: None, evaluate=evaluate_without_hooks),
+            override_members(handler, on_evaluate=record_call),
+        ):
             yield
     finally:
+        # A later lookup would run the hooks on other weights.
+        calls.clear()
         handler.callbacks = callbacks
 
 

@@ -611,21 +611,23 @@ class StepShiftCallback(TrainerCallback):
 
 
 @pytest.mark.parametrize(
-    "callbacks",
+    ("callbacks", "base_class"),
     [
-        [],
+        ([], TrainerCallback),
+        ([StepShiftCallback()], TrainerCallback),
+        ([create_swap_callback("on_step_end", "on_evaluate")], TrainerCallback),
+        ([create_swap_callback("on_step_end", "on_step_begin")], TrainerCallback),
         pytest.param(
-            [StepShiftCallback()],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="on_evaluate may undo the step's change"
-            ),
+            [],
+            StepShiftCallback,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callback may invert its own change"),
         ),
     ],
 )
-def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks):
+def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks, base_class):
     differences = []
 
-    class ScoreCallback(TrainerCallback):
+    class ScoreCallback(base_class):
         def on_evaluate(self, args, state, control, model, metrics, **context):
             differences.append(model.weight.item() + metrics["eval_loss"])
 
@@ -662,7 +664,6 @@ def test_metric_of_on_evaluate_selects_the_best_model_of_several_evaluation_sets
     assert (trainer.state.best_metric, list_committed_weights(peer)) == (16, [0, 4, 8, 12, 16])
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="the same hook might count the local weights as the best")
 def test_evaluate_model_gets_a_metric_that_on_evaluate_adds(peer, tmp_path):
     class MetricCallback(TrainerCallback):
         def on_evaluate(self, args, state, control, metrics, **context):
@@ -673,3 +674,66 @@ def test_evaluate_model_gets_a_metric_that_on_evaluate_adds(peer, tmp_path):
         tmp_path, [MetricCallback(), SwarmCallback(peer.site_directory, sample_count=6, **options)]
     )
     trainer.train()
+
+
+@pytest.mark.parametrize(
+    ("prefix", "lookup_method"),
+    [
+        ("eval", "__getitem__"),
+        ("eval_second", "__getitem__"),
+        pytest.param(
+            "eval",
+            "pop",
+            marks=pytest.mark.xfail(strict=True, raises=KeyError, reason="only a subscript runs on_evaluate"),
+        ),
+    ],
+)
+def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_path, prefix, lookup_method):
+    observed_weights = []
+
+    class ObserverCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, **context):
+            observed_weights.append(model.weight.item())
+            control.should_training_stop = True
+
+    class MetricCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, metrics, **context):
+            if f"{prefix}_loss" in metrics:
+                metrics["score"] = -metrics[f"{prefix}_loss"]
+
+    options = {"evaluate_model": lambda module: {"w": getattr(trainer.evaluate(), lookup_method)("score")}}
+    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
+    trainer = create_trainer(tmp_path, [ObserverCallback(), MetricCallback(), callback])
+    if prefix == "eval_second":
+        trainer.eval_dataset = dict.fromkeys(("first", "second"), trainer.eval_dataset)
+    trainer.train()
+    assert [json.loads(peer.queries[1][name]) for name in ("base_model_metrics", "metrics")] == [{"w": 4}, {"w": 8}]
+    assert (set(observed_weights), list_committed_weights(peer)) == ({0}, [0, 4, 8, 12, 16])
+
+
+def test_swap_that_another_callback_restores_in_on_evaluate_is_not_submitted(peer, run_trainer):
+    backups = []
+
+    class SwapCallback(TrainerCallback):
+        def on_step_end(self, args, state, control, model, **context):
+            if control.should_evaluate:
+                backups.append(model.weight.item())
+                model.weight.data.fill_(-100)
+
+    class RestoreCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, **context):
+            if backups:
+                model.weight.data.fill_(backups.pop())
+
+    run_trainer(callbacks=[SwapCallback(), RestoreCallback()], eval_strategy="steps", eval_steps=2)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_change_that_another_callback_inverts_in_on_evaluate_is_refused(peer, run_trainer):
+    class InversionCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, **context):
+            model.weight.data -= 10
+
+    with pytest.raises(SwarmLedgerError, match="on_evaluate of the same callback"):
+        run_trainer(callbacks=[StepShiftCallback(), InversionCallback()], eval_strategy="steps", eval_steps=1)
+    assert list_committed_weights(peer) == [0]

@@ -88,6 +88,10 @@ class DiscardedSwapCheck:
         """The module holds the committed model."""
         sample = _WeightSample(self._module)
         yield
+        self.record_change(sample)
+
+    def record_change(self, sample: _WeightSample) -> None:
+        """`sample` has the committed weights."""
         if (mask := sample.compute_change_mask()).any():
             self._changes.append((sample, mask))
 
@@ -134,6 +138,9 @@ class SwapTracker:
         """The most that each callback, by its `id`, has changed in any step without a restoration."""
         self._new_changes: dict[int, tuple[_Extent, _WeightSample, torch.Tensor]] = {}
         """The changes of this step that exceed those, each with the weights before it and its change mask."""
+        self._changing_callback_ids: set[int] = set()
+        """The callbacks whose `on_step_end` has changed the weights in this step."""
+        self._postponed_sample: _WeightSample | None = None
         self._is_restored_at_step_begin = False
         self._is_restored_by_actions = False
         self._discarded_swaps = DiscardedSwapCheck(module, _SWAP_REMEDY)
@@ -147,7 +154,7 @@ class SwapTracker:
     def watch_step_end(self, control: Any, is_last_step: bool) -> Iterator[None]:
         """`control` is the `TrainerControl`, in which the block requests an evaluation or a checkpoint."""
         self.record_training_weights()
-        step_sample, self._new_changes = self._training_sample, {}
+        step_sample, self._new_changes, self._changing_callback_ids = self._training_sample, {}, set()
         yield
         change = self._measure_change(step_sample)
         may_be_swap = bool(
@@ -155,6 +162,7 @@ class SwapTracker:
         )
         self._is_postponed = (may_be_swap or bool(change and control.should_evaluate)) and not self._swarm.should_stop
         self._awaits_restoration = may_be_swap
+        self._postponed_sample = _WeightSample(self._module) if self._is_postponed else None
         if not self._is_postponed:
             self._finish_step(change)
         elif is_last_step and may_be_swap and not self._is_restored_by_actions:
@@ -166,7 +174,9 @@ class SwapTracker:
         """The block is one `on_step_end`. Not collective, because the ranks may have different callbacks."""
         sample = _WeightSample(self._module)
         yield
-        if (change := sample.measure_change()) > self._permanent_changes.get(id(callback), _Extent.NONE):
+        if change := sample.measure_change():
+            self._changing_callback_ids.add(id(callback))
+        if change > self._permanent_changes.get(id(callback), _Extent.NONE):
             if not self._new_changes:
                 self._training_sample = sample
             self._new_changes[id(callback)] = (change, sample, sample.compute_change_mask())
@@ -174,6 +184,39 @@ class SwapTracker:
     def has_training_weights(self) -> bool:
         """Not collective. False if a hook has changed them since the step, or the module holds the committed model."""
         return not self._training_sample.measure_change()
+
+    def has_postponed_weights(self) -> bool:
+        """Not collective. Whether the module holds what the `on_step_end` hooks of a postponed step have left."""
+        return self._is_postponed and self._postponed_sample is not None and not self._postponed_sample.measure_change()
+
+    def run_evaluate_hook(self, callback: object, hook: Callable[[], object]) -> None:
+        """Run one `on_evaluate` of a postponed step. Not collective.
+
+        A callback that has changed the weights gets those, because it may invert its change. Any other gets the
+        committed model, and its write stays only if it has the training's values.
+        """
+        if id(callback) in self._changing_callback_ids:
+            hook()
+            return
+        restored_tensors = {}
+        with self.use_committed_model():
+            sample = _WeightSample(self._module)
+            hook()
+            mask = sample.compute_change_mask()
+            if (mask & self._training_sample.compute_change_mask()).any():
+                self._record_discarded_change(sample)
+            elif mask.any():
+                state = get_state(self._module)
+                restored_tensors = copy_to_cpu({name: state[name] for name in self._swarm.list_changed_shared_names()})
+        load_tensors(self._module, restored_tensors)
+
+    def check_evaluate_hooks(self) -> None:
+        """Call after the last `run_evaluate_hook`. A discarded change may have been the inversion of a swap."""
+        if self._awaits_restoration and self._discarded_swaps.has_changes and not self.has_training_weights():
+            raise SwarmLedgerError(
+                "a callback has changed the weights in on_step_end, and another has changed the committed model in "
+                f"on_evaluate, so it is unknown which weights are the training's; {_SWAP_REMEDY} of the same callback"
+            )
 
     @contextmanager
     def use_committed_model(self) -> Iterator[None]:
@@ -185,8 +228,12 @@ class SwapTracker:
     @contextmanager
     def watch_evaluate_hooks(self) -> Iterator[None]:
         """The block runs `on_evaluate` on the committed model."""
-        with self._discarded_swaps.watch_changes():
-            yield
+        sample = _WeightSample(self._module)
+        yield
+        self._record_discarded_change(sample)
+
+    def _record_discarded_change(self, committed_sample: _WeightSample) -> None:
+        self._discarded_swaps.record_change(committed_sample)
         if self._discarded_swaps.has_changes and not self._has_reported_change:
             self._has_reported_change = True
             logger.warning(
