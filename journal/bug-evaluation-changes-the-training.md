@@ -20,7 +20,7 @@
 
 **Regressions.** A model acting as tester of this fix found three, each now with a test: `train()` raised for a module of `torch.export`, the skipped Lightning hook made the module unpicklable, and a subset that `on_merged_model` drew from NumPy was the same in every round.
 
-**Open.** A model acting as tester of the clients showed that the hidden `trainer.evaluate()` lacks a metric which `on_evaluate` adds, unlike in 0.3.0. The same hook may save or count the best model, and nothing tells that before its call, so showing it the local weights would bring back the fourth symptom silently. The changelog has an upgrade step (`test_evaluate_model_gets_a_metric_that_on_evaluate_adds`).
+**Metrics of `on_evaluate`.** See `bug-hidden-evaluation-lacks-callback-metrics.md`.
 
 **Cost.** Each Lightning checkpoint swaps the weights.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The hook runs between two batches, where no training loop calls `train()` again.
 
-**Fix.** If `on_merged_model` or `on_revert` leaves a training module wholly in evaluation mode, all modes are restored.
+**Fix.** If `on_merged_model` or `on_revert` leaves a training module in evaluation mode, except for dropout layers, all modes are restored. A model acting as tester of the callbacks showed that Monte Carlo dropout needs that exception.
 
-**Rejected.** Restoring after every change would undo a hook that freezes or unfreezes single layers.
+**Open.** `module.network.eval()` stays, even if it covers every layer. A script that freezes its backbone and trains a bare parameter makes the same call (`test_evaluation_mode_of_a_wrapped_network_is_undone`).
 
 **Test.** `test_hook_changes_the_mode_of_a_layer_but_not_of_the_whole_module` in `tests/client/test_module_kinds.py`.

@@ -8,6 +8,8 @@
 
 **Cost.** Such a module, and every site of a new study, also gets the founder's class weights, if they are a parameter and the initial model is not from `save_model`.
 
-**Open.** In an earlier study, or without `genesis_path`, a loss's frozen parameter beside trainable ones keeps its values, and `load_model` warns. The file and the module are those of a study that was founded from a whole `state_dict` with class weights, which the manual of 0.3.0 promises to keep. Telling them apart by the study's catalog or initial model was not tried.
+**Open.** In an earlier study, or without `genesis_path`, a loss's frozen parameter beside trainable ones keeps its values, and `load_model` warns. For existing files, no rule on the arguments is right: a file of `save_model` with a trained parameter has the same bytes as a whole `state_dict` with class weights, which 0.3.0 keeps (`test_load_model_keeps_class_weights_that_a_whole_state_dict_contains`). A catalog lists only what the file omits, and a genesis has no hash of a single shared tensor.
+
+**Not tried.** A marker in new files of `save_model` would not reach exports or earlier studies. A comparison with the initial model needs a peer that still has it.
 
 **Tests.** `test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module` and the three after it in `tests/client/test_module_kinds.py`.

@@ -8,6 +8,8 @@
 
 **Cost.** Its change of a shared parameter is discarded with a warning. If a training hook undoes such a swap, the committed model would replace the round's training, so that raises.
 
-**Open.** After a step whose hooks have changed the weights, `on_evaluate` still sees those. It may invert the change by arithmetic, which needs the changed weights (`test_scaling_in_the_last_step_is_inverted_once`), or save the module, which needs the committed ones, and nothing tells before its one call.
+**After a changing step.** The hooks then run one callback at a time. One whose `on_step_end` has changed the weights gets those, and each other one gets the committed model. If such another callback writes the training's values, they are kept. If it writes others while a swap may be pending, as by inverting it arithmetically, the trainer raises. That costs one load of the committed model per callback, not measured.
+
+**Open.** A callback that has changed the weights itself still sees them. It may invert the change by arithmetic, which needs the changed weights (`test_scaling_in_the_last_step_is_inverted_once`), or save the module, which needs the committed ones, and nothing tells before its one call. After a change in a later hook, such as `on_epoch_end`, all callbacks see the changed weights, because only `on_step_end` is watched per callback.
 
 **Tests.** `test_on_evaluate_sees_the_scored_weights` and the three after it in `tests/client/test_transformers.py`.

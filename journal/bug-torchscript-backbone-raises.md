@@ -4,8 +4,10 @@
 
 **Cause.** Forward hooks hold such a layer in evaluation mode, and a scripted layer accepts none.
 
-**Fix.** For such a layer, global hooks switch the mode around each call of a scripted module that contains it.
+**Fix.** Such a layer stays in evaluation mode, also after `train()`, until the training ends or the script unfreezes it.
 
-**Cost.** Two hook calls per such layer in every call of a module. Not measured. A direct call of a scripted method runs no hook, so the statistics then count as trained unless the script calls `eval()`.
+**Failed attempt.** Global hooks alone switched the mode around each call. An exported method runs none, so the statistics drifted silently, as a model acting as tester of the callbacks showed.
+
+**Cost.** One hook call per such layer in every call of a module. Not measured. If only exported methods are called, an unfrozen layer updates its statistics from the next `train()` on.
 
 **Test.** `test_frozen_torchscript_backbone_keeps_its_statistics` in `tests/client/test_module_kinds.py`.

@@ -39,7 +39,6 @@ from swarmledger.torch.state import (
     load_tensors,
     map_parameters_to_state_names,
 )
-from swarmledger.torch.weight_swaps import DiscardedSwapCheck
 
 __all__ = ["SwarmCallback"]
 
@@ -104,12 +103,10 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         """For each checkpoint callback, the scores that a later revert may restore."""
         self._connected_objects: list[object] = []
         self._schedule_resets: list[Callable[[], None]] = []
-        self._discarded_swaps: DiscardedSwapCheck | None = None
 
     def __getstate__(self) -> dict[str, Any]:
         """Lightning pickles its callbacks for other processes, which cannot share the connection to the peer."""
-        state = vars(self) | dict.fromkeys(("swarm", "_limits", "_discarded_swaps"))
-        return state | {"_schedule_resets": [], "_connected_objects": []}
+        return vars(self) | {"swarm": None, "_limits": None, "_schedule_resets": [], "_connected_objects": []}
 
     def state_dict(self) -> dict[str, Any]:
         """A resumed Trainer must know which of its checkpoints a revert has undone."""
@@ -177,7 +174,6 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         # The scope encloses the validation hooks of all callbacks, in any order.
         validation_loop = trainer.fit_loop.epoch_loop.val_loop
         validation = _CommittedValidation(swarm, pl_module)
-        self._discarded_swaps = validation.discarded_swaps
         swarm.framework.finish_step = validation.apply_fitted_parameters
         adapter.overrides.callback(validation.report_pending_parameters)
         adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
@@ -188,11 +184,6 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
 
     def on_train_batch_start(self, trainer: Any, pl_module: Any, batch: Any, batch_idx: int) -> None:
         self._follow_optimizers(trainer)
-
-    def on_before_backward(self, trainer: Any, pl_module: Any, loss: Any) -> None:
-        # A validation may compute gradients too.
-        if self._discarded_swaps is not None and trainer.training:
-            self._discarded_swaps.check_training_weights()
 
     def on_train_batch_end(self, trainer: Any, pl_module: Any, outputs: Any, batch: Any, batch_idx: int) -> None:
         assert self.swarm is not None
@@ -227,8 +218,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             self._limits.allow_next_epoch(trainer.current_epoch)
 
     def on_train_end(self, trainer: Any, pl_module: Any) -> None:
-        assert self.swarm is not None and self._discarded_swaps is not None
-        self._discarded_swaps.check_training_weights()
+        assert self.swarm is not None
         self.swarm.on_train_end()
         self._release_trainer()
 
@@ -449,32 +439,25 @@ class _CommittedValidation:
         self._names_changed_by_batches: set[str] = set()
         self._fitted_parameters: Tensors = {}
         self._fitted_model_hash: str | None = None
-        self._batch_sample: torch.Tensor | None = None
-        """The values of `_sampled_parameters` after the last batch."""
-        self._sampled_parameters: list[torch.Tensor] = []
-        self.discarded_swaps = DiscardedSwapCheck(module, "restore the weights in on_validation_end")
 
     @contextmanager
     def use_committed_model(self) -> Iterator[None]:
-        parameters = self._sampled_parameters = select_sampled_parameters(self._module)
+        parameters = select_sampled_parameters(self._module)
         with self._swarm.use_committed_model():
-            committed_sample = self._batch_sample = sample_parameters(parameters)
-            with self.discarded_swaps.watch_changes(), undo_renormalization(self._module):
+            committed_sample = sample_parameters(parameters)
+            with undo_renormalization(self._module):
                 yield
             with use_mode(self._module, is_training=True):
                 names = self._swarm.list_changed_shared_names()
                 fitted_names = self._record_fitted_parameters(names)
             hook_names = (names & self._list_parameter_names()) - self._names_changed_by_batches
-            samples = committed_sample, self._batch_sample
-            is_replaced = all(have_most_values_changed(parameters, sample) for sample in samples)
-            if (hook_names or is_replaced) and not self._swarm.should_stop:
+            if (hook_names or have_most_values_changed(parameters, committed_sample)) and not self._swarm.should_stop:
                 raise SwarmLedgerError(
                     f"a validation hook has changed the model's parameters {format_list(sorted(hook_names or names))} "
                     "and has not restored them. Validation runs on the committed model, so restore them in "
                     "on_validation_end, change them in a training hook, or list them in local_tensors"
                 )
             self._report_discarded_changes(names - fitted_names)
-        self.discarded_swaps.record_training_weights()
 
     def apply_fitted_parameters(self) -> None:
         """Call before an update is taken. Only then is it known which parameters the training has left unchanged."""
@@ -540,7 +523,6 @@ class _CommittedValidation:
     @contextmanager
     def watch_end_hooks(self) -> Iterator[None]:
         self._names_changed_by_batches = self._swarm.list_changed_shared_names() - self._names_changed_at_start
-        self._batch_sample = sample_parameters(self._sampled_parameters)
         yield
 
     def _list_parameter_names(self) -> set[str]:

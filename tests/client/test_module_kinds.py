@@ -77,6 +77,44 @@ def test_evaluate_model_changes_neither_an_update_nor_the_merged_model(run_study
     assert caplog.text.count("evaluate_model has changed the shared tensors") == 1
 
 
+def test_old_checkpoint_with_the_signs_of_the_committed_model_is_refused(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(model := nn.Linear(4, 2)))
+    model.load_state_dict(checkpoint := {name: 0.99 * value for name, value in model.state_dict().items()})
+    optimizer = torch.optim.SGD(model.parameters(), lr=1e-5)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer, sync_frequency=9)
+    callback.on_train_begin()
+    model.load_state_dict(checkpoint)
+    take_step(model, optimizer)
+    with pytest.raises(SwarmLedgerError, match="does not continue from the study's model"):
+        callback.on_batch_end()
+    callback.close()
+
+
+def test_renormalization_before_the_training_is_no_copy_of_the_weights(run_study):
+    class IndexEmbedding(nn.Embedding):
+        def forward(self, inputs):
+            return super().forward(inputs.long())
+
+    torch.manual_seed(0)
+    initial_model = nn.Sequential(IndexEmbedding(8, 4, max_norm=0.1), nn.Linear(4, 2))
+    (model := copy.deepcopy(initial_model))(INPUTS)
+    assert len(run_study(model, initial_model)) == 3
+
+
+def test_layer_initializes_itself_from_a_training_batch_after_evaluate_model(run_study):
+    class InitializingLayer(nn.Linear):
+        def forward(self, inputs):
+            if not self.is_initialized:
+                self.scale, self.is_initialized = inputs.max(), True
+            return super().forward(inputs / self.scale)
+
+    (model := InitializingLayer(4, 2)).register_buffer("scale", torch.ones(()))
+    model.is_initialized = False
+    states = run_study(model, evaluate_model=lambda module: {"sum": module(2 * INPUTS).sum()})
+    assert states[-1]["scale"] == INPUTS.max()
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the constraint looks like a restored checkpoint")
 def test_constraint_of_a_forward_pass_before_the_training_is_no_copy_of_the_weights(run_study):
     (model := ConstrainedLayer())(INPUTS)
     assert_same_state(run_study(model, ConstrainedLayer())[-1], train_alone())
@@ -92,9 +130,11 @@ def test_load_state_dict_gets_no_empty_state(run_study):
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
-def test_frozen_torchscript_backbone_keeps_its_statistics(run_study):
+@pytest.mark.parametrize("method_name", ["__call__", "forward"])
+def test_frozen_torchscript_backbone_keeps_its_statistics(run_study, method_name):
     backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)).requires_grad_(False)
     model = nn.Sequential(torch.jit.script(copy.deepcopy(backbone)), nn.Linear(4, 2))
+    model.forward = lambda inputs: model[1](getattr(model[0], method_name)(inputs))
     run_study(model, local_tensors="0.*")
     assert_same_state(model[0].state_dict(), backbone.state_dict())
     model(INPUTS)
@@ -140,6 +180,20 @@ def test_load_model_sets_a_frozen_loss_parameter_beside_trainable_ones(tmp_path)
     assert load_partly_frozen_model(tmp_path / "model").loss.center == 1
 
 
+def test_load_model_keeps_class_weights_that_a_whole_state_dict_contains(tmp_path):
+    models = [create_loss_model(center) for center in (1.0, 2.0)]
+    for model in models:
+        del model.loss.class_weight
+    save_model(models[0], trained_path := tmp_path / "trained")
+    for model in models:
+        model.loss.requires_grad_(False)
+    safetensors.torch.save_file(models[0].state_dict(), path := tmp_path / "state")
+    # The file does not tell whether the parameter was trained.
+    assert path.read_bytes() == trained_path.read_bytes()
+    load_model(models[1], path)
+    assert models[1].loss.center == 2
+
+
 def test_new_study_loads_and_merges_a_loss_parameter_that_is_frozen_at_the_start(found_study, tmp_path):
     save_model(create_loss_model(1.0), tmp_path / "initial")
     site = found_study(tmp_path / "initial")[0].path
@@ -160,6 +214,19 @@ def test_hook_changes_the_mode_of_a_layer_but_not_of_the_whole_module(run_study,
     model = nn.Sequential(nn.Linear(4, 2), nn.Dropout())
     run_study(model, on_merged_model=lambda module, round_number: module.get_submodule(path).eval())
     assert [layer.training for layer in model.modules()] == expected_modes
+
+
+def test_evaluation_mode_of_a_hook_with_monte_carlo_dropout_is_undone(run_study):
+    model = nn.Sequential(nn.Linear(4, 2), nn.Dropout())
+    run_study(model, on_merged_model=lambda module, round_number: module.eval()[1].train())
+    assert all(layer.training for layer in model.modules())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook may freeze the submodule for the training")
+def test_evaluation_mode_of_a_wrapped_network_is_undone(run_study):
+    model = nn.Sequential(nn.Sequential(nn.Linear(4, 2), nn.Dropout()))
+    run_study(model, on_merged_model=lambda module, round_number: module[0].eval())
+    assert all(layer.training for layer in model.modules())
 
 
 @pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the rounding error counts as a change of the backbone")

@@ -12,6 +12,7 @@ import torch
 from torch.optim import Optimizer
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.evaluation import list_renormalizing_embeddings
 from swarmledger.torch.optimization import (
     find_optimizers,
     flatten_optimizers,
@@ -37,6 +38,12 @@ def sample_parameters(parameters: Sequence[torch.Tensor]) -> torch.Tensor:
 def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
     parameters: list[torch.Tensor] = [parameter for parameter in module.parameters() if parameter.requires_grad]
     return parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
+
+
+def _omit_renormalized_weights(module: torch.nn.Module, parameters: list[torch.Tensor]) -> list[torch.Tensor]:
+    """The first training pass scales the loaded rows to the values that a pass before the training has left."""
+    weights = {layer.weight for layer in list_renormalizing_embeddings(module)}
+    return [parameter for parameter in parameters if parameter not in weights]
 
 
 def have_most_values_changed(parameters: Sequence[torch.Tensor], previous_sample: torch.Tensor) -> bool:
@@ -70,13 +77,13 @@ class ContinuityCheck:
         step_distance = _compute_distance(*self._step_samples) if len(self._step_samples) == 2 else math.inf
         self.release()
         self._parameters = select_sampled_parameters(self._module)
+        if not self._has_stepped:
+            self._parameters = _omit_renormalized_weights(self._module, self._parameters) or self._parameters
         replaced_sample = sample_parameters(self._parameters)
         with self._copies.follow_parameters(self.optimizers):
             yield
         self._step_samples = [sample_parameters(self._parameters)]
-        load = self._pending_load = _Load(
-            replaced_sample, self._step_samples[0], step_distance, is_first=not self._has_stepped
-        )
+        load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
 
         def record_step_input(*arguments: object) -> None:
             if load.step_input_sample is None:
@@ -153,29 +160,22 @@ class ContinuityCheck:
 class _Load:
     """The samples around one load. `step_distance` is the length of the last step before it."""
 
-    def __init__(
-        self, replaced_sample: torch.Tensor, loaded_sample: torch.Tensor, step_distance: float, is_first: bool
-    ) -> None:
+    def __init__(self, replaced_sample: torch.Tensor, loaded_sample: torch.Tensor, step_distance: float) -> None:
         self.trained_sample: torch.Tensor | None = None
         self.step_input_sample: torch.Tensor | None = None
         self.step_output_sample: torch.Tensor | None = None
         self._replaced_sample = replaced_sample
         self._loaded_sample = loaded_sample
         self.step_distance = step_distance
-        self._is_first = is_first
         self._is_unpruned = torch.ones(len(replaced_sample), dtype=torch.bool, device="cpu")
 
     def is_discarded(self, trained_sample: torch.Tensor) -> bool:
-        # A forward pass may constrain the loaded values, as an earlier one has done with the script's copy of them.
-        # A limit on a norm or a range keeps each sign, and another initialization does not.
-        is_constrained = self._is_first and bool((self._replaced_sample * self._loaded_sample >= 0).all())
         # A pruning mask returns its elements to zero from the noise of a lossy encoding.
         self._is_unpruned = ((trained_sample != 0) | (self._replaced_sample != 0)).cpu()
         if self.step_input_sample is not None and self.step_output_sample is not None:
             # The step of a built-in optimizer may lead anywhere, as with L-BFGS. Other code must not lead back.
             has_returned_later = self._has_returned(trained_sample) and not self._has_returned(self.step_output_sample)
-            has_returned_earlier = self._has_returned(self.step_input_sample) and not is_constrained
-            return has_returned_earlier or (has_returned_later and self._is_far())
+            return self._has_returned(self.step_input_sample) or (has_returned_later and self._is_far())
         is_trained = self._compute_distance(trained_sample, self._replaced_sample) > 0
         return is_trained and self._has_returned(trained_sample) and self._is_far()
 

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 
 import numpy as np
 import torch
+from torch.nn.modules.dropout import _DropoutNd
 
 from swarmledger.client.update import Metrics, convert_metrics, create_evaluation
 
@@ -58,7 +59,9 @@ def undo_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
     try:
         yield
     finally:
-        if training_modes.get(module) and not any(_get_modes(module).values()):
+        # Monte Carlo dropout enables only those layers again.
+        layers = [layer for layer, is_training in _get_modes(module).items() if is_training]
+        if training_modes.get(module) and all(isinstance(layer, _DropoutNd) for layer in layers):
             _restore_modes(training_modes)
 
 
@@ -85,17 +88,22 @@ def _set_mode(module: torch.nn.Module, is_training: bool) -> None:
         module.eval()
 
 
+def list_renormalizing_embeddings(module: torch.nn.Module) -> list[torch.nn.Embedding | torch.nn.EmbeddingBag]:
+    layers = [layer for layer in module.modules() if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag)]
+    return [layer for layer in layers if layer.max_norm is not None]
+
+
 @contextmanager
 def undo_renormalization(module: torch.nn.Module) -> Iterator[None]:
     """Restore the rows that the block's forward passes scale down in an embedding with `max_norm`, and no others."""
     records = []
-    for layer in module.modules():
-        if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag) and layer.max_norm is not None:
-            weight = layer.weight.detach()
-            # Rounding decides whether a row at the limit is scaled.
-            tolerance = 4 * torch.finfo(weight.dtype).eps + 1e-6
-            indexes = (weight.norm(layer.norm_type, dim=1) > layer.max_norm * (1 - tolerance)).nonzero().flatten()
-            records.append((layer, indexes, weight[indexes], layer.max_norm, tolerance))
+    for layer in list_renormalizing_embeddings(module):
+        assert layer.max_norm is not None
+        weight = layer.weight.detach()
+        # Rounding decides whether a row at the limit is scaled.
+        tolerance = 4 * torch.finfo(weight.dtype).eps + 1e-6
+        indexes = (weight.norm(layer.norm_type, dim=1) > layer.max_norm * (1 - tolerance)).nonzero().flatten()
+        records.append((layer, indexes, weight[indexes], layer.max_norm, tolerance))
     try:
         yield
     finally:

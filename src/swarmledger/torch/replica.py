@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from torch.nn.modules.module import register_module_forward_hook, register_module_forward_pre_hook
+from torch.nn.modules.module import register_module_forward_pre_hook
 
 from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
@@ -26,6 +26,7 @@ from swarmledger.torch.state import (
     get_state,
     is_finite,
     load_tensors,
+    map_modules_by_prefix,
     map_parameters_to_state_names,
     normalize_name,
     replace_values,
@@ -145,6 +146,9 @@ class Replica:
         with use_mode(self._module, is_training=True):
             state = self._get_current_state()
             tensors = self._match.values | copy_to_cpu({name: state[name] for name in self.iterate_changed_names()})
+        # A layer that initializes a tensor from its first batch may record that in a Python flag or counter.
+        layers = map_modules_by_prefix(self._module)
+        flags = {prefix: _get_integer_attributes(layer) for prefix, layer in layers.items()}
         try:
             yield
         finally:
@@ -152,6 +156,8 @@ class Replica:
                 state = self._get_current_state()
                 if names := {name for name, value in tensors.items() if not are_identical(state[name], value)}:
                     load_tensors(self._module, tensors, allow_resize=True)
+            for prefix in {name.rpartition(".")[0] for name in names} & layers.keys():
+                vars(layers[prefix]).update(flags[prefix])
             if new_names := names - self._discarded_names:
                 self._discarded_names |= new_names
                 logger.warning(
@@ -284,38 +290,47 @@ class Replica:
             )
 
 
+def _get_integer_attributes(layer: torch.nn.Module) -> dict[str, int]:
+    return {name: value for name, value in vars(layer).items() if isinstance(value, int) and name != "training"}
+
+
 class _FrozenLayer:
     """Runs a layer in evaluation mode until the script unfreezes it, which may happen within a round."""
 
     def __init__(self, layer: torch.nn.Module, module: torch.nn.Module) -> None:
         self._was_training = layer.training
-        if "RecursiveScriptModule" not in get_class_names(layer):
+        self._scripted_layer = layer if "RecursiveScriptModule" in get_class_names(layer) else None
+        if self._scripted_layer is None:
             self._hooks = [
                 layer.register_forward_pre_hook(self._enter_evaluation_mode),
                 layer.register_forward_hook(self._restore_mode, always_call=True),
             ]
             return
-        # TorchScript runs only global hooks, and only for the outermost module of a call.
+        # TorchScript runs only global hooks, and only for the outermost module of a call. An exported method runs
+        # none, so the layer also stays in evaluation mode between calls.
         owners = {
             item for item in module.modules() if isinstance(item, torch.jit.ScriptModule) and layer in item.modules()
         }
 
         def enter_call(owner: torch.nn.Module, inputs: object) -> None:
             if owner in owners:
-                self._enter_evaluation_mode(layer, inputs)
+                set_mode(self._was_training)
 
-        def exit_call(owner: torch.nn.Module, inputs: object, output: object) -> None:
-            if owner in owners:
-                self._restore_mode(layer, inputs, output)
+        def set_mode(mode: bool = True) -> torch.nn.Module:
+            type(layer).train(layer, mode)
+            self._enter_evaluation_mode(layer, ())
+            return layer
 
-        self._hooks = [
-            register_module_forward_pre_hook(enter_call),
-            register_module_forward_hook(exit_call, always_call=True),
-        ]
+        vars(layer)["train"] = set_mode
+        set_mode(layer.training)
+        self._hooks = [register_module_forward_pre_hook(enter_call)]
 
     def release(self) -> None:
         for hook in self._hooks:
             hook.remove()
+        if self._scripted_layer is not None:
+            vars(self._scripted_layer).pop("train", None)
+            self._scripted_layer.training = self._was_training
 
     def _enter_evaluation_mode(self, layer: torch.nn.Module, inputs: object) -> None:
         self._was_training = layer.training

@@ -83,13 +83,6 @@ class DiscardedSwapCheck:
     def has_changes(self) -> bool:
         return bool(self._changes)
 
-    @contextmanager
-    def watch_changes(self) -> Iterator[None]:
-        """The module holds the committed model."""
-        sample = _WeightSample(self._module)
-        yield
-        self.record_change(sample)
-
     def record_change(self, sample: _WeightSample) -> None:
         """`sample` has the committed weights."""
         if (mask := sample.compute_change_mask()).any():

@@ -1,0 +1,13 @@
+# `trainer.evaluate()` in `evaluate_model` lacked the metrics of `on_evaluate`
+
+**Found by** a model acting as tester of the clients: a KeyError at the start of a script that ran with 0.3.0.
+
+**Cause.** The evaluation is hidden from all callbacks, so that none counts or saves the local weights as the best model.
+
+**Fix.** A subscript with a missing name runs the script's `on_evaluate` hooks until one has added it. The first evaluation has the committed model. From then on, the callbacks that have added metrics run first, so the others do not see the local weights.
+
+**Cost.** The preceding callbacks get that first evaluation. One that both adds the metric and saves the module sees the local weights with their score, as in 0.3.0. So do all callbacks if none adds the name.
+
+**Open.** `get`, `pop` and iteration run no hook. They also occur in scripts that need none, whose callbacks would then count the local weights.
+
+**Tests.** `test_evaluate_model_gets_a_metric_that_on_evaluate_adds` and the one after it in `tests/client/test_transformers.py`.
