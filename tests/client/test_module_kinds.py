@@ -32,15 +32,15 @@ class ConstrainedLayer(nn.Linear):
         return super().forward(inputs)
 
 
-def take_step(model, optimizer):
+def take_step(model, optimizer, calls_train=True):
     optimizer.zero_grad()
-    model.train()(INPUTS).sum().backward()
+    (model.train() if calls_train else model)(INPUTS).sum().backward()
     optimizer.step()
 
 
 @pytest.fixture
 def run_study(start_fake_peer, serialize_model):
-    def run(model, initial_model=None, **options):
+    def run(model, initial_model=None, calls_train=True, **options):
         model_bytes = serialize_model(initial_model or model, options.get("local_tensors", ()))
         peer = start_fake_peer(model_bytes, auto_commit=True, max_rounds=2)
         peer.max_steps, peer.seconds_left = 2, 10**6
@@ -48,7 +48,7 @@ def run_study(start_fake_peer, serialize_model):
         callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer, **options)
         callback.on_train_begin()
         while not callback.should_stop:
-            take_step(model, optimizer)
+            take_step(model, optimizer, calls_train)
             callback.on_batch_end()
         callback.on_train_end()
         return [safetensors.torch.load(item) for item in peer.models]
@@ -131,11 +131,12 @@ def test_load_state_dict_gets_no_empty_state(run_study):
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit")
 @pytest.mark.parametrize("method_name", ["__call__", "forward"])
-def test_frozen_torchscript_backbone_keeps_its_statistics(run_study, method_name):
+@pytest.mark.parametrize("calls_train", [True, False])
+def test_frozen_torchscript_backbone_keeps_its_statistics(run_study, method_name, calls_train):
     backbone = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)).requires_grad_(False)
     model = nn.Sequential(torch.jit.script(copy.deepcopy(backbone)), nn.Linear(4, 2))
     model.forward = lambda inputs: model[1](getattr(model[0], method_name)(inputs))
-    run_study(model, local_tensors="0.*")
+    run_study(model, calls_train=calls_train, local_tensors="0.*")
     assert_same_state(model[0].state_dict(), backbone.state_dict())
     model(INPUTS)
     assert model.state_dict()["0.1.num_batches_tracked"] == 1

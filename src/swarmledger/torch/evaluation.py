@@ -75,7 +75,9 @@ def _restore_modes(training_modes: dict[torch.nn.Module, bool]) -> None:
     for submodule, was_training in training_modes.items():
         if submodule.training != was_training:
             _set_mode(submodule, was_training)
-            submodule.training = was_training
+            # The `train` of a frozen, scripted layer keeps it in evaluation mode.
+            if not isinstance(submodule, torch.jit.ScriptModule):
+                submodule.training = was_training
 
 
 def _set_mode(module: torch.nn.Module, is_training: bool) -> None:
