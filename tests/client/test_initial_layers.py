@@ -118,3 +118,19 @@ def test_checkpoint_of_a_directly_overwritten_layer_may_continue(peer):
     (resumed_model := create_model()).load_state_dict(model.state_dict())
     callback.close()
     start_trainer(resumed_model, peer).close()
+
+
+@pytest.mark.xfail(strict=True, raises=SchemaError, reason="a layer without parameters gets no gradient")
+def test_checkpoint_of_an_unfrozen_normalization_without_parameters_may_continue(start_fake_peer, serialize_model):
+    (model := create_model())[1] = nn.BatchNorm1d(4, affine=False)
+    compute_loss(model)
+    resumed_model = copy.deepcopy(model)
+    peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=4)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    callback = start_trainer(model, peer)
+    model.requires_grad_(True)
+    while model[1].num_batches_tracked == 1 and callback.model_round < 3:
+        train_step(model, callback)
+    resumed_model.load_state_dict(model.state_dict())
+    callback.close()
+    start_trainer(resumed_model, peer).close()
