@@ -48,7 +48,7 @@ def test_live_study_shows_exclusions_proposals_and_names_as_text(cluster, page):
 
 
 def test_page_explains_a_missing_token_a_wrong_token_and_a_stopped_peer(create_cluster, page):
-    (peer,) = create_cluster(1)
+    (peer,) = create_cluster(1, round_interval_seconds=600)
     url = get_login_url(peer)
     page.goto(url.partition("#")[0])
     expect(page.locator("#notice")).to_contain_text("swarmledger dashboard SITE_DIR")
