@@ -1,9 +1,9 @@
-# One unreadable sector in SQLite's files stopped every start
+# One unreadable sector in SQLite's files stops every start (partly fixed)
 
 - **Found by** a model acting as tester of the storage.
-- **Symptom:** with a sector of the log, or the first one of the database or of the log's index, failing with EIO, `run` and the offline commands exited with `Input/output error` each time.
-- **Cause:** neither EIO in `database_files.py` nor SQLite's `SQLITE_IOERR_CORRUPTFS` counted as damage.
-- **Fix:** both do. The peer moves a database that SQLite cannot read aside, and recovers from the other members. The index holds no data, so the peer replaces it and the commands read without it.
-- **Failed attempts:** none.
-- **Cost:** an unreadable frame makes the whole database corrupt, so the offline commands read no entry of it. A read error that would have ended later also makes the site count as having lost state. Its files stay in `data/corrupt-*`.
-- **Tests:** `tests/storage/test_unreadable_sectors.py`.
+- **Symptom:** with a sector of the log, or the first one of the database or of the log's index, failing with EIO, `run` and the offline commands exited with `Input/output error` each time, without a path.
+- **Cause:** EIO in `database_files.py` does not count as damage.
+- **Fix:** the index holds no data, so the peer replaces it and the commands read without it. For the other two files, the error names the path.
+- **Failed attempt:** 43b1334 also moved an unreadable database or log aside. A second model acting as tester showed that one transient error then discards the only member's intact ledger, and stalls the study for good. That was worse, and is undone.
+- **Cost:** none.
+- **Tests:** `tests/storage/test_unreadable_sectors.py`, with the expected failure `test_unreadable_sector_counts_as_lost_state`.

@@ -1,16 +1,16 @@
 # What the fixes of 0.4.0 cost a round
 
-68fd13f and 721f20f ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores: `python -m benchmarks.close_round --rounds 6`, which has 40 sites and 20 MB on loopback. The last row has 5 sites, 3 rounds and `--keep-last 1`. Each commit time is one run's median in seconds. Inclusion was 100%.
+68fd13f and ea6a316 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores: `python -m benchmarks.close_round --rounds 6`, which has 40 sites and 20 MB on loopback. The last row has 5 sites and 3 rounds. Each commit time is one run's median in seconds. Inclusion was 100%.
 
-| Encoding | Commit, 68fd13f | Commit, 721f20f | CPU seconds per peer, 68fd13f | CPU seconds per peer, 721f20f |
+| Encoding | Commit, 68fd13f | Commit, ea6a316 | CPU seconds per peer, 68fd13f | CPU seconds per peer, ea6a316 |
 |---|---|---|---|---|
-| `lossless` | 0.62, 0.72, 0.73 | 0.72, 0.76, 0.78 | 0.42, 0.40, 0.40 | 0.45, 0.42, 0.43 |
-| `int8` | 0.42, 0.50, 0.41 | 0.51, 0.50, 0.51 | 0.35, 0.34, 0.33 | 0.40, 0.39, 0.40 |
-| `int2` | 0.40, 0.39, 0.40 | 0.53, 0.51, 0.52 | 0.33, 0.31, 0.31 | 0.41, 0.39, 0.40 |
-| Secure | 0.72, 0.67, 0.66 | 0.82, 0.83, 0.84 | 0.61, 0.58, 0.57 | 0.67, 0.68, 0.69 |
-| `lossless`, 800 MB | 4.18, 4.05, 4.13 | 4.72, 4.56, 4.67 | 10.1, 9.75, 10.0 | 10.4, 10.2, 10.5 |
+| `lossless` | 0.64, 0.74, 0.72 | 0.71, 0.77, 0.78 | 0.43, 0.40, 0.41 | 0.45, 0.44, 0.44 |
+| `int8` | 0.42, 0.50, 0.45 | 0.51, 0.53, 0.54 | 0.35, 0.35, 0.36 | 0.42, 0.41, 0.43 |
+| `int2` | 0.50, 0.40, 0.40 | 0.54, 0.55, 0.57 | 0.36, 0.31, 0.31 | 0.41, 0.41, 0.44 |
+| Secure | 0.78, 0.71, 0.72 | 0.90, 0.87, 0.92 | 0.65, 0.59, 0.62 | 0.72, 0.73, 0.74 |
+| `lossless`, 800 MB | 4.38, 4.34, 4.26 | 4.45, 4.57, 4.69 | 10.2, 10.2, 10.1 | 10.4, 10.3, 10.1 |
 
-By the medians, the fixes add 0.04 to 0.16 s to a commit of 20 MB, and 0.54 s at 800 MB.
+By the medians, the fixes add 0.04 to 0.18 s to a commit of 20 MB, and 0.24 s at 800 MB. An earlier series with 721f20f gave 0.04 to 0.16 s, and 0.54 s.
 
 ## 1,000 peers
 

@@ -1,4 +1,4 @@
-"""A restore of only the database keeps the directory's other files, so only their renewal can reveal it."""
+"""A restore of only the database keeps the directory's other files, so a renewed stamp or the last vote reveals it."""
 
 import pytest
 

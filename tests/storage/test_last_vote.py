@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from swarmledger.storage.last_vote import LAST_VOTE_NAME
 from swarmledger.storage.marker import remove_markers
 from tests.ledger.builders import Study
-from tests.storage.test_copies import load_state
+from tests.storage.test_copies import load_state, wait_for_next_file_time
 
 
 def lose_power_after_vote(data_path, get_log_size):
@@ -54,3 +55,23 @@ def test_complete_log_is_a_reboot_whatever_happened_to_the_last_vote(tmp_path, e
     study, path = lose_power_after_vote(tmp_path, max), tmp_path / LAST_VOTE_NAME
     path.write_bytes(edit_content(path.read_bytes()))
     assert load_state(tmp_path, study).distrust_cause is DistrustCause.UNCONFIRMED
+
+
+def test_backup_with_a_later_vote_than_its_database_is_a_copy(tmp_path):
+    study = lose_power_after_vote(tmp_path / "data", min)
+    backup_path = shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    assert load_state(backup_path, study).distrust_cause is DistrustCause.COPIED
+
+
+def test_interrupted_start_keeps_the_evidence(tmp_path, monkeypatch):
+    study, renew_identity = lose_power_after_vote(tmp_path, min), LocalDisk.renew_identity
+
+    def lose_power(disk, index):
+        wait_for_next_file_time(tmp_path)
+        renew_identity(disk, index)
+        raise InterruptedError
+
+    with monkeypatch.context() as patches, pytest.raises(InterruptedError):
+        patches.setattr(LocalDisk, "renew_identity", lose_power)
+        load_state(tmp_path, study)
+    assert load_state(tmp_path, study).distrust_cause is DistrustCause.ROLLED_BACK

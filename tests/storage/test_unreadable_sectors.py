@@ -1,14 +1,13 @@
-"""A sector of SQLite's files that fails with EIO is damage, from which the next start recovers."""
+"""A sector of SQLite's files fails with EIO, permanently or once."""
 
 import errno
 import io
-import sqlite3
 from pathlib import Path
 
 import pytest
 
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from swarmledger.storage.disk import DATABASE_NAME
 from tests.ledger.builders import Study
 from tests.storage.test_damaged_header import open_site
 from tests.storage.test_damaged_log import INDEX_NAME, LOG_NAME, create_crashed_site
@@ -30,6 +29,7 @@ def inject_read_error(monkeypatch, damaged_path, offset):
     monkeypatch.setattr(Path, "open", open_file)
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a transient error looks the same, and must discard nothing")
 @pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
 def test_unreadable_sector_counts_as_lost_state(tmp_path, monkeypatch, name, offset):
     study = Study()
@@ -55,18 +55,13 @@ def test_unreadable_index_is_replaced(tmp_path, monkeypatch):
     assert (is_replaced, stored.voter.has_lost_state, stored.history.state.round) == (True, False, 3)
 
 
-def test_database_that_sqlite_cannot_read_is_moved_aside(tmp_path, monkeypatch):
-    study, connect_database = Study(), LocalDisk.connect_database
+@pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
+def test_transient_read_error_loses_no_state(tmp_path, monkeypatch, name, offset):
+    study = Study()
     site = create_crashed_site(tmp_path / "site", study, lambda log: log)
-
-    def connect_after_discard(disk):
-        if not (site.data_path / f"corrupt-{DATABASE_NAME}").exists():
-            error = sqlite3.OperationalError("disk I/O error")
-            error.sqlite_errorcode = sqlite3.SQLITE_IOERR_CORRUPTFS
-            raise error
-        return connect_database(disk)
-
-    monkeypatch.setattr(LocalDisk, "connect_database", connect_after_discard)
+    with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{name}"):
+        inject_read_error(patches, site.data_path / name, offset)
+        open_site(site, study)
     stored = open_site(site, study)
     stored.database.close()
-    assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 0)
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)

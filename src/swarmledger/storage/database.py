@@ -279,9 +279,7 @@ class Database:
             codes = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
             # Python raises an OperationalError without a code for a blob that damage has turned into invalid text.
             default_code = sqlite3.SQLITE_CORRUPT if isinstance(error, sqlite3.OperationalError) else 0
-            code = getattr(error, "sqlite_errorcode", default_code)
-            # SQLite reports an unreadable sector as SQLITE_CORRUPT only while it executes a statement.
-            if code & 0xFF in codes or code == sqlite3.SQLITE_IOERR_CORRUPTFS:
+            if getattr(error, "sqlite_errorcode", default_code) & 0xFF in codes:
                 raise CorruptDatabaseError(error) from error
             raise
         except UnicodeDecodeError as error:

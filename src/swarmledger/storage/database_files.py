@@ -41,13 +41,6 @@ class LogDamage(NamedTuple):
         return f"{subject} of its write-ahead log is damaged, which hides committed transactions"
 
 
-class _UnreadableRangeError(Exception):
-    """A read has failed with EIO, as that of a bad sector does."""
-
-    def __init__(self, frame_number: int = 0) -> None:
-        self.frame_number = frame_number
-
-
 class _Frame(NamedTuple):
     number: int
     offset: int
@@ -85,10 +78,7 @@ class _Frame(NamedTuple):
 
 def find_header_damage(path: Path) -> str | None:
     """SQLite opens a database with an unknown write version read-only, and treats it as intact."""
-    try:
-        header = _read_range(path, 0, _DATABASE_HEADER_BYTES)
-    except _UnreadableRangeError:
-        return "its header is unreadable"
+    header = _read_range(path, 0, _DATABASE_HEADER_BYTES)
     if len(header) > _WRITE_VERSION_OFFSET and header[_WRITE_VERSION_OFFSET] > _MAX_WRITE_VERSION:
         return f"its header has the write version {header[_WRITE_VERSION_OFFSET]}"
     return None
@@ -104,19 +94,13 @@ def read_index_header(path: Path) -> bytes | None:
     """Return the header of the log's index, or None if it is unreadable."""
     try:
         return _read_range(Path(f"{path}-shm"), 0, _INDEX_HEADER.size)
-    except _UnreadableRangeError:
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
         return None
 
 
 def _scan_log(path: Path) -> LogDamage | None:
-    """An unreadable frame may belong to a synced transaction, or prove one."""
-    try:
-        return _check_log_content(path)
-    except _UnreadableRangeError as error:
-        return LogDamage(error.frame_number, b"")
-
-
-def _check_log_content(path: Path) -> LogDamage | None:
     log_path, index_header = Path(f"{path}-wal"), read_index_header(path) or b""
     header = _read_range(log_path, 0, _LOG_HEADER_BYTES)
     page_size = int.from_bytes(_read_range(path, _PAGE_SIZE_OFFSET, 2))
@@ -191,11 +175,7 @@ def _parse_index_header(header: bytes) -> tuple[_Pair, int] | None:
 def _iterate_frames(log_path: Path, page_size: int) -> Iterator[_Frame]:
     frame_bytes = _FRAME_HEADER_BYTES + page_size
     for number, offset in enumerate(itertools.count(_LOG_HEADER_BYTES, frame_bytes), 1):
-        try:
-            content = _read_range(log_path, offset, frame_bytes)
-        except _UnreadableRangeError as error:
-            raise _UnreadableRangeError(number) from error
-        if len(content) < frame_bytes:
+        if len(content := _read_range(log_path, offset, frame_bytes)) < frame_bytes:
             return
         yield _Frame(number, offset, content)
 
@@ -217,6 +197,5 @@ def _read_range(path: Path, offset: int, byte_count: int) -> bytes:
     except (FileNotFoundError, PermissionError, IsADirectoryError, NotADirectoryError):
         return b""
     except OSError as error:
-        if error.errno == errno.EIO:
-            raise _UnreadableRangeError from error
-        raise
+        # This is no proof of damage, because the error may be transient. That of a read lacks the path.
+        raise OSError(error.errno, error.strerror, str(path)) from error

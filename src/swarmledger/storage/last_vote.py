@@ -20,25 +20,31 @@ _DIGEST_BYTES = hashlib.sha256().digest_size
 
 
 def read_last_vote(disk: Disk) -> VoteWitness | None:
+    """Return None in a copy, because a usable backup of a running peer can have a later witness than its database."""
     try:
         data = disk.open_file(LAST_VOTE_NAME).read(0, _FILE_BYTES).ljust(_FILE_BYTES, b"\0")
+        current_identities = retry_with_reserve(disk, disk.read_identities)
     except OSError as error:
         if error.errno in (errno.ENOENT, errno.EIO):
             return None
         raise
     digest, content = data[:_DIGEST_BYTES], data[_DIGEST_BYTES + 1 :][: data[_DIGEST_BYTES]]
-    return msgspec.msgpack.decode(content, type=VoteWitness) if hashlib.sha256(content).digest() == digest else None
+    if hashlib.sha256(content).digest() != digest:
+        return None
+    witness, identities = msgspec.msgpack.decode(content, type=tuple[VoteWitness, set[bytes]])
+    # A start renews one identity before it stores the loss, and the other one afterwards.
+    return None if identities.isdisjoint(current_identities) else witness
 
 
-def write_last_vote(disk: Disk, content: bytes, *, is_start: bool) -> None:
-    """Durably store the encoded witness `content`. The database must have that vote already."""
-    data = (hashlib.sha256(content).digest() + bytes([len(content)]) + content).ljust(_FILE_BYTES, b"\0")
+def write_last_vote(disk: Disk, witness: VoteWitness, *, is_start: bool) -> None:
+    """Durably store `witness`. The database must have that vote already."""
 
     def write_file() -> None:
+        content = msgspec.msgpack.encode((witness, disk.read_identities()))
         file = disk.open_file(LAST_VOTE_NAME, create=True)
         if not file.get_size():
             disk.sync_directory(".")
-        file.write(0, data)
+        file.write(0, (hashlib.sha256(content).digest() + bytes([len(content)]) + content).ljust(_FILE_BYTES, b"\0"))
         file.sync()
 
     retry_with_reserve(disk, write_file, is_starting=is_start)

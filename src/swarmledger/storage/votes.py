@@ -95,8 +95,8 @@ def write_voter(
         disk.renew_identity(index)
     else:
         database.write(values, entries)
-    content, marker = encode_value(VoteWitness(voter.incarnation, voter.sequence)), _decode_witness(disk.read_marker())
-    write_last_vote(disk, content, is_start=is_start)
+    write_last_vote(disk, witness := VoteWitness(voter.incarnation, voter.sequence), is_start=is_start)
+    content, marker = encode_value(witness), _decode_witness(disk.read_marker())
     # The site marker is written first, so that a start after a crash between the two writes completes both.
     if marker is not None and marker.incarnation == voter.incarnation and marker.sequence < voter.sequence:
         disk.write_site_marker(content)
