@@ -1,10 +1,14 @@
 """A score keeps its site, its weight and its model through reverts, reweighted rounds and replaced keys."""
 
+import msgspec
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
-from swarmledger.ledger.history import History
+from swarmledger.ledger.history import History, Snapshot
 from swarmledger.ledger.views import describe_best_round, describe_evaluations
 from swarmledger.site.site_rounds import iterate_site_rounds
 from tests.ledger.builders import Study
@@ -96,6 +100,100 @@ def test_replaced_key_stays_with_its_site_after_a_readmission_under_another_name
     assert study.history.scoreboard.get_values(0, "auc") == {study.keys[7]: (100, 0.9)}
 
 
+def admit_key(study, index, name, replaced_index=None):
+    record = replace(study.records[index], name=name)
+    if replaced_index is None:
+        study.commit_change(AddMember(record))
+    else:
+        key = study.keys[replaced_index]
+        study.commit_change(ReplaceMember(study.history.find_name(key), key, record))
+
+
+def remove_key(study, index):
+    study.commit_change(RemoveMember(study.history.find_name(study.keys[index]), study.keys[index]))
+
+
+def commit_score(study, index, auc):
+    """The sequence number increases across keys, as a peer's does."""
+    evaluation = study.create_evaluation(index, 0, 2**50 + study.state.round, auc=auc)
+    study.commit_entry(replace(study.create_entry(), evaluations=(evaluation,)))
+
+
+def get_scores(study):
+    return {study.keys.index(key): auc for key, (_, auc) in study.history.scoreboard.get_values(0, "auc").items()}
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_return_to_an_earlier_key_under_another_name_keeps_the_correction(is_replacement):
+    study = Study()
+    commit_score(study, 0, 0.99)
+    replace_key(study, 0, 5)
+    commit_score(study, 5, 0.1)
+    if not is_replacement:
+        remove_key(study, 5)
+    admit_key(study, 0, "renamed", 5 if is_replacement else None)
+    assert get_scores(study) == {0: 0.1}
+
+
+def test_replacement_with_another_name_corrects_the_score():
+    study = Study()
+    commit_score(study, 0, 0.99)
+    admit_key(study, 5, "renamed", 0)
+    commit_score(study, 5, 0.1)
+    assert get_scores(study) == {5: 0.1}
+
+
+AMBIGUOUS_NAME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="both cases have the same membership changes"
+)
+
+
+@pytest.mark.parametrize("correcting_index", [6, pytest.param(5, marks=AMBIGUOUS_NAME)])
+def test_removed_key_is_corrected_after_two_keys_have_taken_its_name(correcting_index):
+    study = Study()
+    commit_score(study, 0, 0.99)
+    remove_key(study, 0)
+    admit_key(study, 5, "site-0")
+    remove_key(study, 5)
+    admit_key(study, 5, "site-5")
+    admit_key(study, 6, "site-0")
+    commit_score(study, correcting_index, 0.1)
+    assert get_scores(study) == {correcting_index: 0.1}
+
+
+@settings(max_examples=200, deadline=None, derandomize=True, database=None)
+@given(st.data())
+def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
+    """Sites 0 and 1 change keys and names. A replacement, a known key or the last name identifies each admission.
+
+    Key 7 is another site, which takes an absent site's name by mistake and then returns under its own.
+    """
+    study, expected = Study(), {}
+    key_indices, used_indices, last_indices = [(0, 3, 4), (1, 5, 6)], {0, 1}, [0, 1]
+    for step in range(8):
+        site = data.draw(st.integers(0, 1))
+        last_index, index = last_indices[site], data.draw(st.sampled_from(key_indices[site]))
+        last_name = study.history.find_name(study.keys[last_index])
+        name = data.draw(st.sampled_from([f"site-{site}", f"second-{site}", f"third-{site}"]))
+        operation = data.draw(st.sampled_from(["replace", "add", "add_after_mistake"]))
+        if operation == "replace" and index != last_index:
+            admit_key(study, index, name, last_index)
+        else:
+            remove_key(study, last_index)
+            if operation == "add_after_mistake":
+                for other_name in (last_name, "other"):
+                    if study.keys[7] in study.state.members:
+                        remove_key(study, 7)
+                    admit_key(study, 7, other_name)
+            admit_key(study, index, name if operation == "add" and index in used_indices else last_name)
+        used_indices.add(index)
+        last_indices[site] = index
+        if data.draw(st.booleans()):
+            expected[site] = step / 8
+            commit_score(study, index, expected[site])
+        assert get_scores(study) == {last_indices[item]: auc for item, auc in expected.items()}
+
+
 def test_models_are_compared_across_the_replacement_of_all_keys():
     study = Study(2)
     commit_round(study, 0.5, 0.5)
@@ -125,6 +223,17 @@ def test_history_from_a_checkpoint_links_the_same_keys():
     expected = [(study.keys[0], study.keys[6]), (study.keys[5], study.keys[6])]
     for scoreboard in (history.scoreboard, study.history.scoreboard):
         assert list(scoreboard.index.successor_keys.items()) == expected
+
+
+def test_snapshot_is_restored_only_with_its_key_links():
+    study = Study(2)
+    replace_key(study, 0, 5)
+    history, snapshot = History(study.genesis), msgspec.msgpack.decode(study.history.encode_snapshot(), type=Snapshot)
+    history.restore_snapshot(snapshot, study.history.last_entry)
+    assert history.scoreboard.index.key_links == {study.keys[0]: (study.keys[5], None)}
+    snapshot.scores.key_links.clear()
+    with pytest.raises(LedgerError, match="key_links"):
+        History(study.genesis).restore_snapshot(snapshot, study.history.last_entry)
 
 
 def test_round_that_restored_a_model_is_reverted_by_a_later_round():

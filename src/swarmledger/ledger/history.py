@@ -142,6 +142,8 @@ class History:
 
     def restore_snapshot(self, snapshot: Snapshot, entry: Entry) -> None:
         """Advance an empty history to `entry`, the last one that `snapshot` includes."""
+        if snapshot.scores.key_links.keys() != snapshot.scores.successor_keys.keys():
+            raise LedgerError("the snapshot has `successor_keys` without `key_links`")
         self.previous_state = restore_state(snapshot.checkpoint, entry.decisions)
         self.state = apply_entry(self.previous_state, entry)
         self.last_entry = entry
@@ -251,7 +253,7 @@ class History:
             self.rows.set_row(f"checkpoint/{entry.round}", encode_value(create_checkpoint(previous)))
             self.membership_rounds.append(entry.round)
             record_departures(self.departures, entry, previous.members, self.state.members)
-            self.scoreboard.link_keys(self.departures, self.state.members)
+            self.scoreboard.link_keys(self.departures, self.state.members, entry)
 
 
 @functools.lru_cache(maxsize=2)

@@ -1,7 +1,7 @@
 """What the sites measured on each model, and the one definition of a model's score.
 
-A model is identified by the round that produced it, its origin round. A site is identified by its name, and is
-represented by the newest key with that name.
+A model is identified by the round that produced it, its origin round. A site is represented by its newest key, which
+`key_links.py` defines.
 """
 
 import bisect
@@ -19,6 +19,7 @@ from swarmledger.ledger.checkpoint import Departure
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Entry, Evaluation, UpdateHeader
 from swarmledger.ledger.governance import find_revert
+from swarmledger.ledger.key_links import KeyLink, find_site_key, infer_links, list_former_keys, update_links
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.ranking import Candidate, compute_mean, find_best_candidate
 from swarmledger.ledger.reports import (
@@ -73,6 +74,8 @@ class ScoreIndex(msgspec.Struct):
 
     `keep_best` may have decided on the models before that round, so their weights must not change.
     """
+    key_links: dict[Key, KeyLink] = {}
+    """The direct links, from which `successor_keys` is derived."""
 
 
 class Scoreboard:
@@ -90,16 +93,15 @@ class Scoreboard:
     def copy_index(self) -> ScoreIndex:
         return ScoreIndex(*map(copy.copy, msgspec.structs.astuple(self.index)))
 
-    def link_keys(self, departures: Mapping[Key, Departure], members: MemberSet) -> None:
-        """Make the keys of one name one site. A former key stays with its site if that returns under another name."""
-        ordered_departures = sorted(departures.items(), key=lambda item: (item[1].round, item[0]))
-        names = {key: item.name for key, item in ordered_departures} | {item.key: item.name for item in members}
-        index, site_keys = self.index, dict[Key, Key]()
-        newest_keys = {name: key for key, name in names.items()}
-        for key, departure in reversed(ordered_departures):
-            successor_key = index.successor_keys.get(key, newest_keys[departure.name])
-            site_keys[key] = site_keys.get(successor_key, successor_key)
-        index.successor_keys = {key: site_key for key, site_key in reversed(site_keys.items()) if site_key != key}
+    def link_keys(self, departures: Mapping[Key, Departure], members: MemberSet, entry: Entry | None = None) -> None:
+        """Link each site's keys after `entry`, or without one at a checkpoint."""
+        index = self.index
+        if entry is None:
+            index.key_links = infer_links(departures, members)
+        else:
+            update_links(index.key_links, entry.proposals, departures, members)
+        links = index.key_links
+        index.successor_keys = {key: find_site_key(links, key) for key in list_former_keys(departures) if key in links}
         for key, newest_key in reversed(index.successor_keys.items()):
             if key in index.data_sizes:
                 index.data_sizes.setdefault(newest_key, index.data_sizes[key])

@@ -158,7 +158,7 @@ def _summarize_entries(
         if entry.changes_members:
             members = apply_entry(state, entry).members
             record_departures(departures, entry, state.members, members)
-            scoreboard.link_keys(departures, members)
+            scoreboard.link_keys(departures, members, entry)
             if entry.round > model_round:
                 later_names |= {member.key: member.name for member in members}
         if entry.round == model_round:

@@ -1,0 +1,60 @@
+"""Which keys are one site.
+
+Each member is its own site, and a former key belongs to the site of its successor. The successor of a replaced key is
+its replacement. That of a removed key is the last key that was admitted under its name, or that returned to its site
+while that had no member. A link is only ever set to a member, which has none, so the links have no cycle.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from swarmledger.ledger.checkpoint import Departure
+from swarmledger.ledger.governance import JoinChange, Proposal, ReplaceMember
+from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.signing import Key
+
+
+class KeyLink(NamedTuple):
+    successor_key: Key
+    name: str | None
+    """The name whose next admission changes the successor, or None for a replaced key."""
+
+
+def list_former_keys(departures: Mapping[Key, Departure]) -> list[Key]:
+    """Return the keys in the order of their departures."""
+    return sorted(departures, key=lambda key: (departures[key].round, key))
+
+
+def infer_links(departures: Mapping[Key, Departure], members: MemberSet) -> dict[Key, KeyLink]:
+    """Link the keys by their last names. A checkpoint has nothing else, until the earlier entries are replayed."""
+    newest_keys = {departures[key].name: key for key in list_former_keys(departures)}
+    newest_keys |= {member.name: member.key for member in members}
+    links = {key: KeyLink(newest_keys[item.name], item.name) for key, item in departures.items()}
+    return {key: link for key, link in links.items() if link.successor_key != key}
+
+
+def update_links(
+    links: dict[Key, KeyLink], proposals: Iterable[Proposal], departures: Mapping[Key, Departure], members: MemberSet
+) -> None:
+    """Apply the admissions of one entry. `departures` and `members` are those after it."""
+    changes = [item.change for item in proposals]
+    admissions = [change for change in changes if isinstance(change, JoinChange) and change.member.key in members]
+    admitted_keys = {change.member.name: change.member.key for change in admissions}
+    previous_links = {name: links.pop(key) for name, key in admitted_keys.items() if key in links}
+    for change in admissions:
+        if isinstance(change, ReplaceMember) and change.key in departures:
+            links[change.key] = KeyLink(change.member.key, None)
+    for key, departure in departures.items():
+        if departure.name in admitted_keys and (key not in links or links[key].name is not None):
+            links[key] = KeyLink(admitted_keys[departure.name], departure.name)
+    for name, link in previous_links.items():
+        site_key = find_site_key(links, link.successor_key)
+        if link.name != name and site_key in departures:
+            links[site_key] = KeyLink(admitted_keys[name], departures[site_key].name)
+
+
+def find_site_key(links: Mapping[Key, KeyLink], key: Key) -> Key:
+    """Return the newest key of the site of `key`."""
+    while key in links:
+        key = links[key].successor_key
+    return key
