@@ -15,7 +15,7 @@ from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_copies import destroy_initial_model
 from tests.simulator.test_outdated_ledgers import split_network
-from tests.simulator.test_proposal_requests import propose_at_sites
+from tests.simulator.test_proposal_requests import propose_at_sites, start_joiner
 from tests.simulator.test_score_copies import restart_with_disk
 
 KEEPS_RIGHTS = pytest.mark.xfail(strict=True, reason="a handover needs relays, and the ledger does not record its end")
@@ -138,3 +138,23 @@ def test_wiped_member_that_reaches_only_a_former_member_does_not_report_its_earl
         assert get_peer_state(member.peer) not in ("leaving", "removed")
 
     assert_scenario_passes(run_scenario, 5)
+
+
+def test_joiner_replaces_removed_relays_that_still_have_its_approval():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        members = study.checker.state.members
+        # A joiner also dials the group that its key selects, which must lack the only remaining member with a port.
+        remaining_group = members.get_group_index(study.sites[2].key)
+        joiner = next(site for site in study.sites[8:] if members.get_group_index(site.key) != remaining_group)
+        await propose_at_sites(study, study.sites[:8], AddMember(joiner.member))
+        for site in study.sites[:2]:
+            await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
+            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+        await asyncio.sleep(20)
+        joiner.seeds = ()
+        start_joiner(study, joiner)
+        await wait_until(study, lambda: joiner in study.members, "the admission")
+
+    settings = {"max_group_size": 3, "min_updates": 2}
+    assert_scenario_passes(run_scenario, 8, joiner_count=4, outbound_only_indices=range(3, 12), **settings)

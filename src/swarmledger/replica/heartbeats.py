@@ -88,6 +88,9 @@ class Heartbeats:
         keys = dict.fromkeys(destinations)
         unauthorized_keys = {key for key in keys if key not in members.indices and not self._is_participant(key)}
         participants = [key for key in keys if key not in unauthorized_keys]
+        if detector.key in self._history.departures and not self._is_participant(detector.key):
+            # A former member serves no entry to a learner, which would count it as a usable relay for its heartbeats.
+            participants = [key for key in participants if key in members.indices or key in coordinators]
         if readers := [key for key in participants if key in coordinators]:
             self._send_report(readers, heartbeat, self._update_report(status, progress, is_for_coordinators=True))
         if others := [key for key in participants if key not in coordinators]:
