@@ -3,6 +3,7 @@
 import itertools
 import random
 import sqlite3
+import struct
 from contextlib import closing, suppress
 
 import pytest
@@ -68,6 +69,22 @@ def test_zeroed_sector_with_part_of_a_frame_header_is_found(tmp_path):
     for offset in (item for item in header_offsets if item % SECTOR_BYTES + 24 > SECTOR_BYTES):
         for start in (offset // SECTOR_BYTES * SECTOR_BYTES + shift for shift in (0, SECTOR_BYTES)):
             assert find_damage(tmp_path, files, log[:start] + bytes(SECTOR_BYTES) + log[start + SECTOR_BYTES :]), start
+
+
+@pytest.mark.parametrize("first_salt", [1, 2**32 - 1])
+def test_zeroed_frame_is_found_if_the_first_salt_is_near_zero(tmp_path, snapshots, first_salt):
+    """SQLite draws the salts, so the test rewrites them with the checksums. Zeros resemble an adjacent generation."""
+    files, salts = snapshots[3] | {INDEX_NAME: b""}, struct.pack(">2I", first_salt, 7)
+    original = files[LOG_NAME]
+    byte_order, log = ">" if original[3] & 1 else "<", original[:16] + salts
+    checksum = database_files._compute_checksum(log, byte_order)
+    log += struct.pack(">2I", *checksum)
+    for offset in range(32, len(original), FRAME_BYTES):
+        prefix, page = original[offset : offset + 8], original[offset + 24 : offset + FRAME_BYTES]
+        checksum = database_files._compute_checksum(prefix + page, byte_order, checksum)
+        log += prefix + salts + struct.pack(">2I", *checksum) + page
+    assert find_damage(tmp_path, files, log) is None
+    assert find_damage(tmp_path, files, log[:32] + bytes(FRAME_BYTES) + log[32 + FRAME_BYTES :])
 
 
 def test_copy_of_a_frame_without_salts_is_no_damage(tmp_path, snapshots):
