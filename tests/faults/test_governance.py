@@ -41,6 +41,34 @@ def test_wiped_peer_of_a_finished_study_gets_the_final_model(create_study):
     wait_until(lambda: cluster[0].holds_round(1), "the backfill of round 1")
 
 
+def test_finished_study_lists_a_proposal_without_asking_for_approvals(create_study):
+    cluster = create_study(3)
+    proposal_id = cluster.propose_change(cluster[:1], "set", settings={"training.epoch_count": 3})
+    cluster.apply_change(cluster[1:], "finish")
+    cluster[0].wait_for_state("finished")
+    proposal = cluster[0].list_proposals()[proposal_id]
+    assert (proposal["approvals_needed"], proposal["missing_approvers"]) == (0, [])
+    assert "the study finished" in proposal["deferral_reason"]
+
+
+def test_wiped_peer_lists_no_proposals_before_its_recovery(create_study):
+    cluster = create_study(3)
+    proposal_id = cluster.propose_change(cluster[:1], "pause")
+    for peer in cluster:
+        peer.wait_until_voting()
+    for peer in cluster:
+        peer.kill()
+    cluster[0].start()
+    assert proposal_id in wait_until(cluster[0].list_proposals)
+    cluster[0].wipe()
+    cluster[0].start()
+    wait_until(cluster[0].get_status)
+    assert get_refusal(cluster[0].list_proposals) in {(503, "recovering"), (503, "no_quorum")}
+    for peer in cluster[1:]:
+        peer.start()
+    assert proposal_id in wait_until(cluster[0].list_proposals)
+
+
 def test_approval_survives_the_crash_of_every_peer(create_study):
     cluster = create_study(3)
     proposal_id = cluster.propose_change(cluster[:1], "set", settings={"training.epoch_count": 3})

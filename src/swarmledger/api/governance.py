@@ -14,6 +14,7 @@ from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import require_known_end
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
 
@@ -28,6 +29,9 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def list_proposals(request: web.Request) -> web.Response:
+    if not (peer := request.app[PEER]).gossip.may_sign:
+        # A new or restored disk may lack approvals that this site has acknowledged.
+        require_known_end(peer)
     return create_json_response({"proposals": approvals.list_proposals(get_view(request))})
 
 

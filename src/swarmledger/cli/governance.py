@@ -228,10 +228,12 @@ def _print_proposal(response: dict[str, Any], as_json: bool) -> None:
 
 
 def _format_proposal_row(proposal: dict[str, Any]) -> list[object]:
-    if not proposal["is_approved"]:
+    if proposal["is_approved"]:
+        state = "approved"
+    elif proposal["missing_approvers"]:
         state = f"needs {proposal['approvals_needed']} more of {', '.join(proposal['missing_approvers'])}"
     else:
-        state = "approved"
+        state = "not approved"
     if proposal["deferral_reason"]:
         state += f"; deferred: {proposal['deferral_reason']}"
     change = format_change(proposal["change"])

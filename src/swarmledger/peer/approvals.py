@@ -232,6 +232,11 @@ def list_proposals(view: PeerView) -> list[dict[str, Any]]:
                 "deferral_reason": reasons.get(proposal_id),
             }
         )
+    if view.state.is_finished:
+        # They stay listed, because an approved joiner may read the ledger until an approval is withdrawn.
+        reason = f"the study finished with round {view.state.round}, so no change is applied"
+        for description in descriptions:
+            description.update(missing_approvers=[], approvals_needed=0, deferral_reason=reason)
     return descriptions
 
 

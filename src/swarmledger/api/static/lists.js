@@ -20,7 +20,9 @@ export function createProposals({ proposals, may_lack_rounds: mayLackRounds }) {
   return proposals.map((proposal) => {
     const progress = proposal.is_approved
       ? [`approved; ${proposal.deferral_reason ?? "applies at the next round boundary"}`]
-      : [`needs ${proposal.approvals_needed} more of `, ...createNameList(proposal.missing_approvers)];
+      : proposal.missing_approvers.length
+        ? [`needs ${proposal.approvals_needed} more of `, ...createNameList(proposal.missing_approvers)]
+        : [proposal.deferral_reason ?? "not approved"];
     return createElement("li", {}, proposal.text, createNote(createElement("code", {}, proposal.proposal_id.slice(0, 12)), " · ", progress));
   });
 }
