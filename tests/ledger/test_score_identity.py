@@ -135,12 +135,12 @@ def test_return_to_an_earlier_key_under_another_name_keeps_the_correction(is_rep
     assert get_scores(study) == {0: 0.1}
 
 
-def test_replacement_with_another_name_corrects_the_score():
+def test_replacement_with_a_new_key_and_another_name_is_another_site():
     study = Study()
     commit_score(study, 0, 0.99)
     admit_key(study, 5, "renamed", 0)
     commit_score(study, 5, 0.1)
-    assert get_scores(study) == {5: 0.1}
+    assert get_scores(study) == {0: 0.99, 5: 0.1}
 
 
 AMBIGUOUS_NAME = pytest.mark.xfail(
@@ -164,7 +164,7 @@ def test_removed_key_is_corrected_after_two_keys_have_taken_its_name(correcting_
 @settings(max_examples=200, deadline=None, derandomize=True, database=None)
 @given(st.data())
 def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
-    """Sites 0 and 1 change keys and names. A replacement, a known key or the last name identifies each admission.
+    """Sites 0 and 1 change keys and names. A known key or the last name identifies each admission.
 
     Key 7 is another site, which takes an absent site's name by mistake and then returns under its own.
     """
@@ -177,7 +177,7 @@ def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
         name = data.draw(st.sampled_from([f"site-{site}", f"second-{site}", f"third-{site}"]))
         operation = data.draw(st.sampled_from(["replace", "add", "add_after_mistake"]))
         if operation == "replace" and index != last_index:
-            admit_key(study, index, name, last_index)
+            admit_key(study, index, name if index in used_indices else last_name, last_index)
         else:
             remove_key(study, last_index)
             if operation == "add_after_mistake":

@@ -1,8 +1,8 @@
 """Which keys are one site.
 
-Each member is its own site, and a former key belongs to the site of its successor. The successor of a replaced key is
-its replacement. That of a removed key is the last key that was admitted under its name, or that returned to its site
-while that had no member. A link is only ever set to a member, which has none, so the links have no cycle.
+Each member is its own site, and a former key belongs to the site of its successor. That is its replacement, if this
+had its name or was a former key of its site. Otherwise it is the last key that was admitted under its name, or that
+returned to its site while that had no member. A link is only ever set to a member, which has none, so no cycle forms.
 """
 
 from collections.abc import Iterable, Mapping
@@ -40,10 +40,14 @@ def update_links(
     changes = [item.change for item in proposals]
     admissions = [change for change in changes if isinstance(change, JoinChange) and change.member.key in members]
     admitted_keys = {change.member.name: change.member.key for change in admissions}
+    replacement_links = {
+        change.key: KeyLink(change.member.key, None)
+        for change in admissions
+        if isinstance(change, ReplaceMember) and change.key in departures
+        if change.member.name == departures[change.key].name or find_site_key(links, change.member.key) == change.key
+    }
     previous_links = {name: links.pop(key) for name, key in admitted_keys.items() if key in links}
-    for change in admissions:
-        if isinstance(change, ReplaceMember) and change.key in departures:
-            links[change.key] = KeyLink(change.member.key, None)
+    links.update(replacement_links)
     for key, departure in departures.items():
         if departure.name in admitted_keys and (key not in links or links[key].name is not None):
             links[key] = KeyLink(admitted_keys[departure.name], departure.name)
