@@ -143,6 +143,19 @@ def test_replacement_with_a_new_key_and_another_name_is_another_site():
     assert get_scores(study) == {0: 0.99, 5: 0.1}
 
 
+def test_return_under_the_name_of_an_intermediate_key_keeps_the_newest_key():
+    study = Study()
+    replace_key(study, 0, 5)
+    remove_key(study, 5)
+    admit_key(study, 6, "site-0")
+    remove_key(study, 6)
+    admit_key(study, 6, "renamed")
+    commit_score(study, 6, 0.1)
+    remove_key(study, 6)
+    admit_key(study, 0, "site-0")
+    assert get_scores(study) == {0: 0.1}
+
+
 AMBIGUOUS_NAME = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="both cases have the same membership changes"
 )
@@ -161,6 +174,19 @@ def test_removed_key_is_corrected_after_two_keys_have_taken_its_name(correcting_
     assert get_scores(study) == {correcting_index: 0.1}
 
 
+@pytest.mark.parametrize("is_same_site", [False, pytest.param(True, marks=AMBIGUOUS_NAME)])
+def test_removed_key_returns_after_the_next_holder_of_its_name(is_same_site):
+    study = Study()
+    commit_score(study, 0, 0.99)
+    remove_key(study, 0)
+    for name in ("site-0", "site-5"):
+        admit_key(study, 5, name)
+        commit_score(study, 5, 0.1)
+        remove_key(study, 5)
+    admit_key(study, 0, "site-0")
+    assert get_scores(study) == ({0: 0.1} if is_same_site else {0: 0.99, 5: 0.1})
+
+
 @settings(max_examples=200, deadline=None, derandomize=True, database=None)
 @given(st.data())
 def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
@@ -168,7 +194,7 @@ def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
 
     Key 7 is another site, which takes an absent site's name by mistake and then returns under its own.
     """
-    study, expected = Study(), {}
+    study, expected, removal_names = Study(), {}, {}
     key_indices, used_indices, last_indices = [(0, 3, 4), (1, 5, 6)], {0, 1}, [0, 1]
     for step in range(8):
         site = data.draw(st.integers(0, 1))
@@ -180,6 +206,10 @@ def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
             admit_key(study, index, name if index in used_indices else last_name, last_index)
         else:
             remove_key(study, last_index)
+            removal_names[last_index] = last_name
+            if removal_names.get(index) == name:
+                # `test_removed_key_returns_after_the_next_holder_of_its_name` shows that `name` is ambiguous.
+                name = last_name
             if operation == "add_after_mistake":
                 for other_name in (last_name, "other"):
                     if study.keys[7] in study.state.members:
@@ -187,6 +217,7 @@ def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
                     admit_key(study, 7, other_name)
             admit_key(study, index, name if operation == "add" and index in used_indices else last_name)
         used_indices.add(index)
+        removal_names.pop(index, None)
         last_indices[site] = index
         if data.draw(st.booleans()):
             expected[site] = step / 8

@@ -46,15 +46,18 @@ def update_links(
         if isinstance(change, ReplaceMember) and change.key in departures
         if change.member.name == departures[change.key].name or find_site_key(links, change.member.key) == change.key
     }
-    previous_links = {name: links.pop(key) for name, key in admitted_keys.items() if key in links}
+    # A key that returns under the name which alone linked it ends that link, as any other key with that name does.
+    returning_keys = [key for name, key in admitted_keys.items() if key in links and links[key].name != name]
+    site_keys = {key: find_site_key(links, key) for key in returning_keys}
+    for key in admitted_keys.values():
+        links.pop(key, None)
     links.update(replacement_links)
     for key, departure in departures.items():
         if departure.name in admitted_keys and (key not in links or links[key].name is not None):
             links[key] = KeyLink(admitted_keys[departure.name], departure.name)
-    for name, link in previous_links.items():
-        site_key = find_site_key(links, link.successor_key)
-        if link.name != name and site_key in departures:
-            links[site_key] = KeyLink(admitted_keys[name], departures[site_key].name)
+    for key, site_key in site_keys.items():
+        if site_key in departures and site_key not in links:
+            links[site_key] = KeyLink(key, departures[site_key].name)
 
 
 def find_site_key(links: Mapping[Key, KeyLink], key: Key) -> Key:
