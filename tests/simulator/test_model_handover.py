@@ -13,6 +13,7 @@ from swarmledger.api.warnings.erasure import check_erasure
 from swarmledger.archive.backfill import Backfill
 from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetLifecycle
+from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
@@ -287,23 +288,53 @@ def test_new_disk_votes_once_the_holders_have_verified_a_slow_archive():
     assert_scenario_passes(run_scenario, 3, close_early=True)
 
 
-@pytest.mark.parametrize("is_destroyed", [False, True])
-def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accepted(is_destroyed):
+async def stop_only_holder(study):
+    await wait_for_more_rounds(study, 8)
+    holder, *others = study.sites[:3]
+    study.is_healed = True
+    holder.stop_process(loses_power=False)
+    for site in others:
+        damage_model(study, site)
+    await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
+    await asyncio.sleep(10)
+    return holder, others
+
+
+def test_withdrawal_ends_the_acceptance_of_a_model_loss():
     async def run_scenario(study):
-        await wait_for_more_rounds(study, 8)
-        holder, *others = study.sites
-        study.is_healed = True
-        holder.stop_process(loses_power=False)
+        holder, others = await stop_only_holder(study)
+        change = RemoveMember(holder.name, holder.key)
         for site in others:
-            damage_model(study, site)
-        await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
-        await asyncio.sleep(10)
-        removal = asyncio.ensure_future(apply_change(study, RemoveMember(holder.name, holder.key)))
-        for site in others:
+            response = await study.loop.start_task(site.process, propose_change(site.peer, change))
+            site.peer.model_handover.accept_model_loss(change)
+            await study.loop.start_task(site.process, withdraw_approval(site.peer, response["proposal_id"]))
+        removal = asyncio.ensure_future(apply_change(study, change))
+        await asyncio.sleep(30)
+        assert holder.key in study.checker.state.members
+        assert "model_lost" not in list_warning_codes(others[0])
+        study.start_site(holder)
+        await wait_until(study, removal.done, "the removal")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("is_destroyed", [False, True])
+def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accepted(is_destroyed, is_replaced):
+    async def run_scenario(study):
+        holder, others = await stop_only_holder(study)
+        if is_replaced:
+            change = ReplaceMember(holder.name, holder.key, study.sites[3].member)
+            removal = start_join(study, study.sites[3], change)
+        else:
+            change = RemoveMember(holder.name, holder.key)
+            removal = asyncio.ensure_future(apply_change(study, change))
+        # The joiner awaits no unavailable model, and counts toward the majority of the next members.
+        for site in others[:1] if is_replaced else others:
             await asyncio.sleep(30)
             assert holder.key in study.checker.state.members
             if is_destroyed:
-                site.peer.model_replicas.accept_model_loss()
+                site.peer.model_handover.accept_model_loss(change)
         if not is_destroyed:
             study.start_site(holder)
         await wait_until(study, removal.done, "the removal")
@@ -313,7 +344,7 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
             await wait_until(study, lambda: get_peer_state(holder.peer) == "removed", "the handover")
             assert_models_are_on_a_majority(study)
 
-    assert_scenario_passes(run_scenario, 3)
+    assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
 
 
 @pytest.mark.parametrize("action", ["pause", "finish"])

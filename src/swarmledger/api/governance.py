@@ -37,8 +37,8 @@ async def list_proposals(request: web.Request) -> web.Response:
 
 async def create_proposal(request: web.Request) -> web.Response:
     peer, body = request.app[PEER], await read_json_body(request, _ProposalBody, "invalid_proposal")
-    if body.accept_model_loss and body.type != "remove":
-        raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove"')
+    if body.accept_model_loss and body.type not in ("remove", "replace"):
+        raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove" or "replace"')
     if body.type == "revert" and body.round is not None:
         return await _run_shielded(approvals.propose_revert(peer, body.round))
     try:
@@ -48,7 +48,7 @@ async def create_proposal(request: web.Request) -> web.Response:
     except SwarmLedgerError as error:
         raise RequestError("invalid_proposal", str(error)) from error
     if body.accept_model_loss:
-        peer.model_replicas.accept_model_loss()
+        return await _run_shielded(_propose_with_model_loss(peer, change))
     return await _run_shielded(approvals.propose_change(peer, change))
 
 
@@ -71,6 +71,13 @@ async def confirm_disk(request: web.Request) -> web.Response:
 
 async def _run_shielded(operation: Coroutine[Any, Any, object]) -> web.Response:
     return create_json_response(await run_shielded_request(operation))
+
+
+async def _propose_with_model_loss(peer: Peer, change: Change) -> dict[str, Any]:
+    """The acceptance ends with this site's approval, so the approval must exist first."""
+    response = await approvals.propose_change(peer, change)
+    peer.model_handover.accept_model_loss(change)
+    return response
 
 
 def _create_change(peer: Peer, body: _ProposalBody) -> Change:

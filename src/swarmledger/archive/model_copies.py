@@ -41,7 +41,7 @@ class ModelCopyTracker:
         """This peer's report."""
         self.count: ModelCopyCount | None = None
         self.lost_hashes = lost_hashes
-        """The retained models that every member once lacked, or whose loss was accepted, until they are found."""
+        """The retained models that every member lacked at one time, and that have not been found since."""
         self._key = key
         self._history = history
         self._store = store
@@ -78,10 +78,6 @@ class ModelCopyTracker:
         states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
         rounds, missing = (states == ModelCopyState.UNAVAILABLE).nonzero()[0].tolist(), self._store.missing
         return {missing[number] for number in rounds if number in missing} - self.lost_hashes
-
-    def accept_model_loss(self) -> None:
-        """Take the operator's statement that the offline members will not supply the currently unavailable models."""
-        self.lost_hashes |= self.find_unavailable_hashes()
 
     def list_held_rounds(self, last_round: int) -> list[int]:
         """A pruned round counts as held, because of its entry."""

@@ -29,6 +29,9 @@ _EXPLANATION_BY_STATE = {
 }
 
 _member_argument = click.argument("member_path", metavar="MEMBER_JSON", type=INPUT_FILE)
+_model_loss_option = click.option(
+    "--accept-model-loss", is_flag=True, help="Do not wait for the retained models that no online member holds."
+)
 
 
 @click.group("member")
@@ -48,9 +51,7 @@ def add_member(site_directory: Path, member_path: Path, as_json: bool) -> None:
 @member_command.command("remove")
 @site_argument
 @click.argument("name")
-@click.option(
-    "--accept-model-loss", is_flag=True, help="Do not wait for the retained models that no online member holds."
-)
+@_model_loss_option
 @json_option
 def remove_member(site_directory: Path, name: str, accept_model_loss: bool, as_json: bool) -> None:
     """Propose and approve the removal of a member. A member may remove itself alone."""
@@ -62,10 +63,14 @@ def remove_member(site_directory: Path, name: str, accept_model_loss: bool, as_j
 @site_argument
 @click.argument("name")
 @_member_argument
+@_model_loss_option
 @json_option
-def replace_member(site_directory: Path, name: str, member_path: Path, as_json: bool) -> None:
+def replace_member(site_directory: Path, name: str, member_path: Path, accept_model_loss: bool, as_json: bool) -> None:
     """Propose and approve the replacement of a member by a site with a new key."""
-    _propose_admission(site_directory, {"type": "replace", "member": normalize_name(name)}, member_path, as_json)
+    change: dict[str, Any] = {"type": "replace", "member": normalize_name(name)}
+    if accept_model_loss:
+        change["accept_model_loss"] = True
+    _propose_admission(site_directory, change, member_path, as_json)
 
 
 @member_command.command("list")

@@ -15,6 +15,7 @@ from swarmledger.ledger.governance import (
     MembershipChange,
     Proposal,
     RemoveMember,
+    ReplaceMember,
     Revert,
     SetLifecycle,
     SetSettings,
@@ -207,11 +208,11 @@ def _check_readiness(
     if sum(key in members and status.has_entries(state.round - 1) for key, status in online.items()) < members.majority:
         raise LedgerError("a majority of the next members does not have all entries yet")
     # An online leaver hands its models over afterwards, so the removal of a stolen key that is in use never waits.
-    if isinstance(change, RemoveMember) and change.key not in online:
+    if isinstance(change, RemoveMember | ReplaceMember) and change.key not in online:
         if sum(key in members and not status.awaits_model_copies for key, status in online.items()) < members.majority:
             raise LedgerError(
                 "a majority of the next members does not have all retained models yet; if no online member has them, "
-                f"start {change.name!r}, or repeat `member remove` with --accept-model-loss at a majority"
+                f"start {change.name!r}, or repeat the command with --accept-model-loss at a majority"
             )
 
 
