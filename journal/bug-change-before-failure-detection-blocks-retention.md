@@ -6,4 +6,8 @@
 
 **Cause.** `EntryBuilder._can_majority_store` counts the paused member until its failure timeout. The leader proposes an entry for which the full site cannot vote, and its own vote binds all later ballots.
 
-**Still open.** No fix tried yet. The tester's idea for [the related stall](bug-non-voter-counts-as-storing.md), to count only the ballot's voters, may not cover this one, because the paused member is a voter.
+**Fix.** While a voter's disk is full, the leader proposes only after a majority with space has sent a heartbeat since the entry became ready. [The related stall](bug-non-voter-counts-as-storing.md) has the failed first version, and the case that remains.
+
+**Cost.** While a voter's disk is full, each entry waits up to one heartbeat interval.
+
+**Test.** `test_change_that_is_due_after_an_undetected_failure_does_not_block_a_retention_policy`.
