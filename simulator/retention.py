@@ -45,7 +45,7 @@ def _is_wait_over(
 ) -> bool:
     """`last_round` is the last round that had the model, and `round_number` the one that prunes it."""
     entries = [checker.entries[number] for number in range(1, round_number + 1)]
-    merge_rounds = [entry.round for entry in entries if entry.updates]
+    merge_rounds = [entry.round for entry in entries[:-1] if entry.updates]
     age = sum(number > last_round for number in merge_rounds)
     if age < timeout_merges[0]:
         return False

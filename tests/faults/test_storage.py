@@ -100,7 +100,7 @@ def test_failed_or_killed_run_leaves_no_mount(tmp_path):
 
 def test_retention_keeps_the_last_periodic_and_best_models(create_study):
     retention = {"keep_last": 2, "keep_every": 5, "keep_best": {"metric": "mean", "mode": "max", "count": 2}}
-    final_round = 17 + SCORE_TIMEOUT_MERGES
+    final_round = 18 + SCORE_TIMEOUT_MERGES
     cluster = create_study(2, start=False, close_early=True, max_rounds=final_round, retention=retention)
     cluster.start()
     cluster.start_trainers()

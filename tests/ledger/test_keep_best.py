@@ -24,7 +24,7 @@ def commit_rounds(study, round_count, *aucs):
     """Return the retained rounds whose scores cannot be corrected in time anymore."""
     for _ in range(round_count):
         rounds = commit_round(study, *aucs)
-    return [number for number in rounds if number <= study.state.round - SCORE_TIMEOUT_MERGES]
+    return [number for number in rounds if number < study.state.round - SCORE_TIMEOUT_MERGES]
 
 
 def find_best_round(study):
@@ -36,7 +36,7 @@ def test_fully_scored_model_is_pruned_after_the_timeout():
     for auc in (0.5, 0.9, 0.7):
         commit_round(study, auc, auc)
     assert commit_rounds(study, SCORE_TIMEOUT_MERGES, 0.6, 0.6) == [1]
-    assert len(study.history.retained.model_hashes) == SCORE_TIMEOUT_MERGES + 1
+    assert len(study.history.retained.model_hashes) == SCORE_TIMEOUT_MERGES + 2
 
 
 @pytest.mark.parametrize(("corrected_round", "auc"), [(0, 1.0), (1, 0.1)])
@@ -44,7 +44,7 @@ def test_correction_within_the_timeout_finds_the_best_model_retained(corrected_r
     study = Study(2, retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.7, 0.7)
     commit_round(study, 0.9, 0.9)
-    commit_rounds(study, SCORE_TIMEOUT_MERGES - 3, 0.5, 0.5)
+    commit_rounds(study, SCORE_TIMEOUT_MERGES - 2, 0.5, 0.5)
     evaluations = tuple(study.create_evaluation(index, corrected_round, auc=auc) for index in range(2))
     commit_round(study, 0.5, 0.5, evaluations=evaluations)
     assert commit_rounds(study, 5, 0.5, 0.5) == [0] == [find_best_round(study)]
@@ -81,7 +81,7 @@ def test_missing_score_is_awaited_longer_from_a_member_that_reports(second_auc, 
     study = Study(2, retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.9, second_auc)
     commit_round(study, 0.1, None)
-    commit_rounds(study, timeout_merges - 2, 0.5, second_auc)
+    commit_rounds(study, timeout_merges - 1, 0.5, second_auc)
     assert 1 in study.history.retained.model_hashes
     assert commit_rounds(study, 1, 0.5, second_auc) == [0]
 
@@ -126,7 +126,7 @@ def test_retained_models_stay_few_if_sites_often_miss_a_round(slope, keep_every)
     for index in range(500):
         aucs = [site / 10 + slope * index + generator.gauss(0, 0.01) for site in range(8)]
         rounds = commit_round(study, *(auc if generator.random() < 0.85 else None for auc in aucs))
-    decided_rounds = [number for number in rounds if number <= 500 - MAX_SCORE_TIMEOUT_MERGES]
+    decided_rounds = [number for number in rounds if number < 500 - MAX_SCORE_TIMEOUT_MERGES]
     assert len(decided_rounds) <= (40 if keep_every else 10)
 
 
@@ -136,7 +136,7 @@ def test_comparisons_per_entry_grow_linearly_with_the_count(monkeypatch):
         commit_round(study, generator.random())
     comparisons = []
     monkeypatch.setattr(ranking, "find_winner", lambda *arguments: comparisons.append(1) or find_winner(*arguments))
-    assert len(commit_round(study, generator.random())) == count + SCORE_TIMEOUT_MERGES
+    assert len(commit_round(study, generator.random())) == count + SCORE_TIMEOUT_MERGES + 1
     assert 0 < len(comparisons) <= 2 * count
 
 

@@ -108,7 +108,7 @@ def test_misspelled_metric_prunes_nothing_until_it_is_corrected():
     study.commit_change(SetSettings({"retention": Retention(keep_best=KeepBest("auc", "max"))}))
     for _ in range(SCORE_TIMEOUT_MERGES + 1):
         rounds = commit_round(study, 0.8)
-    assert rounds == [1, *range(7, 7 + SCORE_TIMEOUT_MERGES)]
+    assert rounds == [1, *range(6, 7 + SCORE_TIMEOUT_MERGES)]
 
 
 def test_metric_that_only_a_pruned_model_has_prunes_nothing():

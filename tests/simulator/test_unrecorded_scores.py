@@ -10,7 +10,7 @@ from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.replica import entry_builder
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_for_phase, wait_until
 
 SCORES = {1: 0.5, 2: 0.6, 3: 0.7, 4: 0.9}
 
@@ -121,5 +121,37 @@ def test_leader_reads_the_scores_before_a_merge_ends_their_timeout():
         await report_scores(study, scorer)
         await wait_for_more_rounds(study, keep_best.MAX_SCORE_TIMEOUT_MERGES, 1000)
         assert 4 in study.checker.history.retained.model_hashes
+
+    assert_scenario_passes(run_scenario, 3, close_early=True)
+
+
+@pytest.mark.parametrize("is_correction", [True, False], ids=["correction", "missing_score"])
+def test_score_that_is_acknowledged_during_the_last_vote_of_its_timeout_keeps_the_model(is_correction):
+    async def run_scenario(study):
+        timeout_merges = keep_best.SCORE_TIMEOUT_MERGES if is_correction else keep_best.MAX_SCORE_TIMEOUT_MERGES
+
+        async def report_score(round_number, value):
+            for site in study.sites:
+                request = submit_evaluation(site.peer, round_number, 40, {"auc": value})
+                await study.loop.start_task(site.process, request)
+
+        def count_later_merges():
+            return sum(bool(entry.updates) for number, entry in study.checker.entries.items() if number > 1)
+
+        await wait_for_more_rounds(study, 5)
+        await report_score(0, 0.5)
+        if is_correction:
+            await report_score(1, 0.1)
+        await set_policy(study)
+        await wait_until(study, lambda: count_later_merges() == timeout_merges - 1, "the timeout's last round", 1000)
+        for site in study.sites:
+            site.peer.replica.voter._is_data_stored = lambda entry: False
+        await wait_for_phase(study, "proposed")
+        await report_score(1, 0.9)
+        assert count_later_merges() == timeout_merges - 1 and 1 in study.checker.history.retained.model_hashes
+        for site in study.sites:
+            del site.peer.replica.voter._is_data_stored
+        await wait_for_more_rounds(study, 6)
+        assert {0, 1} & study.checker.history.retained.model_hashes.keys() == {1}
 
     assert_scenario_passes(run_scenario, 3, close_early=True)

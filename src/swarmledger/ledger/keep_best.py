@@ -3,6 +3,9 @@
 Pruning is irreversible. So a model is open, and neither displaces another nor is displaced, while a score or a
 correction of it is awaited. A model that a revert would make the best one is kept too. The constants are a part of the
 ledger format.
+
+An entry may lack a score that was acknowledged during its round. So the merge that ends a wait leaves the model open,
+and the next entry, whose leader has read that score from a majority, decides it.
 """
 
 import bisect
@@ -29,7 +32,7 @@ class BestModelsState(msgspec.Struct):
     """None of it depends on the policy, so a change of the policy ends no wait."""
 
     merge_rounds: list[int] = []
-    """The last `MAX_SCORE_TIMEOUT_MERGES` rounds that merged updates."""
+    """The last `MAX_SCORE_TIMEOUT_MERGES + 1` rounds that merged updates."""
     report_rounds: dict[Key, int] = {}
     """The last round that recorded any score of each key."""
     last_format_2_round: int = -1
@@ -149,18 +152,19 @@ class BestModels:
         self._policy: KeepBest | None = None
         self._candidates: dict[int, Candidate] = {}
         """A cache of the scoreboard's values, by origin round."""
-        self._known_size_count = 0
+        self._known_size_count = self._entry_round = 0
         self._first_incomplete_round = math.inf
         """An entry lists the evaluations by round. If it has the maximum number, it may omit any from this round on."""
 
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
         state, known_size_count = self.state, len(self._scoreboard.index.first_data_sizes)
+        self._entry_round = entry.round
         if entry.format_version <= 2:
             state.last_format_2_round = entry.round
         if entry.format_version <= 3:
             state.last_format_3_round = entry.round
         if entry.updates:
-            state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES:]
+            state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES - 1 :]
         if entry.changes_members or (policy, known_size_count) != (self._policy, self._known_size_count):
             self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
         is_full = len(entry.evaluations) == MAX_ENTRY_EVALUATION_COUNT
@@ -213,7 +217,9 @@ class BestModels:
         return Selection(scoreboard, self.state, policy, models, model_hashes, open_hashes, load_candidate)
 
     def _count_merges_after(self, round_number: int) -> int:
-        return len(self.state.merge_rounds) - bisect.bisect_right(self.state.merge_rounds, round_number)
+        """Return the number of merges after `round_number` and before the last added entry."""
+        rounds = self.state.merge_rounds
+        return max(0, bisect.bisect_left(rounds, self._entry_round) - bisect.bisect_right(rounds, round_number))
 
 
 def _list_origin_rounds(scoreboard: Scoreboard, rounds: Sequence[int]) -> Collection[int]:

@@ -58,7 +58,7 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
         horizon_count = min(horizon_count, settings.max_rounds - history.state.round)
     rotating_count = policy.keep_last or 1
     if policy.keep_best is not None:
-        rotating_count = max(rotating_count, SCORE_TIMEOUT_MERGES) + policy.keep_best.count
+        rotating_count = max(rotating_count, SCORE_TIMEOUT_MERGES + 1) + policy.keep_best.count
     unfilled_count = max(0, rotating_count - len(history.retained.model_hashes))
 
     def compute_required_bytes(round_count: int) -> int:
