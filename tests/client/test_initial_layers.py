@@ -120,17 +120,49 @@ def test_checkpoint_of_a_directly_overwritten_layer_may_continue(peer):
     start_trainer(resumed_model, peer).close()
 
 
-@pytest.mark.xfail(strict=True, raises=SchemaError, reason="a layer without parameters gets no gradient")
-def test_checkpoint_of_an_unfrozen_normalization_without_parameters_may_continue(start_fake_peer, serialize_model):
+def create_model_without_affine_parameters():
     (model := create_model())[1] = nn.BatchNorm1d(4, affine=False)
     compute_loss(model)
-    resumed_model = copy.deepcopy(model)
+    return model
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("has_hook_write", [False, True])
+def test_checkpoint_of_an_unfrozen_normalization_without_parameters_may_continue(
+    start_fake_peer, serialize_model, monkeypatch, is_finished, has_hook_write
+):
+    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 0)
+    resumed_model = copy.deepcopy(model := create_model_without_affine_parameters())
     peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=4)
     peer.max_steps, peer.seconds_left = 2, 10**6
     callback = start_trainer(model, peer)
     model.requires_grad_(True)
     while model[1].num_batches_tracked == 1 and callback.model_round < 3:
         train_step(model, callback)
+    assert model[1].num_batches_tracked == 2
+    with callback.use_committed_model():
+        # This stores the local tensors within the round.
+        model[4].bias.data += has_hook_write
+    expected_state = copy.deepcopy(callback.get_committed_state_dict())
     resumed_model.load_state_dict(model.state_dict())
     callback.close()
+    if is_finished:
+        peer.state = "finished"
     start_trainer(resumed_model, peer).close()
+    assert_same_state(resumed_model.state_dict(), expected_state)
+
+
+def test_normalization_without_parameters_has_a_file_only_in_its_first_unfrozen_round(
+    start_fake_peer, serialize_model, monkeypatch
+):
+    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 0)
+    model, file_counts = create_model_without_affine_parameters(), []
+    peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=5)
+    peer.max_steps, peer.seconds_left = 1, 10**6
+    callback = start_trainer(model, peer)
+    for step in range(4):
+        model[4].requires_grad_(step >= 1)
+        train_step(model, callback)
+        file_counts.append(len(list_initial_files(peer)))
+    assert file_counts == [0, 1, 0, 0]
+    callback.close()

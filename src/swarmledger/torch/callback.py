@@ -507,7 +507,7 @@ class SwarmCallback:
             start_time = time.monotonic()
             self._replica.load_committed_model(tensors, restored_names)
             if self._session is not None:
-                self._keeper.watch_untrained_layers(self._replica.local_state)
+                self._keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
         if (names := self._replica.distant_tied_names) and not self._wait_for_peer(StudySession.has_lossy_round):
             raise SchemaError(f"tensors {names} are tied in the module but differ in the study's model; untie them")
         if plan.model_round == self._loaded_round:

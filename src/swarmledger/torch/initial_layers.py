@@ -70,10 +70,17 @@ class InitialLayers:
             if name in names and (path := self._compute_path(name)) in self._pending_paths:
                 self._gradient_hooks.callback(watch_gradient(parameter, partial(self._write_layer, local_state, path)))
 
+    def write_layers(self, local_state: LocalState, names: set[str]) -> None:
+        """Write the committed values of the layers of `names`, which get no gradient. Call after `watch_gradients`."""
+        for name in names:
+            self._write_layer(local_state, self._compute_path(name))
+
     def remove_files(self, stored_names: set[str]) -> None:
-        """Delete the file of each layer whose parameters are all among `stored_names`."""
+        """Delete the file of each layer whose parameters, or without any its means, are all among `stored_names`."""
         for path in self._list_paths():
-            if self._names_by_path[path] & self._selection.parameter_names <= stored_names:
+            names = self._names_by_path[path]
+            mean_names = {name for name in names if name.endswith("running_mean")}
+            if (names & self._selection.parameter_names or mean_names) <= stored_names:
                 with suppress(FileNotFoundError, PermissionError):
                     path.unlink()
 

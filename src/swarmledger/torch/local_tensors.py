@@ -110,11 +110,12 @@ class LocalTensorKeeper:
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
 
-    def watch_untrained_layers(self, local_state: LocalState) -> None:
-        """Call after each load of a model."""
+    def watch_untrained_layers(self, local_state: LocalState, unfrozen_mean_names: set[str]) -> None:
+        """Call after each load of a model. The layers of `unfrozen_mean_names` may change without a gradient."""
         if self._initial_layers and self._selection.matched_names and self._is_writable() and not self._dry_run:
             names = self._list_founder_names() - self._stored_names - self._differing_names
             self._initial_layers.watch_gradients(local_state, names)
+            self._initial_layers.write_layers(local_state, names & unfrozen_mean_names)
 
     def check_unchanged_tensors(self, local_state: LocalState, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         """Compare the tensors that the first training has left unchanged with the genesis, whatever their flags.

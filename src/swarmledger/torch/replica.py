@@ -54,6 +54,8 @@ class Replica:
         self._check_local_parameter_names()
         self._match = FileMatch({}, {}, {})
         self._frozen_layers: dict[torch.nn.Module, _FrozenLayer] = {}
+        self.unfrozen_mean_names: set[str] = set()
+        """The `running_mean` of each local normalization layer that has no weight and may train in this round."""
         self._site_statistics_names: set[str] = set()
         self._is_holding = False
         self._conflicting_names: set[str] = set()
@@ -244,6 +246,7 @@ class Replica:
         """
         local_names, layers = self.selection.matched_names, set()
         local_parameter_names = local_names & self.selection.parameter_names
+        self.unfrozen_mean_names = set()
         for path, layer in self._module.named_modules():
             prefix = normalize_name(f"{path}.")
             if f"{prefix}running_mean" not in local_names:
@@ -254,6 +257,8 @@ class Replica:
                 names = local_parameter_names
             if names and names <= local_names and names <= frozen_names:
                 layers.add(layer)
+            elif getattr(layer, "weight", None) is None:
+                self.unfrozen_mean_names.add(f"{prefix}running_mean")
         self._set_frozen_layers(layers)
 
     def _set_frozen_layers(self, layers: set[torch.nn.Module]) -> None:
