@@ -223,10 +223,40 @@ def test_evaluation_mode_of_a_hook_with_monte_carlo_dropout_is_undone(run_study)
     assert all(layer.training for layer in model.modules())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook may freeze the submodule for the training")
 def test_evaluation_mode_of_a_wrapped_network_is_undone(run_study):
     model = nn.Sequential(nn.Sequential(nn.Linear(4, 2), nn.Dropout()))
     run_study(model, on_merged_model=lambda module, round_number: module[0].eval())
+    assert all(layer.training for layer in model.modules())
+
+
+@pytest.mark.parametrize(
+    ("frozen_paths", "hook_paths", "expected_paths"),
+    [
+        pytest.param([], ["0", "1"], [], id="all_trainable_submodules"),
+        pytest.param([], ["0"], ["0", "0.0", "0.1"], id="statistics_of_a_trainable_backbone"),
+        pytest.param(["0"], ["0", "1"], ["0", "0.0", "0.1"], id="frozen_backbone"),
+        pytest.param(["0.0", "1"], ["0.1"], ["0.1"], id="statistics_of_the_only_trainable_layer"),
+    ],
+)
+def test_hook_may_leave_part_of_the_network_in_evaluation_mode(run_study, frozen_paths, hook_paths, expected_paths):
+    model = nn.Sequential(nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)), nn.Linear(4, 2), nn.Identity())
+    for path in frozen_paths:
+        model.get_submodule(path).requires_grad_(False)
+    run_study(model, on_merged_model=lambda module, _: [module.get_submodule(path).eval() for path in hook_paths])
+    assert [path for path, layer in model.named_modules() if not layer.training] == expected_paths
+
+
+def test_evaluation_mode_of_a_backbone_beside_a_bare_parameter_stays(run_study):
+    model = nn.Sequential(nn.Sequential(nn.Linear(4, 2), nn.Dropout()))
+    model.prompt = nn.Parameter(torch.zeros(4))
+    run_study(model, on_merged_model=lambda module, round_number: module[0].eval())
+    assert [layer.training for layer in model.modules()] == [True, False, False, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook may freeze the submodule for the training")
+def test_evaluation_mode_of_one_of_two_trainable_submodules_is_undone(run_study):
+    model = nn.Sequential(nn.Sequential(nn.Linear(4, 4), nn.Dropout()), nn.Linear(4, 2))
+    run_study(model, on_merged_model=lambda module, round_number: module[0].eval()(INPUTS))
     assert all(layer.training for layer in model.modules())
 
 

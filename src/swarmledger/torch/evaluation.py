@@ -54,15 +54,37 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
 
 @contextmanager
 def undo_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
-    """Undo the block's `module.eval()`. A change of single layers stays, since it may be meant for the training."""
+    """Undo the block's `eval()` of `module`, or of submodules that together have all of its trainable parameters.
+
+    A change of fewer layers stays, since it may be meant for the training.
+    """
     training_modes = _get_modes(module)
     try:
         yield
     finally:
-        # Monte Carlo dropout enables only those layers again.
-        layers = [layer for layer, is_training in _get_modes(module).items() if is_training]
-        if training_modes.get(module) and all(isinstance(layer, _DropoutNd) for layer in layers):
-            _restore_modes(training_modes)
+        switched_layers = [layer for layer, mode in training_modes.items() if mode and _is_in_evaluation_mode(layer)]
+        networks = [module] if module in switched_layers else _select_trained_networks(module, switched_layers)
+        layers = {layer for network in networks for layer in network.modules()}
+        _restore_modes({layer: mode for layer, mode in training_modes.items() if layer in layers})
+
+
+def _is_in_evaluation_mode(module: torch.nn.Module) -> bool:
+    """Monte Carlo dropout enables only the dropout layers again."""
+    return not module.training and all(
+        isinstance(layer, _DropoutNd) for layer, is_training in _get_modes(module).items() if is_training
+    )
+
+
+def _select_trained_networks(module: torch.nn.Module, submodules: list[torch.nn.Module]) -> list[torch.nn.Module]:
+    """Return the `submodules` that have trainable parameters, or none if `module` has further ones."""
+    # `eval()` of a normalization layer alone freezes its statistics, even if no other layer is trainable.
+    networks = [item for item in submodules if not hasattr(item, "running_mean") and _find_trainable_parameters(item)]
+    parameters = {parameter for network in networks for parameter in _find_trainable_parameters(network)}
+    return networks if networks and parameters == _find_trainable_parameters(module) else []
+
+
+def _find_trainable_parameters(module: torch.nn.Module) -> set[torch.nn.Parameter]:
+    return {parameter for parameter in module.parameters() if parameter.requires_grad}
 
 
 def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
