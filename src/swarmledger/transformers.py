@@ -9,6 +9,7 @@ import inspect
 import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Unpack
 
@@ -150,7 +151,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
         swarm.framework.resumed_round = record["round"]
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
-        swarm.framework.create_evaluation_scope = partial(_hide_evaluation, trainer, set())
+        swarm.framework.create_evaluation_scope = partial(_hide_evaluation, trainer, _MetricHistory())
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
         self._override_step_end(trainer)
@@ -336,26 +337,52 @@ def _override_evaluate(
 
 
 class _LazyMetrics(dict[str, Any]):
-    """A lookup of a missing name first adds the result of `compute_metrics(name)`. A copy is a plain dict."""
+    """A lookup of a missing name first adds `compute_metrics(name, is_required)`. A copy is a plain dict."""
 
-    def __init__(self, metrics: dict[str, Any], compute_metrics: Callable[[str], dict[str, Any]]) -> None:
+    def __init__(self, metrics: dict[str, Any], compute_metrics: Callable[[str, bool], dict[str, Any]]) -> None:
         super().__init__(metrics)
         self._compute_metrics = compute_metrics
 
-    def __missing__(self, name: str) -> Any:
-        self.update(metrics := self._compute_metrics(name))
-        return metrics[name]
+    def __getitem__(self, name: str) -> Any:
+        self._add_missing_metric(name, is_required=True)
+        return super().__getitem__(name)
+
+    def __contains__(self, name: object) -> bool:
+        self._add_missing_metric(name, is_required=False)
+        return super().__contains__(name)
+
+    def get(self, name: str, default: Any = None, /) -> Any:
+        self._add_missing_metric(name, is_required=False)
+        return super().get(name, default)
+
+    def pop(self, name: str, /, *default: Any) -> Any:
+        self._add_missing_metric(name, is_required=not default)
+        return super().pop(name, *default)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)
 
+    def _add_missing_metric(self, name: object, is_required: bool) -> None:
+        if isinstance(name, str) and not super().__contains__(name):
+            self.update(self._compute_metrics(name, is_required))
+
+
+@dataclass
+class _MetricHistory:
+    """The metrics that `on_evaluate` hooks have added inside `evaluate_model`, and the `id` of their callbacks."""
+
+    names: set[str] = field(default_factory=set)
+    callback_ids: set[int] = field(default_factory=set)
+    is_first_evaluation: bool = True
+
 
 @contextmanager
-def _hide_evaluation(trainer: Any, metric_callback_ids: set[int]) -> Iterator[None]:
+def _hide_evaluation(trainer: Any, history: _MetricHistory) -> Iterator[None]:
     """`evaluate_model` may call `trainer.evaluate()` on the local weights, which no log or callback must count.
 
     `on_evaluate` runs only for a lookup of a missing metric, until a callback has added it. The first evaluation, which
-    has the committed model, thus fills `metric_callback_ids`, and those callbacks precede the others from then on.
+    has the committed model, thus fills `history`. From then on, its callbacks precede the others, and a lookup that
+    tolerates a missing name runs only them, and only for its names.
     """
     evaluate, handler = type(trainer).evaluate, trainer.callback_handler
     callbacks, handler.callbacks = handler.callbacks, []
@@ -370,17 +397,21 @@ def _hide_evaluation(trainer: Any, metric_callback_ids: set[int]) -> Iterator[No
         result = evaluate(*arguments, **options)
         end_index = len(calls)
         pending_callbacks = [callback for callback in callbacks if _has_own_evaluate_hook(callback)]
-        pending_callbacks.sort(key=lambda callback: id(callback) not in metric_callback_ids)
+        pending_callbacks.sort(key=lambda callback: id(callback) not in history.callback_ids)
 
-        def compute_metrics(name: str) -> dict[str, Any]:
+        def compute_metrics(name: str, is_required: bool) -> dict[str, Any]:
             added_metrics: dict[str, Any] = {}
             while pending_callbacks and name not in added_metrics:
+                is_known = name in history.names and id(pending_callbacks[0]) in history.callback_ids
+                if not (is_required or is_known or history.is_first_evaluation):
+                    break
                 run_hook = _copy_handler(handler, [callback := pending_callbacks.pop(0)]).on_evaluate
                 for metrics, context in calls[start_index:end_index]:
                     previous_names = set(metrics)
                     run_hook(trainer.args, trainer.state, copy.copy(trainer.control), metrics, **context)
                     if new_metrics := {key: value for key, value in metrics.items() if key not in previous_names}:
-                        metric_callback_ids.add(id(callback))
+                        history.callback_ids.add(id(callback))
+                        history.names.update(new_metrics)
                         added_metrics |= new_metrics
             return added_metrics
 
@@ -395,6 +426,7 @@ def _hide_evaluation(trainer: Any, metric_callback_ids: set[int]) -> Iterator[No
     finally:
         # A later lookup would run the hooks on other weights.
         calls.clear()
+        history.is_first_evaluation = False
         handler.callbacks = callbacks
 
 

@@ -635,6 +635,27 @@ def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks, base_
     assert differences == [0, 0, 0]
 
 
+@pytest.mark.parametrize(
+    "restore_hook",
+    [
+        "on_evaluate",
+        pytest.param(
+            "on_step_begin",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any callback may undo the swap"),
+        ),
+    ],
+)
+def test_on_evaluate_sees_the_scored_weights_after_a_swap_in_on_epoch_end(peer, run_trainer, restore_hook):
+    differences = []
+
+    class ScoreCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, metrics, **context):
+            differences.append(model.weight.item() + metrics["eval_loss"])
+
+    run_trainer(callbacks=[create_swap_callback("on_epoch_end", restore_hook), ScoreCallback()], eval_strategy="epoch")
+    assert (differences, list_committed_weights(peer)) == ([0, 0, 0], [0, 4, 8, 12, 16])
+
+
 def test_swap_in_on_evaluate_that_on_save_undoes_is_discarded(peer, run_trainer, caplog):
     callback = create_swap_callback("on_evaluate", "on_save", True)
     run_trainer(callbacks=[callback], eval_strategy="epoch", save_strategy="epoch")
@@ -677,18 +698,22 @@ def test_evaluate_model_gets_a_metric_that_on_evaluate_adds(peer, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("prefix", "lookup_method"),
+    ("prefix", "get_score"),
     [
-        ("eval", "__getitem__"),
-        ("eval_second", "__getitem__"),
+        ("eval", lambda metrics: metrics["score"]),
+        ("eval_second", lambda metrics: metrics["score"]),
+        ("eval", lambda metrics: metrics.pop("score")),
+        ("eval", lambda metrics: metrics.pop("score", -1) + metrics.get("score", 0)),
+        ("eval_second", lambda metrics: metrics.get("score", -1)),
+        ("eval", lambda metrics: metrics.get("absent", 0) + ("score" in metrics and metrics["score"])),
         pytest.param(
             "eval",
-            "pop",
-            marks=pytest.mark.xfail(strict=True, raises=KeyError, reason="only a subscript runs on_evaluate"),
+            lambda metrics: dict(metrics.items())["score"],
+            marks=pytest.mark.xfail(strict=True, raises=KeyError, reason="only a lookup by name runs on_evaluate"),
         ),
     ],
 )
-def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_path, prefix, lookup_method):
+def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_path, prefix, get_score):
     observed_weights = []
 
     class ObserverCallback(TrainerCallback):
@@ -701,7 +726,7 @@ def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_p
             if f"{prefix}_loss" in metrics:
                 metrics["score"] = -metrics[f"{prefix}_loss"]
 
-    options = {"evaluate_model": lambda module: {"w": getattr(trainer.evaluate(), lookup_method)("score")}}
+    options = {"evaluate_model": lambda module: {"w": get_score(trainer.evaluate())}}
     callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
     trainer = create_trainer(tmp_path, [ObserverCallback(), MetricCallback(), callback])
     if prefix == "eval_second":
@@ -709,6 +734,27 @@ def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_p
     trainer.train()
     assert [json.loads(peer.queries[1][name]) for name in ("base_model_metrics", "metrics")] == [{"w": 4}, {"w": 8}]
     assert (set(observed_weights), list_committed_weights(peer)) == ({0}, [0, 4, 8, 12, 16])
+
+
+@pytest.mark.parametrize(
+    ("select_metrics", "expected_weights"),
+    [
+        (lambda metrics: {"w": metrics.get("absent", 0) + metrics.pop("absent", 0) + ("absent" in metrics)}, [0]),
+        (lambda metrics: {name: value for name, value in metrics.items() if name.endswith("loss")}, []),
+    ],
+)
+def test_callback_whose_metric_is_not_used_sees_no_local_weights(peer, tmp_path, select_metrics, expected_weights):
+    observed_weights = []
+
+    class MetricCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, model, metrics, **context):
+            metrics["score"] = -metrics["eval_loss"]
+            observed_weights.append(model.weight.item())
+
+    options = {"evaluate_model": lambda module: select_metrics(trainer.evaluate())}
+    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
+    (trainer := create_trainer(tmp_path, [MetricCallback(), callback])).train()
+    assert observed_weights == expected_weights
 
 
 def test_swap_that_another_callback_restores_in_on_evaluate_is_not_submitted(peer, run_trainer):
@@ -727,6 +773,38 @@ def test_swap_that_another_callback_restores_in_on_evaluate_is_not_submitted(pee
 
     run_trainer(callbacks=[SwapCallback(), RestoreCallback()], eval_strategy="steps", eval_steps=2)
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_swap_in_on_epoch_end_that_another_callback_restores_is_not_submitted(peer, run_trainer):
+    """The second epoch ends with a round, so the restored weights equal the committed model."""
+    callback = create_swap_callback("on_epoch_end", "restore_weights")
+
+    class RestoreCallback(TrainerCallback):
+        def on_evaluate(self, *arguments, **context):
+            callback.restore_weights(*arguments, **context)
+
+    run_trainer(callbacks=[callback, RestoreCallback()], eval_strategy="epoch")
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_swaps_of_a_parameter_and_a_buffer_in_on_epoch_end_are_not_submitted(peer, tmp_path, serialize_model):
+    class BufferCallback(TrainerCallback):
+        def on_epoch_end(self, args, state, control, model, **context):
+            model.scale.fill_(7)
+
+        def on_evaluate(self, args, state, control, model, **context):
+            model.scale.fill_(1)
+
+    (model := Counter()).register_buffer("scale", torch.ones(()))
+    peer.models[0] = serialize_model(model)
+    swap_callback = create_swap_callback("on_epoch_end", "on_evaluate")
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), swap_callback, BufferCallback()]
+    arguments, dataset = create_trainer(tmp_path, [], eval_strategy="epoch").args, transformers_trainer.DATASET
+    transformers_trainer.Trainer(
+        model, arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks
+    ).train()
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    assert safetensors.torch.load(peer.models[-1])["scale"] == 1
 
 
 def test_change_that_another_callback_inverts_in_on_evaluate_is_refused(peer, run_trainer):
