@@ -1,6 +1,7 @@
 """Modules whose forward pass, loss or `load_state_dict` has side effects, and those of TorchScript."""
 
 import copy
+import hashlib
 import pickle
 
 import pytest
@@ -208,6 +209,8 @@ def test_new_study_loads_and_merges_a_loss_parameter_that_is_frozen_at_the_start
     run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
     load_model(loaded_model, path, genesis_path=site / "genesis.json")
     assert safetensors.torch.load_file(path)["loss.center"] == loaded_model.loss.center == 11
+    save_model(loaded_model.requires_grad_(True), saved_path := tmp_path / "saved")
+    assert hashlib.sha256(saved_path.read_bytes()).hexdigest() == callback.model_hash
 
 
 @pytest.mark.parametrize(("path", "expected_modes"), [("", [True, True, True]), ("1", [True, True, False])])
