@@ -10,6 +10,8 @@
 
 **Open.** In an earlier study, or without `genesis_path`, a loss's frozen parameter beside trainable ones keeps its values, and `load_model` warns. For existing files, no rule on the arguments is right: a file of `save_model` with a trained parameter has the same bytes as a whole `state_dict` with class weights, which 0.3.0 keeps (`test_load_model_keeps_class_weights_that_a_whole_state_dict_contains`). A catalog lists only what the file omits, and a genesis has no hash of a single shared tensor.
 
-**Not tried.** A marker in new files of `save_model` would not reach exports or earlier studies. A comparison with the initial model needs a peer that still has it.
+**Failed attempts.** Loading the parameter always overwrote the class weights in that test. A marker in the metadata of `save_model` gave the file another SHA-256 than its round's `model_hash` (`test_new_study_loads_and_merges_a_loss_parameter_that_is_frozen_at_the_start`), and cannot reach exports or existing files.
+
+**Not tried.** A comparison with the initial model needs a peer that still has it.
 
 **Tests.** `test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module` and the three after it in `tests/client/test_module_kinds.py`.

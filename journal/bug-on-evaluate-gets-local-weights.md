@@ -12,4 +12,12 @@
 
 **Open.** A callback that has changed the weights itself still sees them. It may invert the change by arithmetic, which needs the changed weights (`test_scaling_in_the_last_step_is_inverted_once`), or save the module, which needs the committed ones, and nothing tells before its one call. After a change in a later hook, such as `on_epoch_end`, all callbacks see the changed weights, because only `on_step_end` is watched per callback.
 
-**Tests.** `test_on_evaluate_sees_the_scored_weights` and the three after it in `tests/client/test_transformers.py`.
+**Failed attempts.** Each gave more callbacks the committed model, and was undone.
+
+| Which callbacks | Result | Test |
+|---|---|---|
+| The one that has changed the weights in `on_step_end` | An arithmetic inversion ended the trainer. | `test_scaling_in_the_last_step_is_inverted_once` |
+| After a change in `on_epoch_end`, those without that hook | If the epoch ends with a round, a restoration leaves the committed model unchanged. It went unnoticed, and the swap was submitted. | `test_swap_in_on_epoch_end_that_another_callback_restores_is_not_submitted` |
+| Those after the one that restores the weights | A later callback's restoration of a buffer was discarded, and its swap was submitted. | `test_swaps_of_a_parameter_and_a_buffer_in_on_epoch_end_are_not_submitted` |
+
+**Tests.** `test_on_evaluate_sees_the_scored_weights` and the four after it in `tests/client/test_transformers.py`.

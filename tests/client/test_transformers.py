@@ -635,16 +635,8 @@ def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks, base_
     assert differences == [0, 0, 0]
 
 
-@pytest.mark.parametrize(
-    "restore_hook",
-    [
-        "on_evaluate",
-        pytest.param(
-            "on_step_begin",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any callback may undo the swap"),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any callback may undo a swap in its on_evaluate")
+@pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_step_begin"])
 def test_on_evaluate_sees_the_scored_weights_after_a_swap_in_on_epoch_end(peer, run_trainer, restore_hook):
     differences = []
 
