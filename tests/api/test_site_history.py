@@ -44,3 +44,47 @@ def test_replacement_with_another_name_inherits_the_last_merged_round(create_clu
     replacement.wait_for_state("ready")
     study = Client(replacement.path).get_tensor_catalog()
     assert study["has_contributed"] and study["last_merged_round"] > 0
+
+
+def merge_round(cluster, peers):
+    round_number = cluster.get_committed_round(peers) + 1
+    for peer in peers:
+        peer.submit_update(round_number)
+    cluster.wait_for_round(round_number, peers)
+    return round_number
+
+
+def test_second_replacement_inherits_the_last_merged_round_of_the_first_key(create_cluster):
+    cluster = create_cluster(3, min_updates=1)
+    cluster.start_trainers()
+    wait_until(lambda: cluster[2].get_status()["last_merged_round"], "a merged update")
+    replacement = cluster[2]
+    for name in ("misspelled", "renamed"):
+        former_name, replacement = replacement.name, cluster.add_site(name)
+        replacement.start()
+        for peer in cluster[:2]:
+            run_command("member", "replace", peer.path, former_name, replacement.path / "member.json")
+        replacement.wait_for_state("ready")
+    assert Client(replacement.path).get_tensor_catalog()["has_contributed"]
+
+
+def test_joiner_inherits_nothing_from_a_site_that_the_same_entry_removes(create_cluster):
+    cluster = create_cluster(3, close_early=True, round_interval_seconds=600)
+    founders = list(cluster)
+    merge_round(cluster, founders)
+    run_command("member", "remove", founders[2].path, founders[2].name)
+    joiner = cluster.add_site("joiner")
+    joiner.start()
+    for peer in founders[:2]:
+        run_command("member", "add", peer.path, joiner.path / "member.json")
+    for peer in founders:
+        wait_until(
+            lambda peer=peer: (
+                [item["deferral_reason"] for item in peer.request("GET", "/v1/proposals")["proposals"]] == [None, None]
+            ),
+            "both changes to be applicable",
+        )
+    assert len(Client(founders[0].path).get_entry(merge_round(cluster, founders))["changes"]) == 2
+    joiner.wait_for_state("ready")
+    study = Client(joiner.path).get_tensor_catalog()
+    assert (study["has_contributed"], study["last_merged_round"]) == (False, 0)

@@ -9,9 +9,12 @@ from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
 from swarmledger.errors import RequestError
+from swarmledger.ledger.governance import ReplaceMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import read_entry
 from swarmledger.peer.view import PeerView, create_view
 from swarmledger.storage.compression_advice import describe_advice
 
@@ -107,6 +110,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     history, key = request.app[PEER].history, get_view(request).key
     if not history.is_complete:
         raise RequestError("catching_up", f"this peer is fetching the entries before round {history.first_round}")
+    last_merged_round = await _find_last_merged_round(request.app[PEER])
     retained_hashes = {model_hash.hex() for model_hash in history.retained.model_hashes.values()}
     predecessor = history.genesis.predecessor
     keeps_everything = history.state.settings.retention.keeps_everything
@@ -116,8 +120,8 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "member_key": key.hex(),
             "format_version": history.genesis.format_version,
             "initial_encoding": history.genesis.settings.merged_encoding,
-            "has_contributed": _has_contributed(history, key),
-            "last_merged_round": _find_last_merged_round(history, key),
+            "has_contributed": last_merged_round > 0 or _is_successor_founder(history, key),
+            "last_merged_round": last_merged_round,
             "tensor_catalog": history.genesis.tensor_catalog,
             "former_keys": [former_key.hex() for former_key in history.departures],
             "predecessor": predecessor and {"study_id": predecessor.study_id.hex(), "round": predecessor.round},
@@ -130,26 +134,24 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     )
 
 
-def _has_contributed(history: History, key: Key) -> bool:
-    """A founder of a successor counts, because its earlier rounds are not in `history`."""
-    is_founder = any(founder.key == key for founder in history.genesis.founders)
-    if is_founder and history.genesis.predecessor is not None:
-        return True
-    return _find_last_merged_round(history, key) > 0
+def _is_successor_founder(history: History, key: Key) -> bool:
+    """Such a site counts as having contributed, because its earlier rounds are not in `history`."""
+    return history.genesis.predecessor is not None and any(founder.key == key for founder in history.genesis.founders)
 
 
-def _find_last_merged_round(history: History, key: Key) -> int:
-    """Count the keys of the same name, and one that left in the entry that admitted `key`. 0 means none."""
-    name, rounds = history.find_name(key), history.last_merged_rounds
-    merged_rounds = [rounds[other] for other in rounds if name is not None and history.find_name(other) == name]
-    merged_rounds = merged_rounds or [
-        rounds[other]
-        for other, departure in history.departures.items()
-        if other in rounds
-        and key in history.get_members(departure.round + 1)
-        and key not in history.get_members(departure.round)
-    ]
-    return max(merged_rounds, default=0)
+async def _find_last_merged_round(peer: Peer) -> int:
+    """Count the keys with this site's name, or if none has been merged, those that they replaced. 0 means none."""
+    history = peer.history
+    name = history.find_name(peer.key)
+    keys = {key for key in (*history.state.members.keys, *history.departures) if history.find_name(key) == name}
+    for round_number in sorted({departure.round for departure in history.departures.values()}, reverse=True):
+        if not keys.isdisjoint(history.last_merged_rounds):
+            break
+        next_keys = keys.intersection(history.get_members(round_number + 1).keys)
+        if next_keys.difference(history.get_members(round_number).keys):
+            changes = [proposal.change for proposal in (await read_entry(peer, round_number)).entry.proposals]
+            keys |= {item.key for item in changes if isinstance(item, ReplaceMember) and item.member.key in keys}
+    return max((history.last_merged_rounds.get(key, 0) for key in keys), default=0)
 
 
 async def get_metrics(request: web.Request) -> web.Response:
