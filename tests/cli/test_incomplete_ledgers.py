@@ -178,6 +178,23 @@ def test_audit_omits_the_corrected_score_of_a_renamed_site(cli):
     assert audit_newest_model(cli, study, create_entries) == {"site-5": 0.9}
 
 
+def test_audit_continues_to_the_entry_that_links_two_scoring_keys(cli):
+    study = Study()
+
+    def create_entries():
+        yield study.create_entry([study.create_update(1)])
+        for change, evaluations in (
+            (ReplaceMember("site-0", study.keys[0], study.records[5]), (study.create_evaluation(0, 1, auc=0.99),)),
+            (RemoveMember("site-5", study.keys[5]), ()),
+            (AddMember(replace(study.records[5], name="site-0")), ()),
+        ):
+            entry = study.create_entry(proposals=[study.create_proposal(change)], approvers=[1, 2])
+            yield replace(entry, evaluations=evaluations)
+        yield replace(study.create_entry(), evaluations=(study.create_evaluation(5, 1, 2, auc=0.1),))
+
+    assert audit_newest_model(cli, study, create_entries) == {"site-0": 0.1}
+
+
 def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):
     study = Study()
     update = study.create_update(0, sample_count=800, reported_sample_count=100)

@@ -1,8 +1,8 @@
 """Audit bundles: the signed evidence of who contributed to a model.
 
 A bundle holds the genesis, the entries and certificates up to the model's round, the sites' signed scores of the
-model, and a readable summary. It has later entries only up to the admission of a site that scored the model, or up to
-the last revert that decides whether the study continued from the model.
+model, and a readable summary. It has later entries only up to the admission of a site that scored the model, the last
+change of the links between such keys, or the last revert that decides whether the study continued from the model.
 Verification recomputes the summary from the entries, so no part of a bundle can be edited unnoticed, except for
 `unknown_after_round`, which is the statement of the site that wrote it.
 """
@@ -28,7 +28,13 @@ from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
 from swarmledger.ledger.views import describe_entry, describe_genesis
-from swarmledger.site.audit_scores import ModelScores, collect_scores, find_last_admission, summarize_scores
+from swarmledger.site.audit_scores import (
+    ModelScores,
+    collect_scores,
+    find_last_admission,
+    find_last_link_change,
+    summarize_scores,
+)
 from swarmledger.site.bundle_file import Bundle, iterate_bundle_entries, parse_bundle
 from swarmledger.site.entry_verification import decode_entry, verify_entries
 from swarmledger.site.model_file import ProgressCallback, ignore_progress
@@ -72,7 +78,7 @@ def find_model_round(reader: SiteReader, model_hash: bytes) -> int:
 def create_bundle(reader: SiteReader, model_round: int, on_progress: ProgressCallback = ignore_progress) -> Bundle:
     """The bundle's entries end with `summary["last_round"]`."""
     scores, reverts = collect_scores(reader, model_round), reader.history.scoreboard.index.reverts
-    last_round = find_last_admission(reader.history, model_round, scores)
+    last_round = max(find_last_admission(reader.history, model_round, scores), find_last_link_change(reader, scores))
     if any(target_round < model_round < round_number for round_number, target_round in reverts.items()):
         last_round = max(last_round, *reverts)
     outline = Outline(last_round, {number: target for number, target in reverts.items() if number <= last_round})

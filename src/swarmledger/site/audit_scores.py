@@ -1,9 +1,10 @@
 """The scores in an audit bundle: every signed record that scores its model."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.entry import Evaluation, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
@@ -18,6 +19,9 @@ class ModelScores(NamedTuple):
 
     evaluations: Sequence[Evaluation] = ()
     next_updates: Sequence[UpdateHeader] = ()
+
+    def collect_signers(self) -> set[Key]:
+        return {item.signer for item in self.evaluations} | {item.signer for item in self.next_updates}
 
 
 def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
@@ -37,14 +41,28 @@ def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
 
 def find_last_admission(history: History, model_round: int, scores: ModelScores) -> int:
     """Return the round, from `model_round` on, up to which the entries name the key of every site in `scores`."""
-    records: Iterable[Evaluation | UpdateHeader] = (*scores.evaluations, *scores.next_updates)
-    unnamed_keys = {record.signer for record in records}
+    unnamed_keys = scores.collect_signers()
     first_round = _find_first_round(history, model_round)
     for round_number in [first_round, *(number for number in history.membership_rounds if number > first_round)]:
         unnamed_keys.difference_update(history.get_members(round_number + 1).keys)
         if not unnamed_keys:
             return max(round_number, model_round)
     raise SwarmLedgerError(f"the model of round {model_round} has a score of a site that no entry admits")
+
+
+def find_last_link_change(reader: SiteReader, scores: ModelScores) -> int:
+    """Return the last round that changes which of the keys in `scores` belong to one site, or 0."""
+    history, keys = reader.history, sorted(scores.collect_signers())
+    departures, scoreboard = dict[Key, Departure](), Scoreboard()
+    last_round, representative_keys = 0, keys
+    for round_number in history.membership_rounds:
+        entry, members = next(reader.iterate_entries(round_number)).entry, history.get_members(round_number + 1)
+        record_departures(departures, entry, history.get_members(round_number), members)
+        scoreboard.link_keys(departures, members, entry)
+        keys_by_site = {scoreboard.get_site_key(key): key for key in keys}
+        if (linked_keys := [keys_by_site[scoreboard.get_site_key(key)] for key in keys]) != representative_keys:
+            last_round, representative_keys = round_number, linked_keys
+    return last_round
 
 
 def summarize_scores(
