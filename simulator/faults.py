@@ -283,6 +283,7 @@ class FaultInjector:
             for site in sites:
                 site.stop_process(loses_power=False)
                 site.disk = site.disk.copy_files()
+                site.copy_count += 1
         return self._stop_sites(sites, loses_power=False)
 
     def inject_copy(self, site: Site) -> Iterator[None]:

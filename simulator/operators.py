@@ -83,7 +83,9 @@ async def confirm_disks(study: Study) -> None:
     is_eager = random.Random(f"{study.schedule.seed}/confirm").random() < 0.3
     while True:
         await asyncio.sleep(max(_RETRY_SECONDS, study.checker.state.settings.round_interval_seconds / 4))
-        reports = [site.peer.replica.voter.create_report() for site in study.members if site.peer]
+        # A report counts only after an injected fault, so that `confirm-disk` hides no false detection.
+        affected_sites = [site for site in study.members if site.damage_count or site.copy_count]
+        reports = [site.peer.replica.voter.create_report() for site in affected_sites if site.peer]
         has_lost_model = any(report.has_lost_model for report in reports)
         untrusted_count = sum(not site.peer.replica.voter.is_trusted for site in study.members if site.peer)
         is_replaced = 2 * untrusted_count > len(study.members) and any(report.is_replaced for report in reports)

@@ -1,7 +1,6 @@
 """One hospital's machine: its key, disk and host, and the peer process that runs on it."""
 
 import asyncio
-import contextlib
 import math
 import random
 from collections.abc import Callable
@@ -38,9 +37,11 @@ class Site:
         self.is_restored = False
         """Whether the next start passes --restored."""
         self.is_slow_evaluator = False
+        self.has_injected_read_error = False
+        """Whether a read of the database has failed, after which the peer may restart without corruption."""
         self.is_retired = False
         """Whether the machine is gone permanently."""
-        self.damage_count = self.reboot_count = 0
+        self.damage_count = self.reboot_count = self.copy_count = 0
         self.process: Process | None = None
         self.peer: Peer | None = None
         self.peer_task: asyncio.Task[None] | None = None
@@ -90,10 +91,13 @@ class Site:
             if not process.is_alive:
                 return
             self.peer, self.is_restored = peer, False
-            with contextlib.suppress(RestartRequiredError):
+            try:
                 async with peer.run():
                     on_start(self, peer)
                     await peer.wait_for_failure()
+            except RestartRequiredError as error:
+                if not isinstance(error, CorruptDatabaseError) and not self.has_injected_read_error:
+                    raise
         await asyncio.sleep(1)
         self.stop_process(loses_power=False)
         self.start_process(genesis, on_start)

@@ -42,7 +42,8 @@ def list_outliers(entry: dict[str, Any]) -> list[str]:
 
 def _read_distances(entry: dict[str, Any], field: str) -> dict[str, float]:
     """Releases before 0.4.0 report no `matrix_distance`."""
-    distances = {update["member"]: update.get(field, 0.0) for update in entry["updates"] + entry["excluded_updates"]}
+    defaults = {"matrix_distance": 0.0} if entry.get("format_version", 2) < 4 else {}
+    distances = {item["member"]: (defaults | item)[field] for item in entry["updates"] + entry["excluded_updates"]}
     return {name: math.inf if distance is None else distance for name, distance in distances.items()}
 
 

@@ -51,6 +51,7 @@ def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal
             return {first_id, second_id, await approve_change(SetSettings({"training.epochs": 3}))}
 
         await study.loop.start_task(site.process, assert_refused(propose_change(site.peer, SetLifecycle("finish"))))
+        await study.loop.start_task(site.process, assert_refused(withdraw_approval(site.peer, first_id)))
         assert not site.peer.replica.voter.is_trusted
         is_healed = True
         expected_ids = await change_approvals()

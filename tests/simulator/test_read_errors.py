@@ -21,6 +21,7 @@ def fail_one_read(study, site, round_number):
         is_own_scoreboard = scoreboard is not study.checker.history.scoreboard and study.get_current_site() is site
         if is_own_scoreboard and entry.round == round_number and not errors:
             errors.append(sqlite3.OperationalError("disk I/O error"))
+            site.has_injected_read_error = True
             raise errors[0]
         add_entry(scoreboard, entry, *arguments)
 

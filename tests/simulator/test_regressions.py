@@ -144,7 +144,7 @@ def test_round_is_merged_again_after_the_only_accepted_model_is_destroyed(member
     assert_merge_after_destroyed_model(member_count, copy_count, confirms_copies=True)
 
 
-@pytest.mark.xfail(strict=True, reason="the copy may be a backup from before its vote for the destroyed model")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy may be a backup from before its vote")
 def test_round_with_a_destroyed_model_and_a_copied_disk_needs_no_confirmation():
     assert_merge_after_destroyed_model(3, 1, confirms_copies=False)
 
