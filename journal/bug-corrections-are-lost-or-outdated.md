@@ -11,4 +11,6 @@
 | Approving all undid a concurrent correction of the same site. | It selected before the lock. | It selects under the lock. |
 | `proposal approve` of an applied ID left the site's opposite approval. | It returned at once. | It withdraws that approval while the change is in effect. |
 
+**Cost.** Approval records grow by their corrections, and a correction back to the value in effect lasts only two rounds beyond its mistake.
+
 **Tests.** `tests/simulator/test_corrections.py` and `tests/protocol/test_correction_rules.py`. The simulator's seeds from 200000 on check renewals under faults.

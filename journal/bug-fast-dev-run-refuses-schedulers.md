@@ -6,4 +6,6 @@
 
 **Fix.** Neither is attached, so that dry run does not check the plateau scheduler's metric.
 
+**Cost.** None outside a dry run.
+
 **Test.** `test_fast_dev_run_accepts_a_step_and_a_plateau_scheduler`.

@@ -13,4 +13,6 @@
 
 **Open.** As in 0.3.0, a constraint that changes most weights in a Lightning validation raises, and so can a custom one that has run before `on_train_begin`.
 
+**Cost.** The first continuity check does not notice a replacement of only those embeddings.
+
 **Tests.** `test_constraint_of_all_weights_in_a_validation_step_does_not_end_the_training` and the two after it in `tests/client/test_lightning.py`. In `test_module_kinds.py`: `test_old_checkpoint_with_the_signs_of_the_committed_model_is_refused`, `test_renormalization_before_the_training_is_no_copy_of_the_weights` and `test_constraint_of_a_forward_pass_before_the_training_is_no_copy_of_the_weights`.

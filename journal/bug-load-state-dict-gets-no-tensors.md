@@ -6,4 +6,6 @@
 
 **Fix.** `load_tensors` skips that call. A module with local tensors still gets partial states, as in 0.3.0.
 
+**Cost.** None.
+
 **Test.** `test_load_state_dict_gets_no_empty_state` in `tests/client/test_module_kinds.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** The function exists again.
 
+**Cost.** The function's name must stay, because stored pickles refer to it.
+
 **Test.** `test_hook_in_a_pickled_module_of_an_earlier_release_is_loaded` in `tests/client/test_module_kinds.py`.
