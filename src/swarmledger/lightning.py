@@ -11,7 +11,7 @@ import logging
 import math
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any, Unpack
 
 import torch
@@ -59,6 +59,7 @@ _PROBLEM_BY_CALLBACK = {
 _DEFAULT_LIMITS = (1000, -1)
 # Lightning's finders continue the training from such a checkpoint, so it must have the local weights.
 _FINDER_CHECKPOINT_PREFIXES = (".lr_find_", ".scale_batch_size_")
+_HOOKS_BEFORE_BACKWARD = ("training_step", "on_before_backward")
 
 
 def _create_base_class() -> type:
@@ -169,6 +170,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         swarm.framework.handle_revert = lambda reverted_ranges: self._discard_best_scores(trainer, reverted_ranges)
         # `on_merged_model` may save a checkpoint during `on_train_begin`.
         self._override_checkpoints(trainer, swarm)
+        logs = _EvaluationLogs(trainer.fit_loop.epoch_loop)
+        swarm.framework.create_evaluation_scope = logs.omit_validation_metrics
         self._is_in_fit = True
         swarm.on_train_begin()
         # The scope encloses the validation hooks of all callbacks, in any order.
@@ -179,6 +182,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
         adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
+        adapter.add_override(wrap_method(validation_loop, "on_run_end", logs.remove_validation_metrics))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
 
@@ -219,7 +223,12 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
 
     def on_train_end(self, trainer: Any, pl_module: Any) -> None:
         assert self.swarm is not None
-        self.swarm.on_train_end()
+        # The script's hooks may call `log` as in the other rounds, which Lightning refuses in `on_train_end`.
+        hook_name, pl_module._current_fx_name = pl_module._current_fx_name, "on_train_batch_end"
+        try:
+            self.swarm.on_train_end()
+        finally:
+            pl_module._current_fx_name = hook_name
         self._release_trainer()
 
     def on_exception(self, trainer: Any, pl_module: Any, exception: BaseException) -> None:
@@ -271,7 +280,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
             self._checkpoint_rounds[str(filepath)] = swarm.model_round
             for scores in self._undone_scores.values():
                 scores.pop(str(filepath), None)
-            with swarm.use_committed_model():
+            with _preserve_pending_graph(trainer.lightning_module), swarm.use_committed_model():
                 save_checkpoint(trainer, filepath, *arguments, **options)
 
         get_state_dict = staticmethod(swarm.get_committed_state_dict)
@@ -421,6 +430,54 @@ def _restore_stop_conditions(trainer: Any) -> Iterator[None]:
     finally:
         for owner, name, value in values:
             setattr(owner, name, value)
+
+
+@contextmanager
+def _preserve_pending_graph(module: Any) -> Iterator[None]:
+    """The block restores the tensors that it overwrites, but a pending backward pass would refuse their versions."""
+    with ExitStack() as stack:
+        if module._current_fx_name in _HOOKS_BEFORE_BACKWARD:
+            for tensor in (*module.parameters(), *module.buffers()):
+                if not tensor.is_inference():
+                    stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
+        yield
+
+
+class _EvaluationLogs:
+    """`evaluate_model` logs into the training's results, where a name would replace the validation's score."""
+
+    def __init__(self, epoch_loop: Any) -> None:
+        self._epoch_loop = epoch_loop
+        self._logged_names: set[str] = set()
+
+    @contextmanager
+    def omit_validation_metrics(self) -> Iterator[None]:
+        """The block is `evaluate_model`. A logged TorchMetrics object is reset, since a validation may continue it."""
+        log, metric_objects = type(self._epoch_loop._results).log, []
+
+        def log_other_metric(results: Any, hook_name: str, name: str, value: Any, **options: Any) -> None:
+            if not isinstance(value, torch.Tensor):
+                metric_objects.append(value)
+            elif name not in self._list_validation_names():
+                self._logged_names.add(name)
+                log(results, hook_name, name, value, **options)
+
+        with override_members(self._epoch_loop._results, log=log_other_metric):
+            yield
+        for metric in metric_objects:
+            metric.reset()
+
+    @contextmanager
+    def remove_validation_metrics(self) -> Iterator[None]:
+        """The block ends a validation. Until the first one, its names are unknown."""
+        yield
+        results, names = self._epoch_loop._results, self._logged_names & self._list_validation_names()
+        for key in [key for key, result in results.items() if result.meta.name in names]:
+            del results[key]
+        self._logged_names -= names
+
+    def _list_validation_names(self) -> set[str]:
+        return {result.meta.name for result in self._epoch_loop.val_loop._results.values()}
 
 
 class _CommittedValidation:

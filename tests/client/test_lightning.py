@@ -856,3 +856,43 @@ def test_alternating_rounding_error_of_a_normalization_is_no_swap(peer, create_t
     calibrated_module.__class__, peer.max_steps = Module, 8
     create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
     assert list_committed_weights(peer)[-1] == 32
+
+
+@pytest.mark.parametrize("options", [{}, {"on_step": False, "on_epoch": True}])
+@pytest.mark.parametrize("has_metric_object", [False, True])
+def test_log_in_evaluate_model_does_not_replace_a_monitored_score(create_trainer, options, has_metric_object):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.mean(self.weight.item())
+            self.log("score", self.mean if has_metric_object else self.weight.item(), **options)
+
+    def evaluate_model(module):
+        module.validation_step(None, 0)
+        module.log("other_score", 1.0)
+        return {}
+
+    (model := Module()).mean = pytest.importorskip("torchmetrics").MeanMetric()
+    saver = ModelCheckpoint(monitor="score", save_top_k=-1)
+    (trainer := create_trainer([saver], {"evaluate_model": evaluate_model}, max_epochs=1)).fit(model, LOADER, LOADER)
+    weights = [torch.load(path, weights_only=False)["state_dict"]["weight"] for path in saver.best_k_models]
+    assert list(saver.best_k_models.values()) == weights == [4, 12, 16]
+    assert trainer.callback_metrics["other_score"] == 1
+
+
+@pytest.mark.parametrize("hook_name", ["evaluate_model", "on_merged_model"])
+def test_hook_may_log_in_the_round_of_an_early_stop(peer, create_trainer, hook_name):
+    options = {"train_until_finished": False, hook_name: lambda module, *arguments: module.log("value", 1.0) or {}}
+    create_trainer(options=options, max_epochs=1).fit(CounterModule(), LOADER)
+    assert list_committed_weights(peer) == [0, 4, 6]
+
+
+def test_checkpoint_between_a_forward_and_its_backward_pass(peer, create_trainer, tmp_path):
+    class Module(CounterModule):
+        def training_step(self, batch, batch_index):
+            loss = 0 * self.weight.square() - self.weight
+            self.trainer.save_checkpoint(tmp_path / "checkpoint")
+            return loss
+
+    create_trainer(max_epochs=1).fit(Module(), LOADER)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    assert torch.load(tmp_path / "checkpoint", weights_only=False)["state_dict"]["weight"] == 12
