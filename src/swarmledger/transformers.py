@@ -10,7 +10,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field
-from functools import partial
+from functools import partial, wraps
 from typing import Any, Unpack
 
 try:
@@ -72,9 +72,10 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
 
     def on_init_end(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         """The Trainer computes the bounds of its loop before `on_train_begin`, so that method is overridden here."""
+        trainer = _find_trainer()
+        self._override_train(trainer)
         if not self._adapter.train_until_finished:
             return
-        trainer = _find_trainer()
         compute_script_values = type(trainer).set_initial_training_values
 
         def compute_values(trainer: Any, args: Any, *arguments: Any, **options: Any) -> tuple[Any, ...]:
@@ -101,7 +102,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
     def on_train_begin(self, args: Any, state: Any, control: Any, **context: Any) -> None:
         trainer = _find_trainer()
         adapter = self._adapter
-        # The Trainer has no hook for an exception, and `auto_find_batch_size` starts again after one.
+        # `auto_find_batch_size` starts again after an exception, within the same `train()`.
         adapter.overrides.close()
         if trainer.is_deepspeed_enabled or trainer.is_fsdp_enabled or args.fsdp:
             raise SwarmLedgerError(f"TrainingArguments or the launcher enables FSDP or DeepSpeed: {SHARDING_REMEDY}")
@@ -145,6 +146,20 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         trainer = _find_trainer()
         callbacks = trainer.callback_handler.callbacks
         self._end_training(trainer, callbacks[callbacks.index(self) :] if self in callbacks else [])
+
+    def _override_train(self, trainer: Any) -> None:
+        """The Trainer has no hook for an exception, after which it must use the weights that the script loads."""
+        base_class = type(trainer)
+
+        @wraps(base_class.train)
+        def release_on_exception(trainer: Any, *arguments: Any, **options: Any) -> Any:
+            try:
+                return base_class.train(trainer, *arguments, **options)
+            except BaseException:
+                self._adapter.overrides.close()
+                raise
+
+        replace_class(trainer, train=release_on_exception)
 
     def _connect_trainer(self, trainer: Any) -> None:
         adapter, swarm = self._adapter, self.swarm
@@ -387,6 +402,7 @@ def _hide_evaluation(trainer: Any, history: _MetricHistory) -> Iterator[None]:
     evaluate, handler = type(trainer).evaluate, trainer.callback_handler
     callbacks, handler.callbacks = handler.callbacks, []
     calls: list[tuple[Any, dict[str, Any]]] = []
+    record_count = len(trainer.state.log_history)
 
     def record_call(handler: Any, args: Any, state: Any, control: Any, metrics: Any, **context: Any) -> Any:
         calls.append((metrics, context))
@@ -419,7 +435,7 @@ def _hide_evaluation(trainer: Any, history: _MetricHistory) -> Iterator[None]:
 
     try:
         with (
-            override_members(trainer, log=lambda *arguments, **options: None, evaluate=evaluate_without_hooks),
+            override_members(trainer, evaluate=evaluate_without_hooks),
             override_members(handler, on_evaluate=record_call),
         ):
             yield
@@ -427,6 +443,7 @@ def _hide_evaluation(trainer: Any, history: _MetricHistory) -> Iterator[None]:
         # A later lookup would run the hooks on other weights.
         calls.clear()
         history.is_first_evaluation = False
+        del trainer.state.log_history[record_count:]
         handler.callbacks = callbacks
 
 

@@ -807,3 +807,37 @@ def test_change_that_another_callback_inverts_in_on_evaluate_is_refused(peer, ru
     with pytest.raises(SwarmLedgerError, match="on_evaluate of the same callback"):
         run_trainer(callbacks=[StepShiftCallback(), InversionCallback()], eval_strategy="steps", eval_steps=1)
     assert list_committed_weights(peer) == [0]
+
+
+def test_evaluate_model_gets_what_log_adds_but_leaves_no_record(peer, tmp_path):
+    options = {"evaluate_model": lambda module: {"epoch": trainer.evaluate()["epoch"]}}
+    (trainer := create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6, **options)])).train()
+    assert peer.evaluations[4]["metrics"] == {"epoch": pytest.approx(16 / 6)}
+    assert not any("eval_loss" in record for record in trainer.state.log_history)
+
+
+@pytest.mark.parametrize(
+    ("train_until_finished", "is_added_later"),
+    [
+        (True, False),
+        (False, False),
+        pytest.param(
+            False, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook precedes train()")
+        ),
+    ],
+)
+def test_trainer_uses_weights_that_are_loaded_after_an_exception(peer, tmp_path, train_until_finished, is_added_later):
+    class InterruptCallback(TrainerCallback):
+        def on_epoch_end(self, *arguments, **context):
+            raise KeyboardInterrupt
+
+    callback = SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=train_until_finished)
+    trainer = create_trainer(tmp_path, [InterruptCallback(), *([] if is_added_later else [callback])])
+    if is_added_later:
+        trainer.add_callback(callback)
+    with pytest.raises(KeyboardInterrupt):
+        trainer.train()
+    callback.swarm.close()
+    assert trainer.evaluate()["eval_loss"] == -4
+    trainer.model.weight.data.fill_(100)
+    assert trainer.evaluate()["eval_loss"] == -100
