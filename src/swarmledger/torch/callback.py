@@ -259,7 +259,9 @@ class SwarmCallback:
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
-                if has_trained:
+                if has_trained and self._ranks.run_on_rank_zero(self._continuity.has_restored_earlier_model):
+                    logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
+                elif has_trained:
                     self._synchronize_model()
                 if not self.should_stop:
                     self._stop_training()

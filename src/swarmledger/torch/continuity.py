@@ -65,6 +65,8 @@ class ContinuityCheck:
         self._copies = WeightCopies()
         self._parameters: list[torch.Tensor] = []
         self._step_samples: list[torch.Tensor] = []
+        self._model_digests: list[int] = []
+        """Of the sample of each loaded model."""
         self._pending_load: _Load | None = None
         self._hooks = ExitStack()
         self._has_stepped = False
@@ -83,6 +85,7 @@ class ContinuityCheck:
         with self._copies.follow_parameters(self.optimizers):
             yield
         self._step_samples = [sample_parameters(self._parameters)]
+        self._model_digests.append(_hash_sample(self._step_samples[0]))
         load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
 
         def record_step_input(*arguments: object) -> None:
@@ -121,6 +124,12 @@ class ContinuityCheck:
                 "the values that it replaced. An optimizer or a callback holds a copy of the weights, such as master "
                 "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
             )
+
+    def has_restored_earlier_model(self) -> bool:
+        """Return whether the script has loaded a committed model other than the last one since its last step."""
+        digest = _hash_sample(sample_parameters(self._parameters))
+        current_digests = self._model_digests[-1], _hash_sample(self._step_samples[-1])
+        return digest in self._model_digests and digest not in current_digests
 
     def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
         self._script_optimizers = script_optimizers
@@ -189,6 +198,10 @@ class _Load:
 
     def _compute_distance(self, first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:
         return _compute_distance(first_sample.cpu()[self._is_unpruned], second_sample.cpu()[self._is_unpruned])
+
+
+def _hash_sample(sample: torch.Tensor) -> int:
+    return hash(sample.numpy(force=True).tobytes())
 
 
 def _compute_distance(first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:

@@ -1,0 +1,36 @@
+"""A script that restores its best checkpoint before `on_train_end` must not submit it as an update."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import safetensors.torch  # noqa: E402
+
+from swarmledger.torch import SwarmCallback  # noqa: E402
+
+
+@pytest.mark.parametrize(
+    ("last_weight", "expected_weights"),
+    [
+        pytest.param(2, [0, 2, 4], id="earlier_committed_model"),
+        pytest.param(50, [0, 2, 4, 50], id="other_change"),
+        pytest.param(
+            1,
+            [0, 2, 4],
+            id="earlier_local_weights",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like any other change"),
+        ),
+    ],
+)
+def test_restored_checkpoint_is_not_submitted(start_fake_peer, serialize_model, last_weight, expected_weights):
+    (model := torch.nn.Linear(1, 1, bias=False)).weight.data.zero_()
+    peer = start_fake_peer(serialize_model(model), auto_commit=True, max_rounds=4)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    (callback := SwarmCallback(model, peer.site_directory, sample_count=1)).on_train_begin()
+    for _ in range(5):
+        model.weight.data += 1
+        callback.on_batch_end()
+    model.weight.data.fill_(last_weight)
+    callback.on_train_end()
+    assert [safetensors.torch.load(item)["weight"].item() for item in peer.models] == expected_weights
+    assert model.weight.item() == expected_weights[-1]
