@@ -278,3 +278,85 @@ def test_checkpoint_of_a_backbone_that_each_forward_pass_rounds_fits_the_origina
     run_study(model, local_tensors="0.*")
     save_model(model, tmp_path / "final", "0.*")
     load_model(new_model, tmp_path / "final", "0.*")
+
+
+def test_load_model_needs_no_statistics_of_an_original_that_peft_has_replaced(tmp_path):
+    layers = {"original_module": nn.BatchNorm1d(4).requires_grad_(False), "modules_to_save": nn.BatchNorm1d(4)}
+    model = nn.Sequential(nn.ModuleDict(layers))
+    loaded_model, patterns = copy.deepcopy(model), ["*", "!*.modules_to_save.*"]
+    layers["modules_to_save"](INPUTS)
+    save_model(model, tmp_path / "model", patterns)
+    load_model(loaded_model, tmp_path / "model", patterns)
+    assert_same_state(loaded_model.state_dict(), model.state_dict())
+
+
+@pytest.fixture
+def site_with_added_submodule(found_study, tmp_path):
+    """After `on_train_begin`, its trainer has added `average` with a bias of 7, and set the local `1.bias` to 5."""
+    save_model(model := create_two_layers(), tmp_path / "initial", "1.*")
+    site = found_study(tmp_path / "initial")[0].path
+    callback = start_two_layers(model, site)
+    model.average = nn.Linear(1, 1)
+    model.average.bias.data.fill_(7)
+    model[1].bias.data.fill_(5)
+    model[0].bias.data += 1
+    callback.on_batch_end()
+    callback.close()
+    return site
+
+
+def create_two_layers():
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Linear(4, 2), nn.Linear(2, 1))
+
+
+def start_two_layers(model, site):
+    (callback := SwarmCallback(model, site, sample_count=1, sync_frequency=1, local_tensors="1.*")).on_train_begin()
+    return callback
+
+
+def test_restart_and_load_model_need_no_submodule_that_the_training_added(site_with_added_submodule, tmp_path, caplog):
+    start_two_layers(model := create_two_layers(), site := site_with_added_submodule).close()
+    run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
+    load_model(loaded_model := create_two_layers(), path, "1.*", genesis_path=site / "genesis.json")
+    assert model[1].bias == loaded_model[1].bias == 5
+    assert "average.bias" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "is_created_first",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is too late"))],
+)
+def test_restart_restores_a_submodule_that_the_training_added(site_with_added_submodule, is_created_first):
+    model, average = create_two_layers(), nn.Linear(1, 1)
+    model.average = average if is_created_first else None
+    callback = SwarmCallback(model, site_with_added_submodule, sample_count=1, local_tensors=["*", "!0.*"])
+    callback.on_train_begin()
+    model.average = average
+    callback.close()
+    assert average.bias == 7
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_hook_can_script_a_module_with_a_frozen_normalization(run_study, tmp_path):
+    model, path = nn.Sequential(nn.BatchNorm1d(4).requires_grad_(False), nn.Linear(4, 2)), tmp_path / "exported"
+    run_study(model, local_tensors="0.*", on_merged_model=lambda module, _: torch.jit.script(module).save(path))
+    assert torch.jit.load(path)(INPUTS).allclose(model.eval()(INPUTS))
+
+
+@pytest.mark.slow
+def test_compiled_module_keeps_a_frozen_normalization_in_one_graph(run_study):
+    backbone = nn.Sequential(nn.BatchNorm1d(4), nn.BatchNorm1d(4).eval()).requires_grad_(False)
+    model, graphs = nn.Sequential(backbone, nn.Linear(4, 2)), []
+    torch.compiler.reset()
+    options = {"backend": lambda graph, _: graphs.append(graph) or graph, "fullgraph": True}
+    model.forward = torch.compile(lambda inputs: model[1](model[0](inputs)), **options)
+    run_study(model, calls_train=False, local_tensors="0.*")
+    assert len(graphs) == 1
+    assert [(layer.num_batches_tracked, layer.training) for layer in backbone] == [(0, True), (0, False)]
+
+
+def test_forward_pass_of_a_hook_keeps_the_statistics_of_a_frozen_normalization(run_study):
+    model = nn.Sequential(nn.BatchNorm1d(4).requires_grad_(False), nn.Linear(4, 2))
+    run_study(model, local_tensors="0.*", on_merged_model=lambda module, _: module.train()(INPUTS))
+    assert model[0].num_batches_tracked == 0

@@ -74,7 +74,7 @@ def list_trainable_names(selection: TensorSelection) -> set[str]:
     These are expected to change. Only their values show which tensors do.
     """
     names = set(selection.trainable_names)
-    for name in selection.matched_names - list_frozen_names(selection):
+    for name in selection.matched_names - selection.unused_names - list_frozen_names(selection):
         if name.endswith(".running_mean"):
             prefix = name.removesuffix("running_mean")
             names |= {name, f"{prefix}running_var", f"{prefix}num_batches_tracked"}
@@ -94,7 +94,7 @@ def list_unused_means(tensors: Tensors) -> list[str]:
 
 def list_new_statistics_names(selection: TensorSelection, state: Tensors) -> set[str]:
     """Return the local statistics of layers without a weight or pretrained values, which each site trains."""
-    local_tensors = {name: state[name] for name in selection.matched_names & state.keys()}
+    local_tensors = {name: state[name] for name in (selection.matched_names - selection.unused_names) & state.keys()}
     prefixes = [name.removesuffix("running_mean") for name in list_unused_means(local_tensors)]
     return selection.matched_names & {
         prefix + name

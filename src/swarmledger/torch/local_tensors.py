@@ -17,6 +17,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
+from swarmledger.torch.added_submodules import describe_added_submodules, omit_absent_submodules
 from swarmledger.torch.extra_state import ExtraState
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
@@ -42,7 +43,13 @@ from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, TensorSelection
-from swarmledger.torch.state import Tensors, hash_tensors, load_tensors, map_parameters_to_state_names
+from swarmledger.torch.state import (
+    Tensors,
+    hash_tensors,
+    load_tensors,
+    map_modules_by_prefix,
+    map_parameters_to_state_names,
+)
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -68,6 +75,7 @@ class LocalTensorKeeper:
         dry_run: bool,
     ) -> None:
         self._module = module
+        self._initial_paths = set(map_modules_by_prefix(module))
         self._selection = selection
         self._study = study
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
@@ -159,7 +167,7 @@ class LocalTensorKeeper:
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
-        metadata |= self._extra_state.create_metadata()
+        metadata |= self._extra_state.create_metadata() | describe_added_submodules(self._module, self._initial_paths)
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
         write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
@@ -303,6 +311,7 @@ class LocalTensorKeeper:
             self._may_have_lost_tensors = True
         self._stored_metadata = metadata
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
+        tensors = omit_absent_submodules(self._module, tensors, metadata)
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
         if tensors:
             logger.warning(

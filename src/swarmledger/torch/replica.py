@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.nn.modules.module import register_module_forward_pre_hook
@@ -35,6 +36,8 @@ from swarmledger.torch.state import (
 logger = logging.getLogger("swarmledger.torch")
 
 _RUNNING_STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
+# The mode of each frozen layer before its current call. TorchScript compiles no hook that is a bound method.
+_MODES_BEFORE_CALL: WeakKeyDictionary[torch.nn.Module, bool] = WeakKeyDictionary()
 
 
 class Replica:
@@ -307,8 +310,8 @@ class _FrozenLayer:
         self._scripted_layer = layer if "RecursiveScriptModule" in get_class_names(layer) else None
         if self._scripted_layer is None:
             self._hooks = [
-                layer.register_forward_pre_hook(self._enter_evaluation_mode),
-                layer.register_forward_hook(self._restore_mode, always_call=True),
+                layer.register_forward_pre_hook(_enter_frozen_call),
+                layer.register_forward_hook(_exit_frozen_call, always_call=True),
             ]
             return
         # TorchScript runs only global hooks, and only for the outermost module of a call. An exported method runs
@@ -323,7 +326,7 @@ class _FrozenLayer:
 
         def set_mode(mode: bool = True) -> torch.nn.Module:
             type(layer).train(layer, mode)
-            self._enter_evaluation_mode(layer, ())
+            self._was_training, layer.training = layer.training, _is_unfrozen(layer)
             return layer
 
         vars(layer)["train"] = set_mode
@@ -337,12 +340,23 @@ class _FrozenLayer:
             vars(self._scripted_layer).pop("train", None)
             self._scripted_layer.training = self._was_training
 
-    def _enter_evaluation_mode(self, layer: torch.nn.Module, inputs: object) -> None:
-        self._was_training = layer.training
-        layer.training = layer.training and any(value.requires_grad for value in layer.parameters(recurse=False))
 
-    def _restore_mode(self, layer: torch.nn.Module, inputs: object, output: object) -> None:
-        layer.training = self._was_training
+def _is_unfrozen(layer: torch.nn.Module) -> bool:
+    return layer.training and any(value.requires_grad for value in layer.parameters(recurse=False))
+
+
+def _enter_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor]) -> None:
+    """`torch.jit.script` compiles a layer's hooks, and requires the annotations of its `forward`."""
+    if torch.jit.is_scripting():  # type: ignore[attr-defined]
+        layer.training = False
+    else:
+        _MODES_BEFORE_CALL[layer] = layer.training
+        layer.training = _is_unfrozen(layer)
+
+
+def _exit_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor], output: torch.Tensor) -> None:
+    if not torch.jit.is_scripting():  # type: ignore[attr-defined]
+        layer.training = _MODES_BEFORE_CALL.pop(layer, layer.training)
 
 
 def _enter_evaluation_mode(layer: torch.nn.Module, inputs: object) -> None:

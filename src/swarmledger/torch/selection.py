@@ -107,10 +107,12 @@ class TensorSelection:
         self.site_specific_names = pattern_match.site_specific_names | self.loss_buffer_names
         """The local tensors that may differ between sites although they are not trained."""
         self.site_specific_names |= pattern_match.literal_names & self.constant_parameter_names
+        self.unused_names: set[str] = set()
+        """PEFT keeps the original of each of its `modules_to_save`, and does not use it."""
         for aliases in self.groups:
-            # PEFT keeps the original of each of its `modules_to_save`, and does not use it.
             if all("original_module" in name.split(".") for name in aliases):
-                self.site_specific_names.update(self.matched_names.intersection(aliases))
+                self.unused_names.update(self.matched_names.intersection(aliases))
+        self.site_specific_names |= self.unused_names
         self.backbone_names = (self.matched_names & self.parameter_names) - self.trainable_names
         self.backbone_names -= self.site_specific_names
         self.random_backbone_names = self.backbone_names & find_random_parameter_names(module)
