@@ -6,3 +6,12 @@
 - **Fix:** while a group has fewer than three owners and one of them is a bottleneck, its other uploads are not judged. Once those chunks have moved, the healthy upload is complete.
 - **Cost:** in the affected schedules, four rounds took about 33 s instead of 26 s.
 - **Test:** `tests/simulator/test_small_groups.py`, with 48 schedules.
+
+## At 1 kB/s (partly open)
+
+- **Found by:** the simulator, in 6 of 64 studies of 3 to 7 members with groups of at most two.
+- **Cause:** if the slow member was its group's only owner, the leader dropped the whole group.
+- **Fix:** another listed site of that group takes the chunks, and only the slow owner's update is dropped.
+- **Cost:** the new weights make the sites upload most chunks again in that round.
+- **Still open:** two of the 64 studies remain. In both, the slow member did not count as congested, and the leader blamed the healthy end of its transfer. That site loses one round's update, which the entry records as `upload_too_slow`.
+- **Test:** `test_leader_on_a_saturated_link_costs_no_other_member_its_update`, whose second case is expected to fail.

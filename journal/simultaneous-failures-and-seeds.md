@@ -7,3 +7,5 @@ In all 13 runs the round committed with the 26 surviving updates, after at most 
 In 12 of the 13, some live members lacked the seal a second after the failure. That is the exception in [Time](../docs/guarantees.md#time): a member that does not know that the round is closing sends no pings, and needs two heartbeats, here 5 s, to report a silence. If three of a group's eight members have failed, the leader needs the reports of all five others. It waits one heartbeat for them, and then seals a list without the failures that it knows.
 
 The 13th run failed only the check of the lists, and committed after 3.5 s, which was not examined further. The tests' limits are thus stricter than the promise. Neither they nor the product were changed.
+
+All 12 cases of the file later ran with seeds 1 to 20. Eight of the 240 runs failed, all in the same two cases with six power losses.

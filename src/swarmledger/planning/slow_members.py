@@ -161,9 +161,26 @@ class SlowMemberHandler:
             if index in bottlenecks
         }
         for index in self._find_slow_sole_owners(reports, congested, grace_seconds):
+            if self._replace_sole_owner(index):
+                return
             self._collector.drop_slow_sites(members.get_group(index % members.group_count))
             delays[index] = math.inf
         self._move_chunks(delays)
+
+    def _replace_sole_owner(self, index: int) -> bool:
+        """Drop only that owner's update if another listed site of its group can own the chunks."""
+        draft, members, key = self._draft, self._members, self._members.keys[index]
+        signers = {update.signer for update in draft.plan.updates}
+        group_keys = signers.intersection(members.get_group(index % members.group_count), self._table.candidates)
+        if not (replacement_keys := group_keys - self._detector.congested_keys - {key}):
+            return False
+        self._collector.drop_slow_sites((key,))
+        if draft.phase is not Phase.SEALED or any(update.signer == key for update in draft.plan.updates):
+            return False
+        owner_keys = replacement_keys | {members.keys[other] for other in draft.owners.indices if other != index}
+        weights = compute_owner_weights(members, owner_keys, self._detector.online, self._has_address)
+        draft.set_owners(Owners(members, weights))
+        return True
 
     def _remove_healthy_ends(self, uploaders: list[int], bottlenecks: list[int]) -> list[int]:
         """With few owners in a group, one slow receiver makes the other sites of the group look like slow uploaders."""
@@ -199,7 +216,7 @@ class SlowMemberHandler:
     def _find_slow_sole_owners(
         self, reports: list[MergeProgress], congested: list[int], grace_seconds: float
     ) -> list[int]:
-        """The chunks of a group's only owner cannot move, so its group is left out if it delays the merge."""
+        """Return the only owners of their groups that delay the merge. `_move_chunks` cannot move their chunks."""
         draft = self._draft
         now = draft.now
         indices = [i for i in draft.owners.indices if draft.owners.group_counts[i % self._members.group_count] == 1]
