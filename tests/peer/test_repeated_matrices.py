@@ -9,7 +9,7 @@ from swarmledger.masking.sketches import list_equal_matrices
 from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
 from tests.peer.test_near_repeats import create_sketch
 from tests.peer.test_sum_combinations import create_step, submit_steps
-from tests.support.cluster import run_command
+from tests.support.cluster import run_command, wait_until
 
 BASE = WEIGHTS | {"head": WEIGHTS["weight"]}
 
@@ -133,7 +133,6 @@ def test_exact_multiple_of_a_matrix_is_merged_although_one_whole_update_is_simil
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last masked list declares no earlier sum")
 def test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat(create_cluster):
     cluster = create_cluster(5, weights=BASE, secure_aggregation=True, **SETTINGS)
     submit_steps(cluster, create_steps(4, 1))
@@ -152,3 +151,30 @@ def test_matrix_that_is_repeated_from_a_plain_round_is_withheld(create_cluster):
         run_command("study", "set", peer.path, "secure_aggregation=true")
     revert_to_initial_model(cluster, cluster.peers)
     assert not submit_steps(cluster, create_steps(4, 2))["weight"].any()
+
+
+def set_secure_aggregation(cluster, is_secure):
+    """Submit unchanged models until an entry has applied the setting."""
+    change = {"type": "set", "settings": {"secure_aggregation": is_secure}}
+    round_number = cluster.get_committed_round() + 1
+    for peer in cluster[:3] if is_secure else cluster:
+        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", change))
+    for peer in cluster:
+        wait_until(lambda peer=peer: peer.request("GET", "/v1/proposals")["proposals"][0]["is_approved"])
+    submit_steps(cluster, {})
+    while not cluster[0].get_entry(round_number)["changes"]:
+        submit_steps(cluster, {})
+        round_number += 1
+
+
+@pytest.mark.slow
+def test_plain_round_that_freezes_a_matrix_hides_no_repeat(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    set_secure_aggregation(cluster, False)
+    submit_steps(cluster, create_head_steps(2))
+    set_secure_aggregation(cluster, True)
+    for head_seed in (3, 4):
+        sums = submit_steps(cluster, create_steps(3, head_seed))
+        assert sums["head"].any() and not sums["weight"].any()
+    assert submit_steps(cluster, create_steps(4, 5))["weight"].any()

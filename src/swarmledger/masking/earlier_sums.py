@@ -79,9 +79,17 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
-def changes_frozen_matrix(state: StudyState, header: UpdateHeader, layout: ModelLayout) -> bool:
-    """Return whether `header` changes a matrix that no update of the last masked list has changed."""
-    return bool(find_changed_matrices(header.sketch) & _find_frozen_matrices(state.previous_masked_list, layout))
+def resumes_unmerged_matrix(state: StudyState, key: Key, header: UpdateHeader, layout: ModelLayout) -> bool:
+    """Return whether `header` changes a matrix that the last masked list neither merged nor had a step of `key` in.
+
+    An update with such a step has declared the site's earlier sums of that matrix, as `may_have_earlier_sums` sees.
+    """
+    masked_list = state.previous_masked_list
+    indices = find_changed_matrices(header.sketch) & _find_unmerged_matrices(masked_list, layout)
+    if not indices or masked_list is None:
+        return False
+    own_updates = tuple(update for update in masked_list.updates if update.signer == key)
+    return not own_updates or bool(indices & _find_frozen_matrices(replace(masked_list, updates=own_updates), layout))
 
 
 async def list_comparable_rounds(
@@ -91,7 +99,7 @@ async def list_comparable_rounds(
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
     Merges that have all frozen or withheld one of its changed matrices count too, for a round that has summed that
-    matrix and has a sketch of `key`.
+    matrix and has a sketch of `key`. A plain merge has no summaries, so it may have frozen any matrix.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
@@ -114,7 +122,8 @@ async def list_comparable_rounds(
             for number in adjacent_rounds[model]:
                 for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
                     entry, indices = await read_entry(number), shared_matrices[model]
-                    if not (keeps_matrices := _keeps_matrices(entry)):
+                    is_plain_merge = bool(entry.updates) and find_masked_list(entry.decisions) is None
+                    if not ((keeps_matrices := _keeps_matrices(entry)) or is_plain_merge):
                         masked_list = find_masked_list(entry.decisions) if entry.updates and indices else None
                         indices = indices & _find_unmerged_matrices(masked_list, layout)
                     if keeps_matrices or indices:
@@ -128,7 +137,7 @@ async def list_comparable_rounds(
 
     round_numbers = set(await find_connected_rounds(set()))
     # Unless a model recurs, every connected round is a traversed merge.
-    if len(set(models)) < len(models):
+    if len(set(models)) < len(models) and history.state.previous_masked_list:
         for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
             masked_list = find_masked_list((await read_entry(number)).decisions)
             # Without a sketch, any step of the earlier length would count as a repeat.
@@ -230,10 +239,11 @@ def list_earlier_sums(
     secure round. `distances` are its `distance` and `matrix_distance` before rounding.
     """
     members, settings = history.get_members(entry.round), history.get_settings(entry.round)
-    name = history.find_name(signer.key)
+    name, get_site_key = history.find_name(signer.key), history.scoreboard.get_site_key
 
     def is_same_site(update: UpdateHeader) -> bool:
-        return update.signer == signer.key or members.get_member(update.signer).name == name
+        # A reused name is ambiguous, and a missed repeat is worse than an assumed one.
+        return get_site_key(update.signer) == get_site_key(signer.key) or members.get_member(update.signer).name == name
 
     if not settings.secure_aggregation:
         # The owners pull an update before the seal, so an excluded one is as exposed as a merged one.

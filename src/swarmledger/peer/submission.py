@@ -12,13 +12,13 @@ from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, chec
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
-    changes_frozen_matrix,
     choose_weight_factor,
     find_overlapping_rounds,
     list_comparable_rounds,
     list_earlier_sums,
     list_rounds_with_base,
     may_have_earlier_sums,
+    resumes_unmerged_matrix,
 )
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
@@ -165,8 +165,8 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
 
 
 async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submission) -> tuple[EarlierSum, ...]:
-    history = peer.history
-    if not (may_have_earlier_sums(history.state, header) or changes_frozen_matrix(history.state, header, peer.layout)):
+    history, state = peer.history, peer.history.state
+    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(state, peer.key, header, peer.layout)):
         return ()
     await require_history(peer, 0)
     if submission.value_digests is not None:
