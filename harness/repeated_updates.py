@@ -88,7 +88,7 @@ class Repeats:
         selected.possible = self.possible | {
             name
             for name, (new, old) in self._update_pairs.items()
-            if self.is_masked and _compare_steps(self._base_model, new, old, [matrix_name]) == 0
+            if _compare_steps(self._base_model, new, old, [matrix_name]) == 0
         }
         return selected
 

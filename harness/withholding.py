@@ -131,12 +131,19 @@ def _measure_changes(
         clip_factor = 1.0
         if entry["merge"] == "clipped_mean" and fields["distance"] > entry["clip_distance"]:
             clip_factor = entry["clip_distance"] / fields["distance"]
-        lower.append(clip_factor * norm / _ROUNDING_MARGIN)
+        lower.append(0.0 if _may_be_decayed(base, values) else clip_factor * norm / _ROUNDING_MARGIN)
         upper.append(clip_factor * norm)
         dithered.append(clip_factor * (norm + dither))
         weights.append(float(fields["sample_count"]))
     groups = [fields["group"] for fields in entry["updates"]]
     return _Changes(*map(np.array, (lower, upper, weights, groups, dithered)))
+
+
+def _may_be_decayed(base: Array, values: Array) -> bool:
+    """Return whether all nonzero elements shrink by nearly the same factor, which may count as no contribution."""
+    exact_base = base.astype(np.float64)
+    rates = 1 - values[exact_base != 0] / exact_base[exact_base != 0]
+    return bool(rates.size and 0 < rates.max() < 2 * rates.min())
 
 
 def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:

@@ -56,7 +56,7 @@ class RingRound:
         return scale
 
     def encode_chunk(self, name, index, scale):
-        count, distance, _ = self.profiles[name]
+        count, distance, *_ = self.profiles[name]
         chunks = {index: self.chunks[name][index]}
         return self.codec.measure_chunks(chunks, self.base_chunks, count, scale, distance)[index].payload
 

@@ -6,6 +6,7 @@ import pytest
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.masking.sketches import list_equal_matrices
+from tests.operations.sites import create_patched_command
 from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
 from tests.peer.test_near_repeats import create_sketch
 from tests.peer.test_sum_combinations import create_step, submit_steps
@@ -143,14 +144,19 @@ def test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat(create_c
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain header, like one of 0.3.0, has no sketch")
 def test_matrix_that_is_repeated_from_a_plain_round_is_withheld(create_cluster):
     cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
     submit_steps(cluster, create_steps(3, 1))
     for peer in cluster.peers[:3]:
         run_command("study", "set", peer.path, "secure_aggregation=true")
     revert_to_initial_model(cluster, cluster.peers)
-    assert not submit_steps(cluster, create_steps(4, 2))["weight"].any()
+    for head_seed in (2, 3):
+        sums = submit_steps(cluster, create_steps(4, head_seed))
+        assert sums["head"].any() and not sums["weight"].any()
+    earlier = EarlierRound(cluster[0].get_entry(1), create_updates(create_steps(3, 1)), 1000, has_same_members=True)
+    limits, updates = WithholdingLimits(3, 1000, [earlier]), create_updates(create_steps(4, 2))
+    assert not list(list_withholding_errors(cluster[0].get_entry(3), BASE, updates, limits))
+    assert submit_steps(cluster, {index: {"weight": create_step(50 + index, 0)} for index in range(4)})["weight"].any()
 
 
 def set_secure_aggregation(cluster, is_secure):
@@ -178,3 +184,40 @@ def test_plain_round_that_freezes_a_matrix_hides_no_repeat(cluster):
         sums = submit_steps(cluster, create_steps(3, head_seed))
         assert sums["head"].any() and not sums["weight"].any()
     assert submit_steps(cluster, create_steps(4, 5))["weight"].any()
+
+
+@pytest.mark.slow
+def test_matrix_that_all_sites_repeat_from_a_plain_round_is_merged(create_cluster):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(4, 1))
+    set_secure_aggregation(cluster, True)
+    revert_to_initial_model(cluster, cluster.peers)
+    sums = submit_steps(cluster, create_steps(4, 2))
+    assert sums["head"].any() and sums["weight"].any()
+
+
+def start_cluster_without_digests(create_cluster, **settings):
+    """Release 0.3.0 wrote neither `sketch` nor `matrix_digests`."""
+    cluster = create_cluster(4, start=False, weights=BASE, min_updates=3, **settings, **SETTINGS)
+    patch = (
+        "from swarmledger.round import submit\n"
+        "from swarmledger.round.secure import update\n"
+        "update.encode_sketch = submit.encode_matrix_digests = lambda _: b''"
+    )
+    for peer in cluster:
+        peer.start(command=create_patched_command(patch))
+    cluster.wait_for_all_voters()
+    return cluster
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier headers fit new steps too")
+@pytest.mark.parametrize(("was_secure", "earlier_count", "site_count"), [(False, 3, 4), (True, 4, 3)])
+def test_matrix_that_repeats_a_round_without_digests_is_withheld(create_cluster, was_secure, earlier_count, site_count):
+    cluster = start_cluster_without_digests(create_cluster, secure_aggregation=was_secure)
+    submit_steps(cluster, create_steps(earlier_count, 1))
+    if not was_secure:
+        set_secure_aggregation(cluster, True)
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = {index: item | {"head": item["head"] / 2} for index, item in create_steps(site_count, 2).items()}
+    assert not submit_steps(cluster, steps)["weight"].any()

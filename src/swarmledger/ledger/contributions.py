@@ -133,7 +133,7 @@ class ContributionRule:
         # A sum of only unchanged updates reveals nothing. It records the scores of a round that only evaluates.
         if (count := len(contributors or keys)) < required_count:
             return Shortfall(ExclusionReason.TOO_FEW_UPDATES, group_index, keys, count, required_count)
-        unmasked_keys = {update.signer for update in updates if any(item.was_unmasked for item in update.earlier_sums)}
+        unmasked_keys = _find_plain_repeats(updates)
         contributors -= unmasked_keys
         # A merge of only such repeats would nearly recreate the plain round's model, under a hash that hides that.
         if unmasked_keys and len(contributors) < self.min_group_updates:
@@ -164,7 +164,7 @@ class ContributionRule:
         self, updates: Sequence[UpdateHeader], group_index: int | None, earlier_sums: SumRecords
     ) -> Shortfall | None:
         """`updates` are a group's or a plain round's, without another shortfall. `earlier_sums` is the round's."""
-        unmasked_keys = {update.signer for update in updates if any(item.was_unmasked for item in update.earlier_sums)}
+        unmasked_keys = _find_plain_repeats(updates)
         contributors = find_contributors(updates, self.settings) - unmasked_keys
         changed_count = sum(update.distance > 0 for update in updates)
         own_sums, required_count = _collect_masked_records(updates), self.min_group_updates
@@ -247,6 +247,13 @@ def is_safe_multiple(
     }
     is_multiple &= _count_difference_contributors(repeats, contributors) == 0
     return is_multiple and _hides_deviations(cancelled, required_count, _MAX_DEVIATION_LEVEL_GAP, combined_sums)
+
+
+def _find_plain_repeats(updates: Sequence[UpdateHeader]) -> set[Key]:
+    """Return the signers that repeat a whole plain update."""
+    return {
+        update.signer for update in updates for item in update.earlier_sums if item.was_unmasked and item.is_repeated
+    }
 
 
 def _collect_masked_records(updates: Sequence[UpdateHeader]) -> dict[tuple[int, int], dict[Key, EarlierSum]]:

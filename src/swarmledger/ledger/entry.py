@@ -36,6 +36,8 @@ class UpdateHeader(SignedRecord, frozen=True):
     `sample_count` is the update's weight. It is a multiple of `reported_sample_count` if the site has reweighted it.
     `index_digest` identifies the values of all index tensors, and is empty if they are those of the base model.
     `sketch` lets the site of a masked update recognize a near repeat of it (`masking/sketches.py`).
+    `matrix_digests` identifies each matrix of a plain update, unless the study has too many members and tensors.
+    `decayed_matrices` has the indices of the matrices that a masked update changes only by weight decay.
     """
 
     round: int
@@ -55,6 +57,8 @@ class UpdateHeader(SignedRecord, frozen=True):
     reported_sample_count: int | None = None
     index_digest: bytes = b""
     sketch: bytes = b""
+    matrix_digests: bytes = b""
+    decayed_matrices: tuple[int, ...] = ()
 
 
 class Evaluation(SignedRecord, frozen=True):

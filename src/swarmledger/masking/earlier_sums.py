@@ -32,6 +32,7 @@ from swarmledger.masking.sketches import (
     estimate_relative_distance,
     find_changed_matrices,
     list_equal_matrices,
+    match_matrix_digests,
 )
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import decode_scale
@@ -247,11 +248,15 @@ def list_earlier_sums(
 
     if not settings.secure_aggregation:
         # The owners pull an update before the seal, so an excluded one is as exposed as a merged one.
-        is_repeated = any(
+        announced = *entry.updates, *entry.excluded_updates
+        record = EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)
+        if any(
             update.update_hash == header.update_hash or (is_same_site(update) and _has_distances(update, distances))
-            for update in (*entry.updates, *entry.excluded_updates)
-        )
-        return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
+            for update in announced
+        ):
+            return [record]
+        indices = {index for item in announced for index in match_matrix_digests(header.sketch, item.matrix_digests)}
+        return [replace(record, is_repeated=False, repeated_matrices=tuple(sorted(indices)))] if indices else []
     if _has_zero_sum(history, entry):
         return []
     masked_list = find_masked_list(entry.decisions)

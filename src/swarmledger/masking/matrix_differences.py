@@ -17,7 +17,7 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.sum_combinations import SumId, SumRecords, count_combination_contributors
-from swarmledger.merge.ring.scale import decode_scale
+from swarmledger.merge.ring.scale import create_decay_mask, decode_scale
 from swarmledger.merge.ring.segments import RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
 from swarmledger.merge.ring.withholding import ExposureRule, find_significant_changes
@@ -66,7 +66,7 @@ def _find_exposed_indices(
     for row, update in zip(is_contributor, updates, strict=True):
         for record in update.earlier_sums:
             if record.was_unmasked:
-                row[:] = False
+                row &= not record.is_repeated and ~np.isin(np.arange(len(row)), record.repeated_matrices)
             elif len(record.matrix_counts) == len(row):
                 earlier_sums[record.round, record.group_index][update.signer] = record
     group_sums = {sum_id: records for sum_id, records in group_sums.items() if sum_id in earlier_sums}
@@ -131,4 +131,6 @@ def _find_matrix_contributors(
     updates: Sequence[UpdateHeader], layout: RingLayout, max_ratio: float
 ) -> NDArray[np.bool]:
     """The result has a row for each update, and a column for each matrix."""
-    return find_significant_changes(decode_summaries(layout, [item.amplitudes for item in updates]).norms, max_ratio)
+    norms = decode_summaries(layout, [item.amplitudes for item in updates]).norms
+    is_decayed = create_decay_mask(layout, [item.decayed_matrices for item in updates])
+    return find_significant_changes(np.where(is_decayed, 0.0, norms), max_ratio)

@@ -177,7 +177,9 @@ class RoundRing:
     def _list_profiles(self, updates: Iterable[UpdateHeader]) -> dict[str, UpdateProfile]:
         members = self._members
         return {
-            members.get_member(item.signer).name: UpdateProfile(item.sample_count, item.distance, item.amplitudes)
+            members.get_member(item.signer).name: UpdateProfile(
+                item.sample_count, item.distance, item.amplitudes, item.decayed_matrices
+            )
             for item in updates
             if item.signer in members
         }

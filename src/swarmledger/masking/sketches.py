@@ -42,47 +42,64 @@ class ChunkSketch(NamedTuple):
 
 
 def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> ChunkSketch:
-    matrix_sums, matrix_checksums, vector_sums = {}, {}, np.zeros(_SUM_COUNT)
+    matrix_sums, vector_sums = {}, np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
         for run in layout.matrix_runs[index]:
             dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
             matrix_sums[run.name] = _compute_run_sums(index, run.byte_range, dtype, chunk, base)
-            matrix_checksums[run.name] = zlib.crc32(memoryview(chunk)[run.byte_range]).to_bytes(4, "little")
         for vector_run in layout.vector_runs[index]:
             if vector_run.vector is not None:
                 vector_sums += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
-    return ChunkSketch(matrix_sums, matrix_checksums, vector_sums)
+    return ChunkSketch(matrix_sums, compute_matrix_checksums(layout, index, chunk), vector_sums)
+
+
+def compute_matrix_checksums(layout: RingLayout, index: int, chunk: Buffer) -> dict[str, bytes]:
+    view = memoryview(chunk)
+    return {run.name: zlib.crc32(view[run.byte_range]).to_bytes(4, "little") for run in layout.matrix_runs[index]}
+
+
+def encode_matrix_digests(chunk_checksums: Iterable[dict[str, bytes]]) -> bytes:
+    """`chunk_checksums` has the result of `compute_matrix_checksums` for all chunks in order."""
+    checksums: dict[str, bytes] = {}
+    for items in chunk_checksums:
+        for name, checksum in items.items():
+            checksums[name] = checksums.get(name, b"") + checksum
+    return b"".join(hashlib.shake_128(item).digest(_DIGEST_SIZE) for item in checksums.values())
 
 
 def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
     """`chunk_sketches` has all chunks in order. The digest of a matrix with an unchanged sample is 0."""
     matrix_sums: dict[str, FloatArray] = {}
-    checksums: dict[str, bytes] = {}
+    checksums = []
     vector_sums = np.zeros(_SUM_COUNT)
     with np.errstate(all="ignore"):
         for sketch in chunk_sketches:
             vector_sums += sketch.vector_sums
             for name, sums in sketch.matrix_sums.items():
                 matrix_sums[name] = sums + matrix_sums.get(name, 0.0)
-                checksums[name] = checksums.get(name, b"") + sketch.matrix_checksums[name]
+            checksums.append(sketch.matrix_checksums)
         total = sum(matrix_sums.values(), np.zeros(_SUM_COUNT))
         encoded_sums = np.asarray(total if total.any() else vector_sums, "<f4").tobytes()
-    return encoded_sums + b"".join(
-        hashlib.shake_128(sums.tobytes() + checksums[name]).digest(_DIGEST_SIZE) if sums.any() else bytes(_DIGEST_SIZE)
-        for name, sums in matrix_sums.items()
-    )
+    digests = _decode_digests(encode_matrix_digests(checksums)).copy()
+    digests[[index for index, sums in enumerate(matrix_sums.values()) if not sums.any()]] = 0
+    return encoded_sums + digests.tobytes()
 
 
 def find_changed_matrices(sketch: bytes) -> set[int]:
     """Return the indices of the matrices whose samples have changed. `sketch` is plain."""
-    return set(np.flatnonzero(_decode_digests(sketch)).tolist())
+    return set(np.flatnonzero(_decode_digests(sketch[_SUMS_SIZE:])).tolist())
 
 
 def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
     """Return the indices of the changed matrices that are equal in both updates. Both sketches are plain."""
-    if len(sketch) != len(earlier_sketch):
+    return match_matrix_digests(sketch, earlier_sketch[_SUMS_SIZE:])
+
+
+def match_matrix_digests(sketch: bytes, matrix_digests: bytes) -> tuple[int, ...]:
+    """Return the indices of the changed matrices of the plain `sketch` that have their item of `matrix_digests`."""
+    if len(sketch) != _SUMS_SIZE + len(matrix_digests):
         return ()
-    digests, earlier = _decode_digests(sketch), _decode_digests(earlier_sketch)
+    digests, earlier = _decode_digests(sketch[_SUMS_SIZE:]), _decode_digests(matrix_digests)
     return tuple(np.flatnonzero((digests == earlier) & (digests != 0)).tolist())
 
 
@@ -109,8 +126,8 @@ def compute_deviation_level(relative_distance: float) -> int:
     return UNRESOLVED_DEVIATION_LEVEL + math.ceil(math.log2(max(1, relative_distance / _SKETCH_RESOLUTION)))
 
 
-def _decode_digests(sketch: bytes) -> NDArray[np.uint32]:
-    return np.frombuffer(sketch[_SUMS_SIZE:], f"<u{_DIGEST_SIZE}")
+def _decode_digests(digests: bytes) -> NDArray[np.uint32]:
+    return np.frombuffer(digests, f"<u{_DIGEST_SIZE}")
 
 
 def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:

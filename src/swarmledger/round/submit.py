@@ -16,9 +16,11 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.masking.sketches import compute_matrix_checksums, encode_matrix_digests
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
+from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
 from swarmledger.runtime.threads import Runtime
@@ -63,6 +65,8 @@ class Submission:
         self.chunks = ChunkSet(scratch)
         self.value_digests: dict[int, bytes] | None = None
         """If it is set before the update is read, it gets the digest of each unencoded chunk."""
+        self.matrix_checksums: dict[int, dict[str, bytes]] | None = None
+        """If it is set before the update is read, the header gets `matrix_digests`."""
         self._member_name = member_name
         self._encode = encode
         self._store = store
@@ -100,6 +104,9 @@ class Submission:
         bases = base.read_chunk_set(chunks)
         if self.value_digests is not None:
             self.value_digests.update(zip(chunks, hash_chunks([*chunks.values()]), strict=True))
+        if self.matrix_checksums is not None:
+            for index, chunk in chunks.items():
+                self.matrix_checksums[index] = compute_matrix_checksums(get_ring_layout(self._layout), index, chunk)
         encodings = {}
         matrix_distances = []
         for index, (data, squared_distance) in self._encode(
@@ -149,6 +156,7 @@ class Submission:
             matrix_distance=matrix_distance,
             evaluation_sample_count=request.evaluation_sample_count,
             index_digest=hash_value(sorted(self._index_digests.items())) if self._index_digests else b"",
+            matrix_digests=encode_matrix_digests(item for _, item in sorted((self.matrix_checksums or {}).items())),
         )
 
 

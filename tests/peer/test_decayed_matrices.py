@@ -1,0 +1,72 @@
+"""A step of only weight decay is a multiple of the base model, so it neither needs nor gives any cover."""
+
+import numpy as np
+import pytest
+
+from harness.withholding import WithholdingLimits, list_withholding_errors
+from swarmledger.masking.weight_decay import find_undecayed_matrices
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec
+from tests.peer.test_contributions import SETTINGS, revert_to_initial_model
+from tests.peer.test_repeated_matrices import BASE, create_steps, create_updates
+from tests.peer.test_sum_combinations import submit_steps
+
+
+def apply_weight_decay(values, step_count=100, rate=1e-5):
+    for _ in range(step_count):
+        values = values * np.float32(1 - rate)
+    return values
+
+
+def create_decay_steps(site_count, head_seed, decayed_count):
+    """The first `decayed_count` sites have no gradient in the tensor `weight`."""
+    steps = create_steps(site_count, head_seed)
+    for index in range(decayed_count):
+        steps[index]["weight"] = apply_weight_decay(BASE["weight"], rate=1e-4) - BASE["weight"]
+    return steps
+
+
+@pytest.mark.parametrize(("site_count", "decayed_count", "is_merged"), [(3, 3, True), (4, 2, False)])
+def test_repeated_matrix_is_merged_only_if_no_site_trains_it(create_cluster, site_count, decayed_count, is_merged):
+    cluster = create_cluster(site_count + 1, weights=BASE, secure_aggregation=True, **SETTINGS)
+    assert submit_steps(cluster, create_decay_steps(site_count + 1, 1, decayed_count + is_merged))["weight"].any()
+    revert_to_initial_model(cluster, cluster.peers)
+    sums = submit_steps(cluster, create_decay_steps(site_count, 2, decayed_count))
+    assert sums["head"].any() and sums["weight"].any() == is_merged
+
+
+def test_weight_decay_does_not_hide_the_only_site_that_trains_a_matrix(create_cluster):
+    cluster = create_cluster(4, weights=BASE, secure_aggregation=True, **SETTINGS)
+    steps = create_decay_steps(4, 1, 3)
+    submit_steps(cluster, steps)
+    entry = cluster[0].get_entry(1)
+    assert entry["ring_scale"].get("withheld_tensors") == {"weight": "too_few_sites"}
+    assert not list(list_withholding_errors(entry, BASE, create_updates(steps), WithholdingLimits(3, 1000)))
+
+
+def is_decayed(values, base=BASE["weight"], dtype="F32"):
+    layout = ModelLayout([TensorSpec("weight", dtype, base.shape)])
+    models, size = [item.astype(NUMPY_DTYPES[dtype]).tobytes() for item in (values, base)], layout.chunk_size
+    return not any(
+        find_undecayed_matrices(RingLayout(layout), index, *(data[index * size :][:size] for data in models))
+        for index in range(layout.chunk_count)
+    )
+
+
+@pytest.mark.parametrize(("step_count", "rate"), [(1, 1e-5), (1000, 1e-6), (1000, 1e-5), (100, 1e-2)])
+def test_weight_decay_is_recognized_unless_one_element_has_a_gradient(step_count, rate):
+    values = apply_weight_decay(BASE["weight"], step_count, rate)
+    assert is_decayed(values)
+    values[5, 5] *= 0.999
+    assert not is_decayed(values)
+
+
+def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
+    ones = np.ones((8, 8))
+    assert not is_decayed(BASE["weight"]) and not is_decayed(ones - 0.01, ones) and not is_decayed(0 * ones, 0 * ones)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tolerance of one 16-bit spacing admits trained steps")
+def test_weight_decay_of_a_16_bit_matrix_is_recognized():
+    assert is_decayed(apply_weight_decay(BASE["weight"], rate=1e-4), dtype="BF16")
