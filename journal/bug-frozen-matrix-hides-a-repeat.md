@@ -5,5 +5,13 @@
 - **Cause:** the round between had changed the model hash, so the sites declared no earlier sum.
 - **Fix:** `list_comparable_rounds` also follows a series of secure merges that all leave unchanged a matrix which the new update changes. The updates' summaries show that. Only a round with a sketch of the same key is added, so that an equal step length alone never counts as a repeat. Without a revert or an unrecoverable sum, no round is added.
 - **Cost:** an update that changes a matrix which the last secure round froze needs the whole ledger, so a peer that still fetches old entries answers `catching_up`. If any model hash has recurred, it also reads the entries of the frozen rounds.
-- **Still open:** a plain round that froze the matrix ends the series, because its entry has no summaries. So does a round that withholds the matrix and declares no earlier sum, as when only a new site trains it. A matrix can be withheld in every round, and looking further would then make each submission read all those entries. `test_rounds_in_which_only_a_new_site_trains_a_matrix_hide_no_repeat` is expected to fail.
-- **Tests:** `test_round_that_freezes_a_matrix_hides_no_repeat` and the two tests after it in `tests/peer/test_repeated_matrices.py`.
+- **Tests:** `test_round_that_freezes_a_matrix_hides_no_repeat` and the other tests with `no_repeat` in `tests/peer/test_repeated_matrices.py`.
+
+## Two further cases
+
+| The rounds between | Fix | Cost |
+|---|---|---|
+| Only a new site trained the matrix, so no header declared an earlier sum, and the next round skipped the search | A site also searches if the last list withheld the matrix and had no step of that site in it | That submission needs the whole ledger, and may read the entries of all those rounds. A site that trains the matrix in every round reads none. |
+| A plain round froze it, and its entry has no summaries | The search continues across plain merges | It may read every adjacent plain entry, as when secure aggregation is turned on again |
+
+**Still open.** A study's first secure round skips this search, because it would read the whole ledger at every site. So it misses a matrix that repeats a plain round, if another plain round has frozen it since the revert. A cheaper search was not tried. One case of `test_round_that_freezes_a_matrix_hides_no_repeat_of_a_plain_round` is expected to fail.

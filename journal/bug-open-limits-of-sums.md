@@ -22,6 +22,12 @@ Repeats within 0.1% are recognized (bug-nearly-repeated-updates.md). One epoch i
 
 After a revert, deterministic trainers halved their learning rate, and two models gave an absent site's update to within 3.7%. Scaled to equal length, the two steps of 20 SGD updates were 0.1%, 1% and 5% apart at the rates 0.001, 0.01 and 0.05, so these are similar updates as above. Each site would also estimate another factor, so that no such sum would pass as a repeat of the whole, and *k* sites would stall. The warnings no longer advise another learning rate.
 
+**Failed attempt at both.** A prototype normalized the sketches and took a distance below 10% for a repeat. It passed both expected failures. But three real peers with Adam and a new seed in each round, two of them 1% to 2.3% from their earlier steps, then merged nothing after a revert; the current code merges them.
+
+## Dominance below 50 times: a lower limit stops an ordinary consortium
+
+With a limit of 10, both cases of `test_consortium_with_a_site_of_half_of_the_samples_is_merged` in which the steps grow with the data withheld their matrices. That consortium has a ratio of about 20, so any limit that merges it leaves a site readable to about 5%.
+
 ## Embedding rows: withholding them would stop their training
 
 With Zipf frequencies over 30,000 tokens, 97% of the changed rows have fewer than *k* sites in a study of 100, 1,000 and 9,400 samples, and 91% in the consortium of 40 with *k* = 22; with *k* = 3 it is 0.7%. The sites would also have to learn the counts before they upload, which takes a second masked sum, and tells a site that holds a rare token that it is alone.

@@ -67,6 +67,6 @@ def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
     assert not is_decayed(BASE["weight"]) and not is_decayed(ones - 0.01, ones) and not is_decayed(0 * ones, 0 * ones)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tolerance of one 16-bit spacing admits trained steps")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="16-bit rounding gives each element another decay rate")
 def test_weight_decay_of_a_16_bit_matrix_is_recognized():
     assert is_decayed(apply_weight_decay(BASE["weight"], rate=1e-4), dtype="BF16")

@@ -221,3 +221,26 @@ def test_matrix_that_repeats_a_round_without_digests_is_withheld(create_cluster,
     revert_to_initial_model(cluster, cluster.peers)
     steps = {index: item | {"head": item["head"] / 2} for index, item in create_steps(site_count, 2).items()}
     assert not submit_steps(cluster, steps)["weight"].any()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "is_secure",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would read every plain entry")
+        ),
+    ],
+)
+def test_round_that_freezes_a_matrix_hides_no_repeat_of_a_plain_round(create_cluster, is_secure):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    revert_to_initial_model(cluster, cluster.peers)
+    if not is_secure:
+        submit_steps(cluster, create_head_steps(2))
+    set_secure_aggregation(cluster, True)
+    if is_secure:
+        submit_steps(cluster, create_head_steps(2))
+    sums = submit_steps(cluster, create_steps(4, 3))
+    assert sums["head"].any() and not sums["weight"].any()

@@ -24,7 +24,7 @@ class EarlierSum(Record, frozen=True):
     `is_repeated` says that the site's two updates have equal values, and in format 2 also an equal weight.
     `weight_ratio` is then the new weight divided by the earlier one. Unless `is_verified`, the site could not compare
     the values, as after a replacement of its key, and assumes a repeat because the distances are equal.
-    `was_unmasked` says that the earlier round was not secure, so its members may know the repeated update.
+    `was_unmasked` says that the earlier round was not secure, so its members may know the repeated values.
     `matrix_counts` has twice the number of each matrix's contributors, plus 1 if the site is among them.
     Unless `is_exact`, the matrices of the two updates are only nearly equal.
     `is_similar` says that the update is no repeat, but within a few percent. It has a `weight_ratio` too.

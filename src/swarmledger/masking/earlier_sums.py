@@ -100,7 +100,7 @@ async def list_comparable_rounds(
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
     Merges that have all frozen or withheld one of its changed matrices count too, for a round that has summed that
-    matrix and has a sketch of `key`. A plain merge has no summaries, so it may have frozen any matrix.
+    matrix and has a sketch of `key`, or has received it unmasked.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
@@ -123,10 +123,8 @@ async def list_comparable_rounds(
             for number in adjacent_rounds[model]:
                 for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
                     entry, indices = await read_entry(number), shared_matrices[model]
-                    is_plain_merge = bool(entry.updates) and find_masked_list(entry.decisions) is None
-                    if not ((keeps_matrices := _keeps_matrices(entry)) or is_plain_merge):
-                        masked_list = find_masked_list(entry.decisions) if entry.updates and indices else None
-                        indices = indices & _find_unmerged_matrices(masked_list, layout)
+                    if not (keeps_matrices := _keeps_matrices(entry)):
+                        indices = _select_kept_matrices(entry, indices, header, layout)
                     if keeps_matrices or indices:
                         shared_matrices[new_model] = indices
                         pending_models.append(new_model)
@@ -137,15 +135,30 @@ async def list_comparable_rounds(
         return {number: shared_matrices[models[number - 1]] for number in sorted(numbers)}
 
     round_numbers = set(await find_connected_rounds(set()))
-    # Unless a model recurs, every connected round is a traversed merge.
+    # Unless a model recurs, every connected round is a traversed merge. The first secure round skips the search,
+    # which would read every entry of the study.
     if len(set(models)) < len(models) and history.state.previous_masked_list:
         for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
-            masked_list = find_masked_list((await read_entry(number)).decisions)
+            entry = await read_entry(number)
+            masked_list = find_masked_list(entry.decisions)
             # Without a sketch, any step of the earlier length would count as a repeat.
             has_sketch = masked_list and any(update.signer == key and update.sketch for update in masked_list.updates)
-            if has_sketch and indices - _find_unmerged_matrices(masked_list, layout):
+            was_summed = has_sketch and indices - _find_unmerged_matrices(masked_list, layout)
+            if was_summed or indices & _find_plain_matrices(entry, header):
                 round_numbers.add(number)
     return sorted(round_numbers)
+
+
+def _select_kept_matrices(entry: Entry, indices: set[int], header: UpdateHeader, layout: ModelLayout) -> set[int]:
+    """Return those of `indices` for which the search for earlier sums of `header` continues across `entry`.
+
+    A plain merge has no summaries, so it may have frozen any matrix. One that `header` repeats ends the search.
+    """
+    if not (entry.updates and indices):
+        return set()
+    if masked_list := find_masked_list(entry.decisions):
+        return indices & _find_unmerged_matrices(masked_list, layout)
+    return set() if indices & _find_plain_matrices(entry, header) else indices
 
 
 def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
@@ -248,14 +261,13 @@ def list_earlier_sums(
 
     if not settings.secure_aggregation:
         # The owners pull an update before the seal, so an excluded one is as exposed as a merged one.
-        announced = *entry.updates, *entry.excluded_updates
         record = EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)
         if any(
             update.update_hash == header.update_hash or (is_same_site(update) and _has_distances(update, distances))
-            for update in announced
+            for update in (*entry.updates, *entry.excluded_updates)
         ):
             return [record]
-        indices = {index for item in announced for index in match_matrix_digests(header.sketch, item.matrix_digests)}
+        indices = _find_plain_matrices(entry, header)
         return [replace(record, is_repeated=False, repeated_matrices=tuple(sorted(indices)))] if indices else []
     if _has_zero_sum(history, entry):
         return []
@@ -307,6 +319,12 @@ def list_earlier_sums(
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
     return [add_matrix_counts(record, *arguments) for record in records]
+
+
+def _find_plain_matrices(entry: Entry, header: UpdateHeader) -> set[int]:
+    """Return the indices of the changed matrices of `header` that the round of `entry` has received unmasked."""
+    updates = *entry.updates, *entry.excluded_updates
+    return {index for update in updates for index in match_matrix_digests(header.sketch, update.matrix_digests)}
 
 
 def _has_zero_sum(history: History, entry: Entry) -> bool:
