@@ -107,17 +107,19 @@ def test_new_key_waits_until_a_majority_holds_the_models(is_copy_damaged, is_rem
         study.retire_site(lost_site)
         if is_removed_first:
             await apply_change(study, RemoveMember(lost_site.name, lost_site.key))
+            # The removal itself would wait for the repair of earlier damage.
+            damage_model(study, study.sites[0])
             return start_join(study, joiner, AddMember(joiner.member))
         return start_join(study, joiner, ReplaceMember(lost_site.name, lost_site.key, joiner.member))
 
     async def run_scenario(study):
         await wait_for_more_rounds(study, 8)
         resume_backfill, (first, second, _, first_joiner, second_joiner) = suspend_backfill(), study.sites
-        if is_copy_damaged:
-            damage_model(study, first)
-        else:
+        if not is_copy_damaged:
             await wait_until(study, (await replace_key(study, first, first_joiner)).done, "the first replacement")
             await wait_for_more_rounds(study, 2)
+        elif not is_removed_first:
+            damage_model(study, first)
         admission = await replace_key(study, second, second_joiner)
         await assert_waits_for_the_backfill(study, resume_backfill, admission.done)
 
@@ -306,7 +308,7 @@ def test_withdrawal_ends_the_acceptance_of_a_model_loss():
         change = RemoveMember(holder.name, holder.key)
         for site in others:
             response = await study.loop.start_task(site.process, propose_change(site.peer, change))
-            site.peer.model_handover.accept_model_loss(change)
+            site.peer.removal_readiness.accept_model_loss(change)
             await study.loop.start_task(site.process, withdraw_approval(site.peer, response["proposal_id"]))
         removal = asyncio.ensure_future(apply_change(study, change))
         await asyncio.sleep(30)
@@ -334,7 +336,7 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
             await asyncio.sleep(30)
             assert holder.key in study.checker.state.members
             if is_destroyed:
-                site.peer.model_handover.accept_model_loss(change)
+                site.peer.removal_readiness.accept_model_loss(change)
         if not is_destroyed:
             study.start_site(holder)
         await wait_until(study, removal.done, "the removal")
@@ -345,6 +347,88 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
             assert_models_are_on_a_majority(study)
 
     assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
+
+
+@pytest.mark.parametrize("damaged_count", [1, 2])
+def test_removal_of_an_offline_site_does_not_count_a_damaged_copy(damaged_count):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (leaver, *others) = suspend_backfill(), study.sites
+        study.is_healed = True
+        leaver.stop_process(loses_power=False)
+        await asyncio.sleep(10)
+        for site in others[:damaged_count]:
+            damage_model(study, site)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
+        if damaged_count == 1:
+            await assert_waits_for_the_backfill(study, resume_backfill, removal.done)
+            return
+        await asyncio.sleep(30)
+        assert leaver.key in study.checker.state.members
+        study.start_site(leaver)
+        await assert_waits_for_the_backfill(study, resume_backfill, lambda: get_peer_state(leaver.peer) == "removed")
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_member_without_a_model_does_not_rely_on_reported_copies_for_a_removal():
+    """Of the six next members, two lack the model, two hold it, and two have not read their damaged file."""
+
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        resume_backfill, (leaver, holder, *others) = suspend_backfill(), study.sites
+        study.is_healed = True
+        leaver.stop_process(loses_power=False)
+        for site in others[:2]:
+            damage_model(study, site)
+        await study.loop.start_task(holder.process, holder.peer.copy_survey.find_safe_rounds([1], 0))
+        await asyncio.sleep(10)
+        for site in others[3:]:
+            damage_model(study, site)
+            site.peer.store._verify_file = lambda model_hash: asyncio.sleep(10_000)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
+        await assert_waits_for_the_backfill(study, resume_backfill, removal.done)
+
+    assert_scenario_passes(run_scenario, 7)
+
+
+def test_acceptance_of_a_model_loss_does_not_cover_a_concurrent_removal():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        holder, destroyed, *others = study.sites
+        study.is_healed = True
+        holder.stop_process(loses_power=False)
+        study.retire_site(destroyed)
+        for site in others:
+            damage_model(study, site)
+        await study.loop.start_task(others[0].process, others[0].peer.copy_survey.find_safe_rounds([1], 0))
+        await asyncio.sleep(10)
+        changes = [RemoveMember(site.name, site.key) for site in (holder, destroyed)]
+        removals = [asyncio.ensure_future(apply_change(study, change)) for change in changes]
+        await asyncio.sleep(30)
+        for site in others:
+            site.peer.removal_readiness.accept_model_loss(changes[1])
+        await wait_until(study, removals[1].done, "the removal of the destroyed site")
+        await asyncio.sleep(30)
+        assert holder.key in study.checker.state.members
+        study.start_site(holder)
+        await wait_until(study, lambda: holder.peer and get_peer_state(holder.peer) == "removed", "the handover")
+        assert_models_are_on_a_majority(study)
+
+    assert_scenario_passes(run_scenario, 5)
+
+
+def test_majority_of_joiners_does_not_permit_the_removal_of_the_only_holder():
+    async def run_scenario(study):
+        holder, _ = await stop_only_holder(study)
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(holder.name, holder.key)))
+        admissions = [start_join(study, site, AddMember(site.member)) for site in study.sites[3:]]
+        await asyncio.sleep(60)
+        assert holder.key in study.checker.state.members
+        study.start_site(holder)
+        await wait_until(study, lambda: all(item.done() for item in (removal, *admissions)), "the changes")
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=3)
 
 
 @pytest.mark.parametrize("action", ["pause", "finish"])

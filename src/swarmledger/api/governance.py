@@ -76,7 +76,7 @@ async def _run_shielded(operation: Coroutine[Any, Any, object]) -> web.Response:
 async def _propose_with_model_loss(peer: Peer, change: Change) -> dict[str, Any]:
     """The acceptance ends with this site's approval, so the approval must exist first."""
     response = await approvals.propose_change(peer, change)
-    peer.model_handover.accept_model_loss(change)
+    peer.removal_readiness.accept_model_loss(change)
     return response
 
 

@@ -1,7 +1,8 @@
 """Asks the members for their copies. A round is *safe* once a majority has confirmed a verified, synced copy.
 
-Everything that permits erasing a disk uses this rule: a new disk's vote, a joiner's admission, a leaver's release and
-`status --check`. Heartbeats cannot replace it, because they may be older than the loss of a disk or of a file.
+Everything that permits erasing a disk uses this rule: a new disk's vote, a joiner's admission, a leaver's release, an
+offline site's removal and `status --check`. Heartbeats cannot replace it, because they may be older than the loss of a
+disk or of a file.
 """
 
 import asyncio
@@ -42,16 +43,22 @@ class CopySurvey:
         self._first_request_times: dict[tuple[Key, int], float] = {}
 
     async def find_safe_rounds(
-        self, rounds: Collection[int], max_age_seconds: float, min_copy_count: int = 0
+        self,
+        rounds: Collection[int],
+        max_age_seconds: float,
+        min_copy_count: int = 0,
+        *,
+        excluded_keys: Collection[Key] = (),
     ) -> tuple[set[int], bool]:
         """Return the safe ones of `rounds`, and whether a member is still verifying. This takes up to two timeouts.
 
         A copy counts if it was read at most `max_age_seconds` ago. `min_copy_count` may demand more than a majority.
+        Only a member can pass `excluded_keys`, whose copies do not count.
         """
         request = ModelSurveyRequest(encode_round_set(rounds), max_age_seconds, min_copy_count)
         members, reply = self._history.state.members, _NO_COPIES
         if self._key in members:
-            reply = await self._survey_members(request, self._history.state.round)
+            reply = await self._survey_members(request, self._history.state.round, excluded_keys)
         elif keys := list(filter(self._has_route, members.keys)):
             with contextlib.suppress(RpcError, TimeoutError):
                 async with asyncio.timeout(2 * self._context.get_timeout_seconds()):
@@ -81,12 +88,15 @@ class CopySurvey:
             ModelSurveyRequest(request.rounds, max_age_seconds, request.min_copy_count), last_round
         )
 
-    async def _survey_members(self, survey: ModelSurveyRequest, last_round: int) -> ModelCopiesReply:
+    async def _survey_members(
+        self, survey: ModelSurveyRequest, last_round: int, excluded_keys: Collection[Key] = ()
+    ) -> ModelCopiesReply:
         """A call without a route dials, which a large study cannot afford for every member."""
         state, rounds = self._history.state, decode_round_set(survey.rounds, last_round)
         required_count = max(state.members.majority, survey.min_copy_count)
         may_dial = len(state.members) <= tuning.MAX_PENDING_CONNECTIONS
         keys = [key for key in state.members.keys if may_dial or key == self._key or self._has_route(key)]
+        keys = [key for key in keys if key not in excluded_keys]
         if len(keys) < required_count:
             return _NO_COPIES
         request = ModelCopiesRequest(encode_round_set(rounds), survey.max_age_seconds, state.membership_hash)

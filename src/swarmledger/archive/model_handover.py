@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 from swarmledger.archive.copy_survey import CopySurvey
 from swarmledger.archive.model_copies import ModelCopyTracker
-from swarmledger.ledger.governance import AddMember, Change
+from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.proposals import PendingProposals
@@ -58,7 +58,6 @@ class ModelHandover:
         self._job = context.create_job()
         self._goal = _Goal((), 0, -math.inf)
         self._awaited_rounds: list[int] = []
-        self._accepted_losses: list[tuple[Change, set[bytes]]] = []
         self._released_round = database.read_value(_RELEASED_NAME, int)
 
     @property
@@ -82,21 +81,10 @@ class ModelHandover:
         return not state.is_finished and self._are_missing_rounds_safe()
 
     def is_awaiting_copies(self, quorum_gained_at: float | None) -> bool:
-        """Return whether a change of members must not rely on this peer. The argument is None until it has caught up.
-
-        A member is awaiting while it lacks a model that is neither on a majority nor lost. The leader checks the
-        newest.
-        """
-        state = self._history.state
-        if self._key in state.members:
-            _, lacks_obtainable_model = self._replicas.classify_missing_rounds(max(state.round - 1, 0))
-            accepted_hashes = self._update_accepted_losses()
-            return lacks_obtainable_model or bool(self._replicas.find_unavailable_hashes() - accepted_hashes)
+        """Return whether this peer is a joiner that must not be admitted. The argument is None until it catches up."""
+        if self._key in self._history.state.members:
+            return False
         return quorum_gained_at is None or not self._may_join(quorum_gained_at)
-
-    def accept_model_loss(self, change: Change) -> None:
-        """Ignore the currently unavailable models until this site's approval of `change` ends or it restarts."""
-        self._accepted_losses.append((change, self._replicas.find_unavailable_hashes()))
 
     def start_job(self) -> None:
         """Survey the rounds that a new disk or a joiner has last waited for, or those of a leaver."""
@@ -111,14 +99,6 @@ class ModelHandover:
         if rounds and self._job.is_idle:
             self._job.start(self._survey_rounds(self._goal, rounds))
             self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
-
-    def _update_accepted_losses(self) -> set[bytes]:
-        """Discard those whose change this site no longer approves, and return the model hashes of the others."""
-        if not self._accepted_losses:
-            return set()
-        changes = [proposal.change for proposal in self._get_pending().select_approved_by(self._key).values()]
-        self._accepted_losses = [(change, hashes) for change, hashes in self._accepted_losses if change in changes]
-        return {model_hash for _, hashes in self._accepted_losses for model_hash in hashes}
 
     def _may_join(self, quorum_gained_at: float) -> bool:
         """An outage restarts the goal, because this peer may have missed any number of rounds.

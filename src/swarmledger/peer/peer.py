@@ -17,6 +17,7 @@ from swarmledger.archive.maintenance import DiskMaintenance
 from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.archive.model_store import ModelStore
+from swarmledger.archive.removal_readiness import RemovalReadiness
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
@@ -191,6 +192,9 @@ class Peer:
             lambda: self.gossip.pending,
             context,
         )
+        self.removal_readiness: RemovalReadiness = RemovalReadiness(
+            signer.key, history, self.model_replicas, verifier, self.copy_survey, lambda: self.gossip.pending, context
+        )
         self._eviction = ModelEviction(history, stored.database, self.store, self.copy_survey, context)
         self.backfill = Backfill(
             history,
@@ -330,6 +334,7 @@ class Peer:
         self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:
             self.model_replicas.update_count(replica.detector.report_version)
+        self.removal_readiness.follow_approvals()
         self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
@@ -458,6 +463,7 @@ class Peer:
             awaits_model_copies=self.model_handover.is_awaiting_copies(
                 replica.quorum.gained_at if replica.quorum.is_recovered else None
             ),
+            ready_removal_prefixes=self.removal_readiness.list_ready_prefixes(),
         )
 
     def _create_progress(self) -> DataProgress:

@@ -29,7 +29,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.conflicts import is_contradiction
-from swarmledger.protocol.messages import Status
+from swarmledger.protocol.messages import Status, get_proposal_prefix
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
 
 REPETITION_REASON = (
@@ -99,7 +99,7 @@ def _select_changes(
             if isinstance(proposal.change, MembershipChange):
                 if not allows_membership:
                     raise LedgerError("a majority of the next members has not stored the model")
-                _check_readiness(state, proposal.change, next_configuration.members, online)
+                _check_readiness(state, proposal_id, proposal.change, next_configuration.members, online)
                 _check_reachability(pending, next_configuration.members, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
@@ -192,7 +192,7 @@ def has_voting_majority(members: MemberSet, statuses: Mapping[Key, Status]) -> b
 
 
 def _check_readiness(
-    state: StudyState, change: MembershipChange, members: MemberSet, online: Mapping[Key, Status]
+    state: StudyState, proposal_id: bytes, change: MembershipChange, members: MemberSet, online: Mapping[Key, Status]
 ) -> None:
     if isinstance(change, JoinChange):
         status = online.get(change.member.key)
@@ -209,10 +209,14 @@ def _check_readiness(
         raise LedgerError("a majority of the next members does not have all entries yet")
     # An online leaver hands its models over afterwards, so the removal of a stolen key that is in use never waits.
     if isinstance(change, RemoveMember | ReplaceMember) and change.key not in online:
-        if sum(key in members and not status.awaits_model_copies for key, status in online.items()) < members.majority:
+        prefix = get_proposal_prefix(proposal_id)
+        ready_keys = [key for key, status in online.items() if prefix in status.ready_removal_prefixes]
+        # A joiner does not wait for a model that only an offline member may hold.
+        has_ready_member = any(key in state.members for key in ready_keys)
+        if not has_ready_member or sum(key in members for key in ready_keys) < members.majority:
             raise LedgerError(
-                "a majority of the next members does not have all retained models yet; if no online member has them, "
-                f"start {change.name!r}, or repeat the command with --accept-model-loss at a majority"
+                "a majority of the next members has not verified all retained models yet; if no online member has "
+                f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority"
             )
 
 

@@ -88,9 +88,11 @@ class DataStatus(Record, frozen=True):
     is_disk_stalled: bool = False
     trainer_state: TrainerState = TrainerState.TRAINING
     awaits_model_copies: bool = False
-    """Whether the peer lacks an older model that too few members hold. See `archive/model_handover.py`."""
+    """Whether a joiner lacks an older model that too few members hold. See `archive/model_handover.py`."""
     has_disk_failed: bool = False
     """Whether the stalled disk refuses its writes. Unlike a slow one, it cannot store a vote that the quorum needs."""
+    ready_removal_prefixes: tuple[bytes, ...] = ()
+    """The approved removals and replacements that may rely on this peer. See `archive/removal_readiness.py`."""
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
@@ -142,6 +144,10 @@ class Status(DataStatus, frozen=True, kw_only=True):
 def get_head_prefix(state: StudyState) -> bytes:
     """Return enough of the ledger's last hash to notice a fork."""
     return state.head_hash[:8]
+
+
+def get_proposal_prefix(proposal_id: bytes) -> bytes:
+    return proposal_id[:8]
 
 
 class ModelCopyCount(Record, frozen=True):

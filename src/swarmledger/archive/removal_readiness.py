@@ -1,0 +1,119 @@
+"""When an offline member may be removed or replaced, which permits erasing its disk. `copy_survey.py` has the rule.
+
+A peer is *ready* for an approved removal once it has read its own copies since the approval. A member also needs each
+model that it lacks to be safe without the leavers, lost, or accepted as lost for that removal. The leader waits for a
+ready majority of the next members, and checks the newest model itself.
+"""
+
+import dataclasses
+from collections.abc import Callable
+
+from swarmledger.archive.copy_survey import CopySurvey
+from swarmledger.archive.copy_verifier import CopyVerifier
+from swarmledger.archive.model_copies import ModelCopyTracker
+from swarmledger.ledger.governance import Change, RemoveMember, ReplaceMember
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import get_proposal_prefix
+from swarmledger.protocol.model_copy_count import decode_round_set
+from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.runtime.context import TaskContext
+from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
+
+
+@dataclasses.dataclass
+class _Verification:
+    started_at: float
+    unread_rounds: set[int]
+    """Of those that were held at `started_at`. A later copy was verified when it arrived."""
+    safe_rounds: set[int] = dataclasses.field(default_factory=set)
+
+
+class RemovalReadiness:
+    """It also verifies for an online leaver, because the leader may not hear a site that this peer hears."""
+
+    def __init__(
+        self,
+        key: Key,
+        history: History,
+        replicas: ModelCopyTracker,
+        verifier: CopyVerifier,
+        survey: CopySurvey,
+        get_pending: Callable[[], PendingProposals],
+        context: TaskContext,
+    ) -> None:
+        self._key = key
+        self._history = history
+        self._replicas = replicas
+        self._verifier = verifier
+        self._survey = survey
+        self._get_pending = get_pending
+        self._context = context
+        self._job = context.create_job()
+        self._removals: dict[bytes, RemoveMember | ReplaceMember] = {}
+        self._verification = _Verification(0.0, set())
+        self._accepted_losses: list[tuple[Change, set[bytes]]] = []
+
+    def accept_model_loss(self, change: Change) -> None:
+        """Let `change` ignore the currently unavailable models, until this site's approval ends or it restarts."""
+        self._accepted_losses.append((change, self._replicas.find_unavailable_hashes()))
+
+    def list_ready_prefixes(self) -> tuple[bytes, ...]:
+        if not self._removals or self._verification.unread_rounds or any(self._find_unsafe_rounds()):
+            return ()
+        unavailable_hashes = self._replicas.find_unavailable_hashes() if self._is_member else set()
+        return tuple(
+            get_proposal_prefix(proposal_id)
+            for proposal_id, change in self._removals.items()
+            if not unavailable_hashes.difference(*(hashes for item, hashes in self._accepted_losses if item == change))
+        )
+
+    def follow_approvals(self) -> None:
+        """Call it in every step. Each newly approved removal restarts the verification."""
+        pending = self._get_pending()
+        if self._accepted_losses:
+            changes = [proposal.change for proposal in pending.select_approved_by(self._key).values()]
+            self._accepted_losses = [(change, hashes) for change, hashes in self._accepted_losses if change in changes]
+        # A copy includes its entry, so the rounds that a checkpoint has skipped cannot be verified yet.
+        approved = pending.approved if self._history.is_complete and not self._history.state.is_finished else {}
+        previous_ids = self._removals.keys()
+        self._removals = {
+            proposal_id: proposal.change
+            for proposal_id, proposal in approved.items()
+            if isinstance(proposal.change, RemoveMember | ReplaceMember) and proposal.change.key != self._key
+        }
+        if self._removals.keys() - previous_ids:
+            self._verification = _Verification(self._context.get_time(), set(self._list_held_rounds()))
+        if self._removals and self._job.is_idle:
+            unsafe_rounds, _ = self._find_unsafe_rounds()
+            if self._verification.unread_rounds or unsafe_rounds:
+                self._job.start(self._verify_rounds(self._verification, unsafe_rounds))
+                self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
+
+    @property
+    def _is_member(self) -> bool:
+        return self._key in self._history.state.members
+
+    def _list_held_rounds(self) -> list[int]:
+        return self._replicas.list_held_rounds(self._history.state.round)
+
+    def _find_unsafe_rounds(self) -> tuple[list[int], bool]:
+        """Return the missing rounds that await a survey, and whether another awaits its download.
+
+        `model_handover.py` checks the rounds that a joiner lacks.
+        """
+        if not self._is_member:
+            return [], False
+        replicated_rounds, has_others = self._replicas.classify_missing_rounds(max(self._history.state.round - 1, 0))
+        return [number for number in replicated_rounds if number not in self._verification.safe_rounds], has_others
+
+    async def _verify_rounds(self, verification: _Verification, unsafe_rounds: list[int]) -> None:
+        max_age_seconds = self._context.get_time() - verification.started_at
+        if verification.unread_rounds:
+            reply = await self._verifier.confirm_copies(sorted(verification.unread_rounds), max_age_seconds)
+            verification.unread_rounds.difference_update(decode_round_set(reply.rounds, self._history.state.round))
+            verification.unread_rounds.intersection_update(self._list_held_rounds())
+        else:
+            leavers = {change.key for change in self._removals.values()}
+            safe_rounds, _ = await self._survey.find_safe_rounds(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
+            verification.safe_rounds |= safe_rounds
