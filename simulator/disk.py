@@ -243,7 +243,7 @@ class SimulatedDisk:
     def find_header_damage(self) -> str | None:
         return None
 
-    def find_log_damage(self) -> str | None:
+    def find_log_damage(self, *, is_original: bool = False) -> str | None:
         return None
 
     def set_log_damage_flag(self) -> None:

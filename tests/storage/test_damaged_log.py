@@ -2,15 +2,18 @@
 
 import itertools
 import random
+import shutil
 import sqlite3
 import struct
 from contextlib import closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from swarmledger.consensus.recovery import DistrustCause
+from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage import data_directory, database_files
+from swarmledger.storage import data_directory, database_files, votes
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
@@ -42,9 +45,17 @@ def snapshots(tmp_path_factory):
     return results
 
 
-def find_damage(path, files, log):
+def find_damage_in_copy(path, files, log):
     write_database_files(path, files | {LOG_NAME: log})
     return LocalDisk(path, read_only=True).find_log_damage()
+
+
+def find_damage(path, files, log):
+    """Require the same result in a copy and in the original directory."""
+    damage = find_damage_in_copy(path, files, log)
+    write_database_files(path, files | {LOG_NAME: log})
+    assert LocalDisk(path, read_only=True).find_log_damage(is_original=True) == damage
+    return damage
 
 
 @pytest.mark.parametrize("has_index", [True, False])
@@ -91,7 +102,7 @@ def test_copy_of_a_frame_without_salts_is_no_damage(tmp_path, snapshots):
     """The copy reads frame 42 before the commit of a large transaction completes its header."""
     log, offset = snapshots[20][LOG_NAME], 32 + 41 * FRAME_BYTES + 8
     assert find_damage(tmp_path, snapshots[20], flip_bit(log, offset + 100))
-    assert find_damage(tmp_path, snapshots[20], log[:offset] + bytes(16) + log[offset + 16 :]) is None
+    assert find_damage_in_copy(tmp_path, snapshots[20], log[:offset] + bytes(16) + log[offset + 16 :]) is None
 
 
 def test_torn_transaction_is_no_damage(tmp_path, snapshots):
@@ -153,8 +164,8 @@ def test_copy_of_a_running_writer_is_no_damage(tmp_path, snapshots):
     """The writer commits several transactions between two reads of the copy, or before the copy reads the index."""
     for before, after in zip(snapshots[::3], snapshots[12::3], strict=False):
         for offset in (*range(131_072, len(before[LOG_NAME]), 131_072), len(before[LOG_NAME])):
-            assert find_damage(tmp_path, after, before[LOG_NAME][:offset] + after[LOG_NAME][offset:]) is None
-        assert find_damage(tmp_path, after, before[LOG_NAME]) is None
+            assert find_damage_in_copy(tmp_path, after, before[LOG_NAME][:offset] + after[LOG_NAME][offset:]) is None
+        assert find_damage_in_copy(tmp_path, after, before[LOG_NAME]) is None
 
 
 def test_frame_that_is_written_during_the_scan_is_no_damage(tmp_path, snapshots, monkeypatch):
@@ -170,13 +181,25 @@ def test_frame_that_is_written_during_the_scan_is_no_damage(tmp_path, snapshots,
     assert find_damage(tmp_path, snapshots[3], log[:56] + bytes(4096)) is None
 
 
-def create_crashed_site(path, study, damage_log):
+def store_vote(database):
+    voter = votes.read_voter(database)
+    votes.write_voter(database._disk, database, replace(voter, sequence=voter.sequence + 1))
+
+
+def read_database_error(site):
+    with SiteReader(site) as reader:
+        return reader.database_error
+
+
+def create_crashed_site(path, study, damage_log, has_voted=False):
     """Return a site after a power loss, whose log has three entries."""
     site = create_site(path, study)
     initialize_data_directory(LocalDisk(site.data_path), study.keys[0], study.records[0].incarnation)
     with closing(open_site(site, study).database) as database:
         for _ in range(3):
             store_entry(database, study)
+        if has_voted:
+            store_vote(database)
         files = read_database_files(site.data_path)
     write_database_files(site.data_path, files | {LOG_NAME: damage_log(files[LOG_NAME])})
     remove_markers(path)
@@ -257,7 +280,62 @@ def test_writer_removes_the_frames_after_the_damage(tmp_path, snapshots, offset)
         assert disk.find_log_damage() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of a running peer can have the same bytes")
+@pytest.mark.parametrize("log_bytes", [-FRAME_BYTES, 0, None])
+def test_truncated_log_that_lacks_a_vote_is_damage(tmp_path, log_bytes):
+    """None deletes the log."""
+    study = Study()
+    site = create_crashed_site(tmp_path / "site", study, lambda log: log[:log_bytes], has_voted=True)
+    if log_bytes is None:
+        (site.data_path / LOG_NAME).unlink()
+    for _ in range(2):
+        assert "lacks the vote in last-vote" in str(read_database_error(site))
+    open_site(site, study).database.close()
+    assert read_database_error(site) is None
+
+
+def test_backup_with_a_later_vote_than_its_log_is_no_damage(tmp_path):
+    site = create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES], has_voted=True)
+    assert read_database_error(Site(shutil.copytree(site.path, tmp_path / "backup"))) is None
+
+
+def test_votes_of_a_running_peer_are_no_damage(tmp_path, monkeypatch):
+    study, read_last_vote = Study(), votes.read_last_vote
+    site = create_crashed_site(tmp_path / "site", study, bytes)
+
+    def read_between_votes(disk):
+        store_vote(database)
+        witness = read_last_vote(disk)
+        store_vote(database)
+        assert witness is not None
+        return witness
+
+    with closing(open_site(site, study).database) as database:
+        monkeypatch.setattr(votes, "read_last_vote", read_between_votes)
+        assert read_database_error(site) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only votes are recorded outside the database")
 def test_truncated_log_is_damage(tmp_path):
     with SiteReader(create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES])) as reader:
         assert reader.database_error is not None
+
+
+def garble_salts(log):
+    """Give the last frame the salts of an earlier generation, as 1 in 4,096 random values does."""
+    first_salt, second_salt = struct.unpack_from(">2I", log, 16)
+    salts = struct.pack(">2I", (first_salt - 1000) % 2**32, second_salt ^ 1)
+    return log[: 8 - FRAME_BYTES] + salts + log[16 - FRAME_BYTES :]
+
+
+def test_garbled_salts_are_damage_in_the_original_directory(tmp_path):
+    site = create_crashed_site(tmp_path / "site", study := Study(), garble_salts)
+    assert "write-ahead log is damaged" in str(read_database_error(site))
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.distrust_cause is DistrustCause.CORRUPT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of a running peer can have such a frame")
+def test_garbled_salts_are_damage_in_a_copy(tmp_path):
+    site = create_crashed_site(tmp_path / "site", Study(), garble_salts)
+    assert read_database_error(Site(shutil.copytree(site.path, tmp_path / "copy"))) is not None

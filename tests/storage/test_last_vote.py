@@ -63,6 +63,14 @@ def test_backup_with_a_later_vote_than_its_database_is_a_copy(tmp_path):
     assert load_state(backup_path, study).distrust_cause is DistrustCause.COPIED
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a backup of a running peer has the same bytes")
+def test_copy_of_a_truncated_log_cannot_be_confirmed(tmp_path):
+    study = lose_power_after_vote(tmp_path / "data", min)
+    disk = LocalDisk(shutil.copytree(tmp_path / "data", tmp_path / "copy"))
+    with pytest.raises(RequestError, match="known to have lost votes"):
+        confirm_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+
+
 def test_interrupted_start_keeps_the_evidence(tmp_path, monkeypatch):
     study, renew_identity = lose_power_after_vote(tmp_path, min), LocalDisk.renew_identity
 

@@ -27,10 +27,12 @@ from swarmledger.storage.data_directory import (
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
+from swarmledger.storage.last_vote import LAST_VOTE_NAME, is_original_directory
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
-from swarmledger.storage.votes import read_voter
+from swarmledger.storage.votes import lacks_last_vote, read_voter
 
 _NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or empty"
+_LOST_VOTE_ERROR = f"the database lacks the vote in {LAST_VOTE_NAME}, so committed transactions are lost"
 
 
 class SiteReader:
@@ -57,7 +59,8 @@ class SiteReader:
         self.database_error: str | None = None
         self._database: Database | None = None
         try:
-            file_damage = self.disk.find_header_damage() or self.disk.find_log_damage()
+            is_original = is_original_directory(self.disk)
+            file_damage = self.disk.find_header_damage() or self.disk.find_log_damage(is_original=is_original)
             self._database = Database(self.disk, read_only=True)
             check_study(self._database, self.genesis)
             self.fork = self._database.read_value(FORK_NAME, Fork)
@@ -78,6 +81,8 @@ class SiteReader:
                 self.database_error = str(CorruptDatabaseError(file_damage))
             elif self.voter is None:
                 self.database_error = _NO_LEDGER_ERROR
+            elif lacks_last_vote(self.disk, self._database):
+                self.database_error = _LOST_VOTE_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)
             if self._database is None:

@@ -27,6 +27,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
+from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.reserve import retry_with_reserve
 from swarmledger.storage.scratch import clear_scratch
 from swarmledger.storage.votes import (
@@ -106,7 +107,7 @@ def open_data_directory(
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
     clear_scratch(disk)
     disk.sync_stored_files()
-    if has_damaged_log := disk.find_log_damage() is not None:
+    if has_damaged_log := disk.find_log_damage(is_original=is_original_directory(disk)) is not None:
         # The connection keeps the transactions before the damage, and removes the others with the evidence.
         retry_with_reserve(disk, disk.set_log_damage_flag)
     try:

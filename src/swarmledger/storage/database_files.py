@@ -84,10 +84,10 @@ def find_header_damage(path: Path) -> str | None:
     return None
 
 
-def find_log_damage(path: Path) -> LogDamage | None:
+def find_log_damage(path: Path, is_original: bool) -> LogDamage | None:
     """A scan may read a frame while a peer writes it, and the proof later. A second scan then reads other bytes."""
-    damage = _scan_log(path)
-    return damage if damage is not None and damage == _scan_log(path) else None
+    damage = _scan_log(path, is_original)
+    return damage if damage is not None and damage == _scan_log(path, is_original) else None
 
 
 def read_index_header(path: Path) -> bytes | None:
@@ -100,7 +100,7 @@ def read_index_header(path: Path) -> bytes | None:
         return None
 
 
-def _scan_log(path: Path) -> LogDamage | None:
+def _scan_log(path: Path, is_original: bool) -> LogDamage | None:
     log_path, index_header = Path(f"{path}-wal"), read_index_header(path) or b""
     header = _read_range(log_path, 0, _LOG_HEADER_BYTES)
     page_size = int.from_bytes(_read_range(path, _PAGE_SIZE_OFFSET, 2))
@@ -123,21 +123,25 @@ def _scan_log(path: Path) -> LogDamage | None:
     synced_count = frame_count if index_salts == salts else 0
     for frame in frames:
         if frame.salts != salts or not frame.continues_checksum(checksum, byte_order):
-            is_synced = _is_first_frame_synced(itertools.chain([frame], frames), salts, byte_order, synced_count)
+            remaining_frames = itertools.chain([frame], frames)
+            is_synced = _is_first_frame_synced(remaining_frames, salts, byte_order, synced_count, is_original)
             return LogDamage(frame.number, frame.content) if is_synced else None
         checksum = frame.checksum
     return None
 
 
-def _is_first_frame_synced(frames: Iterator[_Frame], salts: _Pair, byte_order: str, synced_count: int) -> bool:
+def _is_first_frame_synced(
+    frames: Iterator[_Frame], salts: _Pair, byte_order: str, synced_count: int, is_original: bool
+) -> bool:
     """A writer updates the index, and starts its next transaction, only after the sync of a commit.
 
     A file-level copy of a running peer's log may have passed frames before the peer wrote them, and have a later
-    index. So the end of the file, or a frame outside the generation, ends the search for a proof.
+    index. So the end of the file, or a frame outside the generation, ends the search for a proof. In a directory that
+    `is_original`, such a frame can precede a proof only if its header is damaged.
     """
     commit_frame = None
     for frame in frames:
-        if frame.is_outside_generation(salts):
+        if not is_original and frame.is_outside_generation(salts):
             return False
         if frame.number == synced_count:
             return True

@@ -108,7 +108,7 @@ class Disk(Protocol):
     def find_header_damage(self) -> str | None:
         """Describe damage to the database's header that SQLite does not report. No connection may be open."""
 
-    def find_log_damage(self) -> str | None:
+    def find_log_damage(self, *, is_original: bool = False) -> str | None:
         """The same for its write-ahead log. A connection sees only the transactions before that damage."""
 
     def set_log_damage_flag(self) -> None:
@@ -302,8 +302,8 @@ class LocalDisk:
     def find_header_damage(self) -> str | None:
         return find_header_damage(self._root / DATABASE_NAME)
 
-    def find_log_damage(self) -> str | None:
-        self._log_damage = find_log_damage(self._root / DATABASE_NAME)
+    def find_log_damage(self, *, is_original: bool = False) -> str | None:
+        self._log_damage = find_log_damage(self._root / DATABASE_NAME, is_original)
         self._is_index_unreadable = read_index_header(self._root / DATABASE_NAME) is None
         if self._log_damage is not None:
             return self._log_damage.describe_damage()

@@ -36,6 +36,14 @@ def read_last_vote(disk: Disk) -> VoteWitness | None:
     return None if identities.isdisjoint(current_identities) else witness
 
 
+def is_original_directory(disk: Disk) -> bool:
+    """Return whether the directory is proven to be no file-level copy. Opening the database reports an OSError."""
+    try:
+        return read_last_vote(disk) is not None
+    except OSError:
+        return False
+
+
 def write_last_vote(disk: Disk, witness: VoteWitness, *, is_start: bool) -> None:
     """Durably store `witness`. The database must have that vote already."""
 

@@ -47,11 +47,17 @@ def read_marker(disk: Disk) -> VoteWitness | None:
 def check_unknown_markers(disk: Disk, database: Database) -> DistrustCause | None:
     """One unknown marker can be from the trial of a backup. Two show that this very directory lacks a later vote.
 
-    So does the directory's own record of its last vote, which is read before the database too.
+    So does the directory's own record of its last vote.
     """
-    if (last_vote := read_last_vote(disk)) and last_vote.sequence > _read_sequence(database, last_vote.incarnation):
+    if lacks_last_vote(disk, database):
         return DistrustCause.ROLLED_BACK
     return (None, DistrustCause.COPIED, DistrustCause.ROLLED_BACK)[len(_list_unknown_markers(disk, database))]
+
+
+def lacks_last_vote(disk: Disk, database: Database) -> bool:
+    """The file is read before the database, so that a vote of a running peer is known."""
+    last_vote = read_last_vote(disk)
+    return last_vote is not None and last_vote.sequence > _read_sequence(database, last_vote.incarnation)
 
 
 def build_known_sequences(disk: Disk, database: Database) -> dict[str, object]:
