@@ -1,11 +1,14 @@
 """A running peer leaves enough of its reserve for the next start."""
 
 import contextlib
+import errno
 import itertools
+import os
 import secrets
 import subprocess
 import sys
 
+from swarmledger.storage import reserve
 from swarmledger.storage.data_directory import open_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk
@@ -49,3 +52,19 @@ def test_directory_without_stamps_opens_without_a_free_inode(tmp_path):
                 (tmp_path / str(number)).touch()
         open_data_directory(LocalDisk(data_path), study.genesis, study.keys[0], secrets.token_bytes).database.close()
         assert all((data_path / name).exists() for name in STAMP_NAMES)
+
+
+def test_reserve_is_released_if_even_an_allocated_range_cannot_be_allocated(tmp_path, monkeypatch):
+    """A full XFS answers every `fallocate` with ENOSPC."""
+
+    def raise_disk_full(*_arguments):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def write_value():
+        if reserve.get_reserve_bytes(disk) == reserve.RESERVE_BYTES:
+            raise_disk_full()
+
+    reserve.refill_reserve(disk := LocalDisk(tmp_path), 0)
+    monkeypatch.setattr(os, "posix_fallocate", raise_disk_full)
+    reserve.retry_with_reserve(disk, write_value)
+    assert 0 < reserve.get_reserve_bytes(disk) < reserve.RESERVE_BYTES

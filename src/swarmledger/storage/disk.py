@@ -147,8 +147,9 @@ class LocalFile:
             written_count += os.pwrite(self.descriptor, view[written_count:], offset + written_count)
 
     def resize(self, byte_count: int) -> None:
-        # Allocating first keeps a file from having the full size without the space.
-        if byte_count and hasattr(os, "posix_fallocate"):
+        # Allocating first keeps a file from having the full size without the space. Shrinking must not allocate,
+        # because a full XFS refuses that even for an allocated range.
+        if byte_count and byte_count >= self.get_size() and hasattr(os, "posix_fallocate"):
             try:
                 os.posix_fallocate(self.descriptor, 0, byte_count)
             except OSError as error:
