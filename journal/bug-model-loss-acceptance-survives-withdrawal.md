@@ -5,5 +5,4 @@
 - **Cause:** the option added the models to the stored `lost_hashes`, without a link to the proposal, and even if the request was refused.
 - **Fix:** the peer keeps the acceptance in memory with its change, after the request succeeds, and discards it when the site's approval ends.
 - **Cost:** if a peer restarts before the change applies, its operator must repeat the command.
-- **Limit:** a peer reports one flag, so a pending acceptance also covers the same models in a concurrent removal of another site.
 - **Test:** `test_withdrawal_ends_the_acceptance_of_a_model_loss` in `tests/simulator/test_model_handover.py`

@@ -191,6 +191,9 @@ class SimulatedDisk:
         self.synced_files |= {name: inode for name, inode in self.files.items() if name in names}
         self.on_operation()
 
+    def create_directories(self) -> None:
+        """A simulated directory is only a prefix of file names."""
+
     def sync_stored_files(self) -> None:
         for name, inode in self.files.items():
             if name.startswith(("models/", "masked/")):

@@ -13,6 +13,7 @@ from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.storage.data_directory import open_data_directory
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
+from swarmledger.storage.last_vote import LAST_VOTE_NAME
 from tests.ledger.builders import Study
 from tests.support.cluster import run_command
 
@@ -66,6 +67,8 @@ def test_bit_flip_in_the_header_is_detected_or_harmless(tmp_path, has_log, first
     for bit_number in range(8 * first_offset, 8 * (first_offset + 20)):
         position = divmod(bit_number, 8)
         write_database_files(site.data_path, contents | {DATABASE_NAME: flip_bit(contents[DATABASE_NAME], *position)})
+        # The previous iteration's start has recorded a later vote, which would make `contents` a rollback.
+        (site.data_path / LAST_VOTE_NAME).unlink()
         with SiteReader(site, is_thorough=True) as reader:
             assert not reader.is_empty, position
         stored = open_site(site, study)

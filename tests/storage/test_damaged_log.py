@@ -288,7 +288,7 @@ def test_truncated_log_that_lacks_a_vote_is_damage(tmp_path, log_bytes):
     if log_bytes is None:
         (site.data_path / LOG_NAME).unlink()
     for _ in range(2):
-        assert "lacks the vote in last-vote" in str(read_database_error(site))
+        assert "lacks later votes" in str(read_database_error(site))
     open_site(site, study).database.close()
     assert read_database_error(site) is None
 

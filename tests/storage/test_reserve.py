@@ -68,3 +68,18 @@ def test_reserve_is_released_if_even_an_allocated_range_cannot_be_allocated(tmp_
     monkeypatch.setattr(os, "posix_fallocate", raise_disk_full)
     reserve.retry_with_reserve(disk, write_value)
     assert 0 < reserve.get_reserve_bytes(disk) < reserve.RESERVE_BYTES
+
+
+def test_missing_subdirectory_is_created_with_the_reserve(tmp_path):
+    """Release 0.1.0 had no directory `masked`."""
+    study = Study()
+    with mount_privately(tmp_path, "-t", "tmpfs", "-o", "size=16m,nr_inodes=60", "tmpfs"):
+        data_path = tmp_path / "data"
+        open_data_directory(LocalDisk(data_path), study.genesis, study.keys[0], secrets.token_bytes).database.close()
+        reserve.refill_reserve(LocalDisk(data_path), 0)
+        (data_path / "masked").rmdir()
+        with contextlib.suppress(OSError):
+            for number in itertools.count():
+                (tmp_path / str(number)).touch()
+        open_data_directory(LocalDisk(data_path), study.genesis, study.keys[0], secrets.token_bytes).database.close()
+        assert (data_path / "masked").is_dir()

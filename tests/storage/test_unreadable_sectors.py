@@ -1,5 +1,6 @@
 """A sector of SQLite's files fails with EIO, permanently or once."""
 
+import contextlib
 import errno
 import io
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from swarmledger.site.reader import SiteReader
+from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import DATABASE_NAME
 from tests.ledger.builders import Study
 from tests.storage.test_damaged_header import open_site
@@ -65,3 +67,21 @@ def test_transient_read_error_loses_no_state(tmp_path, monkeypatch, name, offset
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a permanent error looks the same, and needs the discard")
+def test_transient_read_error_after_the_header_loses_no_state(tmp_path, monkeypatch):
+    """SQLite reports EIO inside a statement as corruption."""
+
+    def fail_on_stored_entries(database):
+        if database.read_entries(1, 1):
+            raise CorruptDatabaseError("database disk image is malformed")
+
+    site = create_crashed_site(tmp_path / "site", study := Study(), lambda log: log)
+    with monkeypatch.context() as patches, contextlib.suppress(OSError):
+        inject_read_error(patches, site.data_path / DATABASE_NAME, 8192)
+        patches.setattr(Database, "check_integrity", fail_on_stored_entries)
+        open_site(site, study).database.close()
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.history.state.round == 3

@@ -33,7 +33,7 @@ from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import MEMBER_NAME, Site, read_genesis, read_member
 from swarmledger.site.founding import check_study_id, create_genesis, encode_genesis, join_study
 from swarmledger.site.model_file import ModelDigest, ModelFile
-from swarmledger.site.reader import SiteReader
+from swarmledger.site.reader import LOST_VOTE_ERROR, SiteReader
 from swarmledger.site.study_file import read_study_settings
 from swarmledger.site.successor import check_successor_settings, describe_missing_consent, list_setting_changes
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
@@ -214,7 +214,7 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
     latest = reader.history.state
     changes = [change.format_change() for change in list_setting_changes(latest.settings, genesis.settings)]
     if reader.database_error is not None or reader.is_rolled_back:
-        cause = reader.database_error or "the database lacks later votes of this site"
+        cause = reader.database_error or LOST_VOTE_ERROR
         changes.append(f"unknown after round {latest.round}, because {cause}")
         if not allow_setting_changes:
             raise SwarmLedgerError(

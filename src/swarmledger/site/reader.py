@@ -27,12 +27,12 @@ from swarmledger.storage.data_directory import (
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
-from swarmledger.storage.last_vote import LAST_VOTE_NAME, is_original_directory
+from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.models import LOST_MODELS_NAME, ModelFiles, StoredModel, create_layout
 from swarmledger.storage.votes import lacks_last_vote, read_voter
 
 _NO_LEDGER_ERROR = "the data directory has no ledger: its database is missing or empty"
-_LOST_VOTE_ERROR = f"the database lacks the vote in {LAST_VOTE_NAME}, so committed transactions are lost"
+LOST_VOTE_ERROR = "the database lacks later votes of this site"
 
 
 class SiteReader:
@@ -82,7 +82,7 @@ class SiteReader:
             elif self.voter is None:
                 self.database_error = _NO_LEDGER_ERROR
             elif lacks_last_vote(self.disk, self._database):
-                self.database_error = _LOST_VOTE_ERROR
+                self.database_error = LOST_VOTE_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)
             if self._database is None:

@@ -105,6 +105,7 @@ def open_data_directory(
     disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes], *, is_restored: bool = False
 ) -> StoredState:
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
+    retry_with_reserve(disk, disk.create_directories)
     clear_scratch(disk)
     disk.sync_stored_files()
     if has_damaged_log := disk.find_log_damage(is_original=is_original_directory(disk)) is not None:

@@ -19,6 +19,7 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
+from swarmledger.storage.copy_on_write import create_without_copy_on_write
 from swarmledger.storage.database_files import LogDamage, find_header_damage, find_log_damage, read_index_header
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
@@ -75,6 +76,9 @@ class Disk(Protocol):
         """Return the sorted base names in `directory`."""
 
     def sync_directory(self, directory: str) -> None: ...
+    def create_directories(self) -> None:
+        """Durably create the missing subdirectories."""
+
     def sync_stored_files(self) -> None:
         """Make the database, models and masked sums durable, whoever wrote them. No connection may be open."""
 
@@ -199,11 +203,19 @@ class LocalDisk:
         if not read_only:
             check_local_file_system(root)
             root.mkdir(mode=0o700, exist_ok=True)
-            for directory in _DIRECTORIES:
-                (root / directory).mkdir(exist_ok=True)
-            self.sync_directory(".")
+            try:
+                self.create_directories()
+            except OSError as error:
+                # `open_data_directory` repeats it with the reserve.
+                if not is_disk_full(error):
+                    raise
             self.sync_directory("..")
             self._device_number = root.stat().st_dev
+
+    def create_directories(self) -> None:
+        for directory in _DIRECTORIES:
+            (self._root / directory).mkdir(exist_ok=True)
+        self.sync_directory(".")
 
     def _create_stamps(self) -> None:
         """`touch` would set the change time of an existing file."""
@@ -335,6 +347,7 @@ class LocalDisk:
         # SQLite gives its log the mode of the database. `touch` does not open an existing file, which would release
         # this process's POSIX locks on it.
         path.touch(SECRET_MODE)
+        create_without_copy_on_write(Path(f"{path}-shm"))
         connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False, timeout=30)
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
@@ -398,6 +411,8 @@ def _connect_read_only(path: Path, *, keeps_index: bool) -> sqlite3.Connection:
     uri, has_log = f"{path.as_uri()}?mode=ro", Path(f"{path}-wal").exists()
     has_index = has_log and Path(f"{path}-shm").exists()
     if os.access(path.parent, os.W_OK) or has_index:
+        # The peer reuses the index that this connection leaves.
+        create_without_copy_on_write(Path(f"{path}-shm"))
         return connect(f"{uri}&readonly_shm={int(keeps_index and has_index)}")
     connection = connect(f"{uri}&vfs=unix-none&immutable={int(not has_log)}")
     connection.execute("PRAGMA locking_mode=EXCLUSIVE")
