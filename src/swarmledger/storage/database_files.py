@@ -84,7 +84,7 @@ def find_header_damage(path: Path) -> str | None:
     return None
 
 
-def find_log_damage(path: Path, is_original: bool) -> LogDamage | None:
+def find_log_damage(path: Path, is_original: bool = False) -> LogDamage | None:
     """A scan may read a frame while a peer writes it, and the proof later. A second scan then reads other bytes."""
     damage = _scan_log(path, is_original)
     return damage if damage is not None and damage == _scan_log(path, is_original) else None
