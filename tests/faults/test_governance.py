@@ -1,5 +1,7 @@
 """Settings, the study's lifecycle, and the durability of approvals."""
 
+import shutil
+
 import pytest
 
 from swarmledger.errors import SwarmLedgerError
@@ -67,6 +69,28 @@ def test_wiped_peer_lists_no_proposals_before_its_recovery(create_study):
     for peer in cluster[1:]:
         peer.start()
     assert proposal_id in wait_until(cluster[0].list_proposals)
+
+
+def test_restored_peer_of_a_finished_study_lists_no_withdrawn_approval(create_study, tmp_path):
+    cluster = create_study(3)
+    peer, proposal_id = cluster[0], cluster.propose_change(cluster[:1], "set", settings={"training.epoch_count": 3})
+    cluster.apply_change(cluster[1:], "finish")
+    peer.wait_for_state("finished")
+    peer.kill()
+    shutil.copytree(peer.data_path, tmp_path / "backup")
+    peer.start()
+    peer.wait_for_state("finished")
+    wait_until(lambda: peer.request("POST", f"/v1/proposals/{proposal_id}/withdraw"))
+    for member in cluster:
+        member.kill()
+    peer.wipe()
+    shutil.copytree(tmp_path / "backup", peer.data_path, dirs_exist_ok=True)
+    peer.start()
+    wait_until(peer.get_status)
+    assert get_refusal(peer.list_proposals) == (503, "recovering")
+    for member in cluster[1:]:
+        member.start()
+    wait_until(lambda: not any(row["approvers"] for row in peer.list_proposals().values()))
 
 
 def test_approval_survives_the_crash_of_every_peer(create_study):

@@ -32,6 +32,8 @@ async def list_proposals(request: web.Request) -> web.Response:
     if not (peer := request.app[PEER]).gossip.may_sign:
         # A new or restored disk may lack approvals that this site has acknowledged.
         require_known_end(peer)
+        if peer.key in peer.history.state.members:
+            await peer.own_records.require_earlier_records()
     return create_json_response({"proposals": approvals.list_proposals(get_view(request))})
 
 

@@ -68,6 +68,15 @@ class OwnRecords:
         if self._job.is_idle and self._is_approval_record_outdated():
             self._job.start(self._renew_approval_record())
 
+    async def require_earlier_records(self) -> None:
+        """Wait for up to one failure timeout until this disk holds the site's acknowledged records."""
+        if not await self._stepper.wait_until(lambda: self._gossip.may_sign, self._context.get_timeout_seconds()):
+            raise RequestError(
+                "recovering",
+                "this data directory may have lost approvals and scores, and has not read them from enough members; "
+                "start the absent members, or run `swarmledger confirm-disk` where a disk was only rebooted or moved",
+            )
+
     async def sign_approvals(
         self,
         select_proposals: Callable[[], Collection[Proposal]] = tuple,
@@ -174,12 +183,7 @@ class OwnRecords:
     async def _reserve_sequences(self, recorded_sequence: int = 0) -> None:
         """Return once the next sequence number is reserved, and exceeds `recorded_sequence`."""
         gossip, quorum, key = self._gossip, self._gossip.quorum, self._signer.key
-        if not await self._stepper.wait_until(lambda: gossip.may_sign, self._context.get_timeout_seconds()):
-            raise RequestError(
-                "recovering",
-                "this data directory may have lost approvals and scores, and has not read them from enough members; "
-                "start the absent members, or run `swarmledger confirm-disk` where a disk was only rebooted or moved",
-            )
+        await self.require_earlier_records()
         identity = self._replica.voter.state.incarnation, self._history.state.configuration.get_key_generation(key)
         is_newest = self._pending.get_last_sequence(key) == self._sequence_limit
         if is_newest and identity == self._reserved_identity:
