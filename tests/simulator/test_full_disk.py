@@ -9,11 +9,12 @@ from simulator.stored_models import holds_model
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.ledger.governance import ReplaceMember, SetLifecycle, SetSettings
+from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import create_view
 from swarmledger.storage.models import get_model_name
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes
 from swarmledger.tuning import FREE_SPACE_MARGIN_BYTES
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_leader, wait_for_more_rounds, wait_until
 from tests.simulator.test_differences import stop_trainers
 from tests.simulator.test_stalled_majority import wipe_site
 
@@ -36,6 +37,21 @@ def test_full_peer_stores_entries_in_place_of_models_that_a_majority_holds():
         await wait_until(study, lambda: site.peer.store.newest_round >= last_round, "the newest model")
 
     assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
+
+
+def test_leader_without_space_for_a_pending_score_does_not_stall_the_majority():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        leader, scorer, _ = study.sites
+        await wait_for_leader(study, leader)
+        await asyncio.sleep(0.5)
+        leader.disk.capacity_bytes = 0
+        await study.loop.start_task(scorer.process, submit_evaluation(scorer.peer, 1, 40, {"auc": 0.9}))
+        await wait_for_more_rounds(study, 1, 10)
+        assert study.checker.history.scoreboard.get_values(1, "auc") == {scorer.key: (40, 0.9)}
+        await wait_for_more_rounds(study, 4)
+
+    assert_scenario_passes(run_scenario, 3, retention={"keep_best": {"metric": "auc", "mode": "max"}})
 
 
 def test_full_peers_leave_every_model_on_a_majority():

@@ -35,10 +35,10 @@ from swarmledger.protocol.proposals import (
     has_read_quorum,
     list_records,
 )
-from swarmledger.replica.entry_builder import EntryBuilder
+from swarmledger.replica.leader import Leader
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
-from swarmledger.runtime.tasks import Job
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Job
 from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     CONFIRMABLE_INCARNATION_NAME,
@@ -49,6 +49,7 @@ from swarmledger.storage.data_directory import (
     UNREAD_RECORDS_NAME,
     StoredState,
 )
+from swarmledger.storage.disk import is_disk_full
 from swarmledger.transport.rpc import Rpc, RpcError
 
 _RESERVATION_PREFIX = "reservation/"
@@ -147,7 +148,7 @@ class Gossip:
         if leadership := self._replica.election.leadership:
             for key in self._list_leader_sources()[: DEFAULT_MAX_GROUP_SIZE - len(self._leader_pull_keys)]:
                 self._leader_pull_keys.add(key)
-                self._context.tasks.start_task(self._pull_for_ballot(leadership.builder, key))
+                self._context.tasks.start_task(self._pull_for_ballot(leadership, key))
 
     async def confirm_records(self) -> bool:
         """Take the statement that this disk was not rolled back. Return False if it is known to lack records."""
@@ -312,13 +313,18 @@ class Gossip:
         keys = leadership.builder.approval_sources if leadership else ()
         return [key for key in keys if key not in self._leader_pull_keys]
 
-    async def _pull_for_ballot(self, builder: EntryBuilder, source: Key) -> None:
+    async def _pull_for_ballot(self, leadership: Leader, source: Key) -> None:
+        builder = leadership.builder
         try:
             inputs = builder.compared_inputs
             await self.pull_all_records(source, is_approvals_only=not inputs)
             if inputs == builder.compared_inputs:
                 builder.record_approval_source(source)
             self._context.on_change()
+        except TRANSIENT_ERRORS as error:
+            if is_disk_full(error) and source in builder.approval_sources:
+                leadership.resignation_reason = "the disk has no space for the pending approvals and scores"
+            raise
         finally:
             self._leader_pull_keys.remove(source)
 
