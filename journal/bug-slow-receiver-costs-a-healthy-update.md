@@ -13,5 +13,5 @@
 - **Cause:** if the slow member was its group's only owner, the leader dropped the whole group.
 - **Fix:** another listed site of that group takes the chunks, and only the slow owner's update is dropped.
 - **Cost:** the new weights make the sites upload most chunks again in that round.
-- **Still open:** two of the 64 studies remain. In both, the slow member did not count as congested, and the leader blamed the healthy end of its transfer. That site loses one round's update, which the entry records as `upload_too_slow`.
-- **Test:** `test_leader_on_a_saturated_link_costs_no_other_member_its_update`, whose second case is expected to fail.
+- **Still open:** two of the 64 studies remain. In both, the slow member did not count as congested, and the leader blamed the healthy end of its transfer. That site loses one round's update, which the entry records as `upload_too_slow`. With the next leader as the slow member, 18 of 96 studies of 5 and 7 members failed.
+- **Test:** `test_leader_on_a_saturated_link_costs_no_other_member_its_update`. `test_no_schedule_with_a_saturated_leader_drops_a_healthy_update` is expected to fail. It has 48 seeds, because its single seed passed once the update headers had grown.

@@ -30,13 +30,7 @@ def test_slow_link_costs_no_other_member_its_update(seed):
     assert_scenario_passes(run_scenario, 8, seed=seed, parameter_count=40_000, **settings)
 
 
-BLAMES_HEALTHY_END = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the leader takes the healthy end for the slow one"
-)
-
-
-@pytest.mark.parametrize("member_count", [7, pytest.param(5, marks=BLAMES_HEALTHY_END)])
-def test_leader_on_a_saturated_link_costs_no_other_member_its_update(member_count):
+def assert_saturated_leader_drops_no_other_update(member_count, seed):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)
         slow_site = await wait_for_next_leader(study)
@@ -44,4 +38,16 @@ def test_leader_on_a_saturated_link_costs_no_other_member_its_update(member_coun
         await wait_for_more_rounds(study, 4, timeout_seconds=300)
         assert_no_other_update_is_dropped(study, slow_site)
 
-    assert_scenario_passes(run_scenario, member_count, seed=1, max_group_size=4, min_updates=1)
+    assert_scenario_passes(run_scenario, member_count, seed=seed, max_group_size=4, min_updates=1)
+
+
+def test_leader_on_a_saturated_link_costs_no_other_member_its_update():
+    assert_saturated_leader_drops_no_other_update(member_count=7, seed=1)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader takes the healthy end for the slow one")
+def test_no_schedule_with_a_saturated_leader_drops_a_healthy_update():
+    """The failing seeds change with the sizes of the messages."""
+    for seed in range(48):
+        assert_saturated_leader_drops_no_other_update(member_count=5, seed=seed)
