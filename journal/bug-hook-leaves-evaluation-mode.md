@@ -10,6 +10,6 @@ That tester also showed that `module.network.eval()` stayed. The modes of submod
 
 **Cost.** A hook cannot put all trainable submodules into evaluation mode for the training.
 
-**Open.** `eval()` of one of several trainable submodules stays. The rule was limited so because a script that freezes the statistics of a trainable backbone makes the same call (`test_hook_may_leave_part_of_the_network_in_evaluation_mode`). Watching the hook's forward passes was not tried.
+**Open.** `eval()` of one of several trainable submodules stays. The rule was limited so because a script that freezes the statistics of a trainable backbone makes the same call (`test_hook_may_leave_part_of_the_network_in_evaluation_mode`). Restoring every trainable submodule was tried: it fixed this case, and failed that test's `statistics_of_a_trainable_backbone`. Watching the hook's forward passes was not tried, because a hook may both freeze a backbone and run it.
 
 **Tests.** `test_hook_changes_the_mode_of_a_layer_but_not_of_the_whole_module` and the five after it in `tests/client/test_module_kinds.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** A name that the validation logs is omitted there. If it was logged before the first validation, it is removed after that. Other names are logged as before. A TorchMetrics object is reset instead of logged, because the next validation would continue from its state.
 
-**Cost.** `evaluate_model` must log the result of such an object's `compute()`. It must reset one that it updates without logging it.
+**Cost.** `evaluate_model` must log the result of such an object's `compute()`.
 
 **Test.** `test_log_in_evaluate_model_does_not_replace_a_monitored_score` in `tests/client/test_lightning.py`.

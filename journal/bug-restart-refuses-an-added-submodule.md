@@ -6,6 +6,6 @@
 
 **Fix.** The file's metadata lists the added submodules. Their tensors are skipped, with a warning, if the module lacks them. Any other unknown name is still refused.
 
-**Open.** Such a submodule restarts from the script's values, as in 0.3.0, and the next update replaces its stored ones. One that exists at `on_train_begin` is restored. A later load was not tried: the next hook follows the first step, which has used the script's values.
+The skipped tensors were then [overwritten](bug-restart-overwrites-an-added-submodule.md).
 
 **Tests.** `test_restart_and_load_model_need_no_submodule_that_the_training_added` and the one after it in `tests/client/test_module_kinds.py`.

@@ -8,6 +8,6 @@
 
 **Cost.** A later `callback.swarm.on_train_end()` no longer submits the interrupted round's steps.
 
-**Open.** A callback from `add_callback` gets its first hook inside `train()`, too late to enclose it. No other fix was tried. A release in `close()` would remove the stop condition from a loop that is still running, as after SIGTERM.
+**Open.** A callback from `add_callback` gets its first hook inside `train()`, too late to enclose it. Its `swarm.close()` therefore releases the Trainer, unless a Trainer's method is still running. Without that call the bug remains: by the next evaluation, the module may hold loaded weights or the interrupted training's.
 
 **Test.** `test_trainer_uses_weights_that_are_loaded_after_an_exception` in `tests/client/test_transformers.py`.

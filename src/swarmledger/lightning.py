@@ -182,11 +182,14 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         adapter.add_override(wrap_method(validation_loop, "run", validation.use_committed_model))
         adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
+        adapter.add_override(wrap_method(validation_loop, "on_run_start", logs.reset_metric_objects))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", logs.remove_validation_metrics))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
 
     def on_train_batch_start(self, trainer: Any, pl_module: Any, batch: Any, batch_idx: int) -> None:
+        assert self.swarm is not None
+        self.swarm.restore_added_submodules()
         self._follow_optimizers(trainer)
 
     def on_train_batch_end(self, trainer: Any, pl_module: Any, outputs: Any, batch: Any, batch_idx: int) -> None:
@@ -224,11 +227,8 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
     def on_train_end(self, trainer: Any, pl_module: Any) -> None:
         assert self.swarm is not None
         # The script's hooks may call `log` as in the other rounds, which Lightning refuses in `on_train_end`.
-        hook_name, pl_module._current_fx_name = pl_module._current_fx_name, "on_train_batch_end"
-        try:
+        with _use_batch_hook_name(pl_module):
             self.swarm.on_train_end()
-        finally:
-            pl_module._current_fx_name = hook_name
         self._release_trainer()
 
     def on_exception(self, trainer: Any, pl_module: Any, exception: BaseException) -> None:
@@ -443,29 +443,94 @@ def _preserve_pending_graph(module: Any) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def _use_batch_hook_name(module: Any) -> Iterator[None]:
+    hook_name, module._current_fx_name = module._current_fx_name, "on_train_batch_end"
+    try:
+        yield
+    finally:
+        module._current_fx_name = hook_name
+
+
+@contextmanager
+def _expose_results(connector: Any, results: Any) -> Iterator[None]:
+    """Add `results` to `trainer.callback_metrics`, `logged_metrics` and `progress_bar_metrics` for the block."""
+    get_training_metrics = type(connector).metrics.fget
+    names = ("_callback_metrics", "_logged_metrics", "_progress_bar_metrics")
+    caches = [(getattr(connector, name), dict(getattr(connector, name))) for name in names]
+
+    def get_metrics(connector: Any) -> dict[str, Any]:
+        step_metrics, epoch_metrics = results.metrics(on_step=True), results.metrics(on_step=False)
+        metrics = get_training_metrics(connector)
+        return {kind: values | step_metrics[kind] | epoch_metrics[kind] for kind, values in metrics.items()}
+
+    try:
+        with override_members(connector, metrics=property(get_metrics)):
+            yield
+    finally:
+        for cache, previous_values in caches:
+            cache.clear()
+            cache.update(previous_values)
+
+
 class _EvaluationLogs:
     """`evaluate_model` logs into the training's results, where a name would replace the validation's score."""
 
     def __init__(self, epoch_loop: Any) -> None:
         self._epoch_loop = epoch_loop
         self._logged_names: set[str] = set()
+        self._update_counts: dict[int, int] = {}
+        """After the last `evaluate_model`, by the `id` of each TorchMetrics object that was unused before it."""
 
     @contextmanager
     def omit_validation_metrics(self) -> Iterator[None]:
         """The block is `evaluate_model`. A logged TorchMetrics object is reset, since a validation may continue it."""
-        log, metric_objects = type(self._epoch_loop._results).log, []
+        block_results = type(self._epoch_loop._results)(training=True)
+        log, metric_objects = type(block_results).log, []
+        module = self._epoch_loop.trainer.lightning_module
+        is_train_start = module._current_fx_name == "on_train_start"
 
         def log_other_metric(results: Any, hook_name: str, name: str, value: Any, **options: Any) -> None:
+            is_forked = options["on_step"] and options["on_epoch"]
+            log(block_results, hook_name, name, value, **options | {"on_step": is_forked, "on_epoch": True})
             if not isinstance(value, torch.Tensor):
                 metric_objects.append(value)
             elif name not in self._list_validation_names():
                 self._logged_names.add(name)
+                if is_train_start:
+                    hook_name, options = "on_train_start", options | {"on_step": False, "on_epoch": True}
                 log(results, hook_name, name, value, **options)
 
-        with override_members(self._epoch_loop._results, log=log_other_metric):
+        unused_objects = self._list_unused_metric_objects()
+        with (
+            # `on_train_start` refuses `on_step=True`.
+            _use_batch_hook_name(module),
+            # The Trainer does not refresh its metrics while the results are empty.
+            override_members(self._epoch_loop._results, log=log_other_metric, __bool__=lambda results: True),
+            _expose_results(self._epoch_loop.trainer._logger_connector, block_results),
+        ):
             yield
         for metric in metric_objects:
             metric.reset()
+        self._update_counts = {id(metric): metric._update_count for metric in unused_objects}
+
+    @contextmanager
+    def reset_metric_objects(self) -> Iterator[None]:
+        """The block starts a validation, whose TorchMetrics objects must not count the batches of `evaluate_model`."""
+        for metric in self._list_unused_metric_objects():
+            if metric._update_count:
+                metric.reset()
+        self._update_counts = {}
+        yield
+
+    def _list_unused_metric_objects(self) -> list[Any]:
+        """Return the TorchMetrics objects that nothing but `evaluate_model` has updated since their last reset."""
+        return [
+            item
+            for item in self._epoch_loop.trainer.lightning_module.modules()
+            if vars(item).get("_update_count") in (0, self._update_counts.get(id(item), 0))
+            and "Metric" in get_class_names(item)
+        ]
 
     @contextmanager
     def remove_validation_metrics(self) -> Iterator[None]:

@@ -7,6 +7,7 @@ describes the weights that are saved with it. `TrainingArguments` is never modif
 import copy
 import inspect
 import os
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field
@@ -134,6 +135,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
                 adapter.add_override(skip_repeated_calls(callback, "on_evaluate", self._get_monitored_model))
 
     def on_step_begin(self, args: Any, state: Any, control: Any, **context: Any) -> None:
+        self.swarm.restore_added_submodules()
         if self._adapter.train_until_finished:
             # The Trainer stops once `global_step` reaches `max_steps`.
             state.max_steps = max(state.max_steps, state.global_step + 2)
@@ -161,11 +163,17 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
 
         replace_class(trainer, train=release_on_exception)
 
+    def _release_idle_trainer(self, training_thread_id: int) -> None:
+        """`add_callback` omits `_override_train`. A loop that still runs needs the overrides to stop."""
+        if threading.get_ident() == training_thread_id and _search_call_stack() is None:
+            self._adapter.overrides.close()
+
     def _connect_trainer(self, trainer: Any) -> None:
         adapter, swarm = self._adapter, self.swarm
         record = trainer.state.stateful_callbacks.setdefault(_STATE_KEY, {"round": None, "evaluated_rounds": {}})
         swarm.framework.resumed_round = record["round"]
         swarm.framework.handle_revert = lambda reverted_ranges: _discard_best_score(trainer, reverted_ranges)
+        swarm.framework.handle_close = partial(self._release_idle_trainer, threading.get_ident())
         swarm.framework.create_evaluation_scope = partial(_hide_evaluation, trainer, _MetricHistory())
         for name in ("evaluation_loop", "save_model", "_save_checkpoint"):
             adapter.add_override(wrap_method(trainer, name, swarm.use_committed_model))
@@ -477,9 +485,16 @@ def _discard_best_score(trainer: Any, reverted_ranges: list[range]) -> None:
 
 def _find_trainer() -> Any:
     """Return the Trainer that has called the current hook. It passes its callbacks no reference to itself."""
+    if (trainer := _search_call_stack()) is None:
+        raise SwarmLedgerError("swarmledger.transformers.SwarmCallback works only in a transformers.Trainer")
+    return trainer
+
+
+def _search_call_stack() -> Any:
+    """Return the innermost Trainer that runs a method in this thread, or None."""
     frame = inspect.currentframe()
     while frame is not None:
         if isinstance(owner := frame.f_locals.get("self"), Trainer):
             return owner
         frame = frame.f_back
-    raise SwarmLedgerError("swarmledger.transformers.SwarmCallback works only in a transformers.Trainer")
+    return None

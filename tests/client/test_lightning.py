@@ -896,3 +896,57 @@ def test_checkpoint_between_a_forward_and_its_backward_pass(peer, create_trainer
     create_trainer(max_epochs=1).fit(Module(), LOADER)
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
     assert torch.load(tmp_path / "checkpoint", weights_only=False)["state_dict"]["weight"] == 12
+
+
+@pytest.mark.parametrize("options", [{}, {"on_step": False, "on_epoch": True}])
+def test_evaluate_model_reads_its_own_logged_score(peer, create_trainer, options):
+    scores, expected_scores = [], []
+
+    def evaluate_model(module):
+        for offset in (-1, 1):
+            module.log("score", module.weight.item() + offset, **options)
+        scores.append(module.trainer.callback_metrics["score"].item())
+        expected_scores.append(module.weight.item())
+        return {}
+
+    saver = ModelCheckpoint(monitor="score", save_top_k=-1)
+    create_trainer([saver], {"evaluate_model": evaluate_model}, max_epochs=1).fit(CounterModule(), LOADER, LOADER)
+    assert scores == expected_scores
+    assert list(saver.best_k_models.values()) == [4, 12, 16]
+
+
+def test_restart_restores_a_submodule_of_on_train_start_before_the_first_step(create_trainer):
+    class Module(CounterModule):
+        def on_train_start(self):
+            self.statistics = torch.nn.Module()
+            self.statistics.register_buffer("step_count", torch.zeros(()))
+
+        def training_step(self, batch, batch_index):
+            self.statistics.step_count += 1
+            return -self.weight
+
+    for _ in range(2):
+        create_trainer(options={"train_until_finished": False}, max_epochs=1).fit(model := Module(), LOADER)
+    assert model.statistics.step_count == 12
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="1000 is also Lightning's default")
+def test_explicit_limit_of_1000_epochs_is_the_length_of_an_epoch_schedule(create_trainer):
+    create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
+
+
+@pytest.mark.parametrize("options", [{}, {"on_step": True, "on_epoch": True}])
+def test_metric_object_of_the_epoch_end_omits_the_batches_of_evaluate_model(create_trainer, options):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.mean.update(self.weight.item())
+            self.log("batch_score", self.weight.item(), **options)
+
+        def on_validation_epoch_end(self):
+            self.log("score", self.mean)
+
+    (model := Module()).mean = pytest.importorskip("torchmetrics").MeanMetric()
+    saver = ModelCheckpoint(monitor="score", save_top_k=-1)
+    hooks = {"evaluate_model": lambda module: module.validation_step(None, 0) or {}}
+    create_trainer([saver], hooks, max_epochs=1).fit(model, LOADER, LOADER)
+    assert list(saver.best_k_models.values()) == [4, 12, 16]

@@ -12,6 +12,7 @@ import safetensors.torch  # noqa: E402
 from torch import nn  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
+from swarmledger.merge.schema import SchemaError  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
 from tests.client.test_trained_local_tensors import assert_same_state  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
@@ -323,10 +324,7 @@ def test_restart_and_load_model_need_no_submodule_that_the_training_added(site_w
     assert "average.bias" in caplog.text
 
 
-@pytest.mark.parametrize(
-    "is_created_first",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is too late"))],
-)
+@pytest.mark.parametrize("is_created_first", [True, False])
 def test_restart_restores_a_submodule_that_the_training_added(site_with_added_submodule, is_created_first):
     model, average = create_two_layers(), nn.Linear(1, 1)
     model.average = average if is_created_first else None
@@ -335,6 +333,102 @@ def test_restart_restores_a_submodule_that_the_training_added(site_with_added_su
     model.average = average
     callback.close()
     assert average.bias == 7
+
+
+def train_one_round(model, callback):
+    model[0].bias.data += 1
+    callback.on_batch_end()
+
+
+def test_stored_submodule_survives_a_process_that_never_creates_it(site_with_added_submodule):
+    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+    train_one_round(model, callback)
+    callback.close()
+    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+    model.average = nn.Linear(1, 1)
+    callback.on_train_end()
+    assert model.average.bias == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain loop calls no hook before its step")
+def test_first_step_of_a_plain_loop_has_the_stored_submodule(site_with_added_submodule):
+    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+    model.average = nn.Linear(1, 1)
+    output = model.average(torch.zeros(1))
+    callback.close()
+    assert output == 7
+
+
+@pytest.mark.parametrize("kind", ["other_shape", "tied", "created_by_hook"])
+def test_stored_submodule_that_is_not_loaded_gets_a_backup(site_with_added_submodule, kind):
+    model, average = create_two_layers(), nn.Linear(1, 2 if kind == "other_shape" else 1)
+    hook = (lambda module, _: module.add_module("average", average)) if kind == "created_by_hook" else None
+    options = {"sample_count": 1, "sync_frequency": 1, "local_tensors": "1.*", "on_merged_model": hook}
+    (callback := SwarmCallback(model, site_with_added_submodule, **options)).on_train_begin()
+    if kind == "tied":
+        average.bias = model[1].bias
+    model.average, expected_bias = average, average.bias.tolist()
+    train_one_round(model, callback)
+    callback.close()
+    [backup_path] = site_with_added_submodule.glob("local-tensors-*.replaced-*")
+    assert safetensors.torch.load_file(backup_path)["average.bias"] == 7
+    assert average.bias.tolist() == expected_bias
+
+
+def test_restart_keeps_the_class_weights_of_an_added_loss(site_with_added_submodule):
+    for weight in (1.0, 2.0):
+        callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+        model.criterion = nn.CrossEntropyLoss(torch.tensor([weight]))
+        train_one_round(model, callback)
+        callback.close()
+    assert model.criterion.weight == 2
+
+
+def test_load_model_accepts_a_round_whose_submodule_was_removed_later(site_with_added_submodule, tmp_path):
+    callback = start_two_layers(model := create_two_layers(), site := site_with_added_submodule)
+    train_one_round(model, callback)
+    callback.close()
+    run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
+    load_model(loaded_model := create_two_layers(), path, "1.*", genesis_path=site / "genesis.json")
+    assert loaded_model[1].bias == 5
+
+
+def test_trained_submodule_that_the_study_lacks_is_reported_once(start_fake_peer, serialize_model, caplog):
+    peer = start_fake_peer(serialize_model(model := create_two_layers()), auto_commit=True, max_rounds=3)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, optimizer=optimizer)
+    callback.on_train_begin()
+    model.head, model.average, model.alias = nn.Linear(1, 1), nn.Linear(1, 1), model[0]
+    optimizer.add_param_group({"params": model.head.parameters()})
+    for _ in range(2):
+        train_one_round(model, callback)
+    callback.close()
+    [message] = [message for message in caplog.messages if "are not shared" in message]
+    assert "head.bias" in message and "average" not in message and "alias" not in message
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "config_name",
+    [
+        "PrefixTuningConfig",
+        "PromptTuningConfig",
+        pytest.param(
+            "PromptEncoderConfig",
+            marks=pytest.mark.xfail(strict=True, raises=SchemaError, reason="the adapter lacks the encoder's weights"),
+        ),
+    ],
+)
+def test_load_model_reads_a_prompt_adapter(tmp_path, config_name):
+    peft, transformers = pytest.importorskip("peft"), pytest.importorskip("transformers")
+    backbone = transformers.GPT2LMHeadModel(transformers.GPT2Config(vocab_size=8, n_embd=4, n_layer=1, n_head=1))
+    model = peft.get_peft_model(backbone, getattr(peft, config_name)(task_type="CAUSAL_LM", num_virtual_tokens=2))
+    loaded_model = copy.deepcopy(model)
+    model.prompt_encoder["default"].embedding.weight.data += 1
+    model.save_pretrained(tmp_path / "adapter", save_embedding_layers=False)
+    load_model(loaded_model, tmp_path / "adapter", ["*", "!prompt_encoder.*"])
+    assert_same_state(loaded_model.state_dict(), model.state_dict())
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit")

@@ -34,3 +34,31 @@ def test_restored_checkpoint_is_not_submitted(start_fake_peer, serialize_model, 
     callback.on_train_end()
     assert [safetensors.torch.load(item)["weight"].item() for item in peer.models] == expected_weights
     assert model.weight.item() == expected_weights[-1]
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        "unfreezing",
+        "epoch_end",
+        pytest.param("step", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hash matches")),
+    ],
+)
+def test_restored_model_is_recognized_despite_another_event(start_fake_peer, serialize_model, event):
+    (model := torch.nn.Linear(1, 1)).weight.data.zero_()
+    model.bias.requires_grad_(False)
+    peer = start_fake_peer(serialize_model(model), auto_commit=True, max_rounds=4)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    (callback := SwarmCallback(model, peer.site_directory, sample_count=1)).on_train_begin()
+    for index in range(5):
+        model.bias.requires_grad_(event == "unfreezing" and index >= 2)
+        model.weight.data += 1
+        callback.on_batch_end()
+    model.weight.data.fill_(2)
+    if event == "epoch_end":
+        callback.on_epoch_end()
+    elif event == "step":
+        model.weight.data += 1
+        callback.on_batch_end()
+    callback.on_train_end()
+    assert [safetensors.torch.load(item)["weight"].item() for item in peer.models] == [0, 2, 4]

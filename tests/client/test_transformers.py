@@ -817,16 +817,23 @@ def test_evaluate_model_gets_what_log_adds_but_leaves_no_record(peer, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("train_until_finished", "is_added_later"),
+    ("train_until_finished", "is_added_later", "calls_close"),
     [
-        (True, False),
-        (False, False),
+        (True, False, True),
+        (False, False, True),
+        (False, False, False),
+        (False, True, True),
         pytest.param(
-            False, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook precedes train()")
+            False,
+            True,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook precedes train()"),
         ),
     ],
 )
-def test_trainer_uses_weights_that_are_loaded_after_an_exception(peer, tmp_path, train_until_finished, is_added_later):
+def test_trainer_uses_weights_that_are_loaded_after_an_exception(
+    peer, tmp_path, train_until_finished, is_added_later, calls_close
+):
     class InterruptCallback(TrainerCallback):
         def on_epoch_end(self, *arguments, **context):
             raise KeyboardInterrupt
@@ -837,7 +844,8 @@ def test_trainer_uses_weights_that_are_loaded_after_an_exception(peer, tmp_path,
         trainer.add_callback(callback)
     with pytest.raises(KeyboardInterrupt):
         trainer.train()
-    callback.swarm.close()
+    if calls_close:
+        callback.swarm.close()
     assert trainer.evaluate()["eval_loss"] == -4
     trainer.model.weight.data.fill_(100)
     assert trainer.evaluate()["eval_loss"] == -100

@@ -71,6 +71,7 @@ class FrameworkHooks:
 
     resumed_round: int | None = None
     """The round of the checkpoint from which the Trainer has resumed."""
+    handle_close: Callable[[], None] = lambda: None
     handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
     finish_step: Callable[[], None] = lambda: None
     """Runs before an update is taken from the module."""
@@ -244,18 +245,19 @@ class SwarmCallback:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
         self._get_training().step_count += 1
         self._uses_batch_hook = True
-        self._synchronize_if_due()
+        self._synchronize_if_due(follows_step=True)
 
     def on_epoch_end(self, epoch: int | None = None) -> None:
         if self._step_limit is not None and not self._uses_batch_hook and not self._get_training().has_trained:
             logger.warning("the limit of %d steps per round needs on_batch_end() after each step", self._step_limit)
-        self._synchronize_if_due()
+        self._synchronize_if_due(follows_step=not self._uses_batch_hook)
 
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
         has_trained = self._get_training().has_trained
         if self._has_ended:
             return
+        self.restore_added_submodules()
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
@@ -278,6 +280,8 @@ class SwarmCallback:
         """Submit nothing more, leave the committed model in the module, and release the script's objects."""
         if self._is_closed:
             return
+        if self._training is not None:
+            self.restore_added_submodules()
         self._is_closed = self.should_stop = True
         self._termination.release()
         if self._session is not None:
@@ -290,6 +294,7 @@ class SwarmCallback:
             self._replica.release_layers()
             # The loop may have trained on until the end of its epoch after the study finished.
             self._replica.restore_committed_state()
+        self.framework.handle_close()
 
     @contextmanager
     def use_committed_model(self) -> Iterator[None]:
@@ -298,7 +303,7 @@ class SwarmCallback:
         What the block writes to local tensors is kept, unless it leaves other values in most shared parameters, as by
         loading an EMA. Inside `evaluate_model`, the module keeps the weights that are to be scored.
         """
-        self._get_training()
+        self.restore_added_submodules()
         with nullcontext() if self._is_evaluating else self._replica.use_committed_state():
             yield
         self._store_local_changes()
@@ -307,6 +312,12 @@ class SwarmCallback:
         """Return the module's `state_dict` with the last committed model, for a checkpoint. Do not modify it."""
         self._get_training()
         return self._replica.get_committed_state_dict()
+
+    def restore_added_submodules(self) -> None:
+        """After a restart, load the stored tensors of submodules that the script has created since `on_train_begin`."""
+        self._get_training()
+        if not (self._is_closed or self._needs_model or self._is_evaluating):
+            self._keeper.restore_added_submodules()
 
     def list_changed_shared_names(self) -> set[str]:
         """Return the shared tensors in which the module differs from the committed model, in its current mode."""
@@ -364,7 +375,8 @@ class SwarmCallback:
     def _get_seconds_left(self) -> float:
         return 0.0 if self._session is None or self._session.task is None else self._session.task.seconds_left
 
-    def _synchronize_if_due(self) -> None:
+    def _synchronize_if_due(self, follows_step: bool) -> None:
+        self.restore_added_submodules()
         training, now = self._get_training(), time.monotonic()
         if self.should_stop:
             return
@@ -386,7 +398,7 @@ class SwarmCallback:
             self._check_schedulers()
             self._load_hooks.close()
         training.has_trained = True
-        self._continuity.check_step()
+        self._continuity.check_step(follows_step)
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
         if round_fraction < 1:
             self._set_progress(round_fraction)
@@ -461,6 +473,7 @@ class SwarmCallback:
     def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
         if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
             self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.update_optimizers())
+        self._keeper.added_submodules.report_unshared_parameters(self._continuity.optimizers)
         self._write_local_files(self._keeper.save, tensors, round_number)
 
     def _write_local_files(self, function: Callable[..., Any], *arguments: object) -> Any:

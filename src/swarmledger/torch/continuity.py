@@ -65,8 +65,10 @@ class ContinuityCheck:
         self._copies = WeightCopies()
         self._parameters: list[torch.Tensor] = []
         self._step_samples: list[torch.Tensor] = []
-        self._model_digests: list[int] = []
-        """Of the sample of each loaded model."""
+        self._trained_sample = torch.zeros(0)
+        """The sample after the last step. An epoch hook may follow a restoration instead."""
+        self._model_digests: list[dict[str, int]] = [{}]
+        """For each loaded model, the hash of each parameter that was sampled then or earlier."""
         self._pending_load: _Load | None = None
         self._hooks = ExitStack()
         self._has_stepped = False
@@ -85,7 +87,8 @@ class ContinuityCheck:
         with self._copies.follow_parameters(self.optimizers):
             yield
         self._step_samples = [sample_parameters(self._parameters)]
-        self._model_digests.append(_hash_sample(self._step_samples[0]))
+        self._trained_sample = self._step_samples[0]
+        self._model_digests.append(self._hash_parameters())
         load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
 
         def record_step_input(*arguments: object) -> None:
@@ -99,9 +102,11 @@ class ContinuityCheck:
             self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
             self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
 
-    def check_step(self) -> None:
+    def check_step(self, follows_step: bool) -> None:
         """Call after each step. Raises if the first one after a load has discarded the loaded model."""
         self._step_samples = [self._step_samples[-1], sample_parameters(self._parameters)]
+        if follows_step:
+            self._trained_sample = self._step_samples[-1]
         if not self._has_stepped:
             # The script may have created its optimizer after `on_train_begin`. Most create their state in a step.
             self._has_stepped = True
@@ -127,9 +132,10 @@ class ContinuityCheck:
 
     def has_restored_earlier_model(self) -> bool:
         """Return whether the script has loaded a committed model other than the last one since its last step."""
-        digest = _hash_sample(sample_parameters(self._parameters))
-        current_digests = self._model_digests[-1], _hash_sample(self._step_samples[-1])
-        return digest in self._model_digests and digest not in current_digests
+        if _hash_sample(sample_parameters(self._parameters)) == _hash_sample(self._trained_sample):
+            return False
+        current_items, last_items = self._hash_parameters().items(), self._model_digests[-1].items()
+        return any(items <= current_items and not items <= last_items for items in map(dict.items, self._model_digests))
 
     def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
         self._script_optimizers = script_optimizers
@@ -143,6 +149,14 @@ class ContinuityCheck:
     def release(self) -> None:
         self._pending_load = None
         self._hooks.close()
+
+    def _hash_parameters(self) -> dict[str, int]:
+        sampled_parameters = set(self._parameters)
+        return {
+            name: _hash_sample(sample_tensor(parameter))
+            for name, parameter in self._module.named_parameters()
+            if parameter in sampled_parameters or name in self._model_digests[-1]
+        }
 
     def _check_optimizers(self) -> None:
         self.optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))

@@ -17,7 +17,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
-from swarmledger.torch.added_submodules import describe_added_submodules, omit_absent_submodules
+from swarmledger.torch.added_submodules import AddedSubmodules
 from swarmledger.torch.extra_state import ExtraState
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
@@ -43,13 +43,7 @@ from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, TensorSelection
-from swarmledger.torch.state import (
-    Tensors,
-    hash_tensors,
-    load_tensors,
-    map_modules_by_prefix,
-    map_parameters_to_state_names,
-)
+from swarmledger.torch.state import Tensors, hash_tensors, load_tensors, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -61,7 +55,7 @@ _CLASSIFIED_KEY = "is_classified"
 
 
 class LocalTensorKeeper:
-    """`start` is collective. Only rank 0 has the files, and calls the other methods.
+    """Every rank calls `start` and `restore_added_submodules`. Only rank 0 has the files, and calls the rest.
 
     `study` is the peer's answer to `GET /v1/tensor-catalog`.
     """
@@ -75,7 +69,7 @@ class LocalTensorKeeper:
         dry_run: bool,
     ) -> None:
         self._module = module
-        self._initial_paths = set(map_modules_by_prefix(module))
+        self.added_submodules = AddedSubmodules(module)
         self._selection = selection
         self._study = study
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
@@ -111,12 +105,16 @@ class LocalTensorKeeper:
         stored_tensors: Tensors = {}
         ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
         tensors = ranks.broadcast_tensors(stored_tensors)
+        self.added_submodules.pending_tensors = ranks.broadcast_tensors(self.added_submodules.pending_tensors)
         initial_tensors: Tensors = {}
         ranks.run_on_rank_zero(lambda: initial_tensors.update(self._read_initial_tensors(tensors)))
         load_tensors(self._module, ranks.broadcast_tensors(initial_tensors) | tensors, allow_resize=True)
         self._extra_state.load_metadata(ranks.run_on_rank_zero(lambda: self._stored_metadata))
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
+
+    def restore_added_submodules(self) -> None:
+        self._stored_names |= self.added_submodules.load_pending_tensors()
 
     def watch_untrained_layers(self, local_state: LocalState, unfrozen_mean_names: set[str]) -> None:
         """Call after each load of a model. The layers of `unfrozen_mean_names` may change without a gradient."""
@@ -161,15 +159,19 @@ class LocalTensorKeeper:
         self._may_have_lost_tensors = False
         # An empty file records that nothing is trained, for a later restart in which something is.
         has_local_tensors = bool(self._selection.matched_names or local_state.snapshot)
+        has_local_tensors |= bool(self.added_submodules.pending_tensors)
         if not self._stored_names and not (has_local_tensors and self._is_writable()):
             return
         path = self._get_writable_path()
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
-        metadata |= self._extra_state.create_metadata() | describe_added_submodules(self._module, self._initial_paths)
+        metadata |= self._extra_state.create_metadata() | self.added_submodules.create_metadata()
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
-        write_tensor_file(path, {name: tensors[name] for name in self._stored_names & tensors.keys()}, metadata)
+        trained_tensors = {name: tensors[name] for name in self._stored_names & tensors.keys()}
+        backup_path = path.with_suffix(f".replaced-{self._stored_round}")
+        self.added_submodules.back_up_replaced_tensors(trained_tensors, backup_path)
+        write_tensor_file(path, self.added_submodules.pending_tensors | trained_tensors, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
         if self._initial_layers:
@@ -311,7 +313,7 @@ class LocalTensorKeeper:
             self._may_have_lost_tensors = True
         self._stored_metadata = metadata
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
-        tensors = omit_absent_submodules(self._module, tensors, metadata)
+        tensors = self.added_submodules.defer_absent_tensors(tensors, metadata)
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
         if tensors:
             logger.warning(

@@ -5,7 +5,6 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import torch
 from torch.nn.modules.module import register_module_forward_pre_hook
@@ -36,8 +35,6 @@ from swarmledger.torch.state import (
 logger = logging.getLogger("swarmledger.torch")
 
 _RUNNING_STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
-# The mode of each frozen layer before its current call. TorchScript compiles no hook that is a bound method.
-_MODES_BEFORE_CALL: WeakKeyDictionary[torch.nn.Module, bool] = WeakKeyDictionary()
 
 
 class Replica:
@@ -309,6 +306,8 @@ class _FrozenLayer:
         self._was_training = layer.training
         self._scripted_layer = layer if "RecursiveScriptModule" in get_class_names(layer) else None
         if self._scripted_layer is None:
+            # TorchScript compiles no hook that is a bound method, and PyTorch 2.6 traces no `WeakKeyDictionary`.
+            vars(layer)["_swarmledger_was_training"] = layer.training
             self._hooks = [
                 layer.register_forward_pre_hook(_enter_frozen_call),
                 layer.register_forward_hook(_exit_frozen_call, always_call=True),
@@ -350,13 +349,13 @@ def _enter_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor]) -> N
     if torch.jit.is_scripting():  # type: ignore[attr-defined]
         layer.training = False
     else:
-        _MODES_BEFORE_CALL[layer] = layer.training
+        layer._swarmledger_was_training = layer.training  # type: ignore[assignment]
         layer.training = _is_unfrozen(layer)
 
 
 def _exit_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor], output: torch.Tensor) -> None:
     if not torch.jit.is_scripting():  # type: ignore[attr-defined]
-        layer.training = _MODES_BEFORE_CALL.pop(layer, layer.training)
+        layer.training = layer._swarmledger_was_training  # type: ignore[assignment]
 
 
 def _enter_evaluation_mode(layer: torch.nn.Module, inputs: object) -> None:

@@ -61,9 +61,15 @@ def _iterate_saved_states(model: Any) -> Iterator[dict[str, Any]]:
     if "PeftModel" in get_class_names(model):
         for adapter_name in model.peft_config:
             # The default of `save_embedding_layers` queries the Hugging Face Hub.
-            yield importlib.import_module("peft").get_peft_model_state_dict(
+            adapter_state = importlib.import_module("peft").get_peft_model_state_dict(
                 model, adapter_name=adapter_name, save_embedding_layers=False
             )
+            if (prompt := adapter_state.get("prompt_embeddings")) is not None:
+                # PEFT saves the prompt encoder's output, which determines its weights only if it is a bare embedding.
+                weights = list(model.prompt_encoder[adapter_name].state_dict().values())
+                if len(weights) == 1 and torch.equal(weights[0].cpu(), prompt.cpu()):
+                    adapter_state["prompt_embeddings"] = weights[0]
+            yield adapter_state
         return
     yield (state := model.state_dict())
     # Transformers 4 saves the names of `state_dict`.
