@@ -4,6 +4,6 @@
 
 **Cause.** The checkpoint swaps the committed model in and out, which advances the tensors' versions.
 
-**Fix.** In `training_step` and `on_before_backward`, the versions are restored with the values. Elsewhere they advance, because a script's cache may depend on them.
+**Fix.** In `training_step`, `on_before_zero_grad` and `on_before_backward`, the versions are restored with the values. Elsewhere they advance, because a script's cache may depend on them.
 
-**Test.** `test_checkpoint_between_a_forward_and_its_backward_pass` in `tests/client/test_lightning.py`.
+**Test.** `test_checkpoint_between_a_forward_and_its_backward_pass` and `test_checkpoint_in_on_before_zero_grad` in `tests/client/test_lightning.py`.

@@ -59,7 +59,7 @@ _PROBLEM_BY_CALLBACK = {
 _DEFAULT_LIMITS = (1000, -1)
 # Lightning's finders continue the training from such a checkpoint, so it must have the local weights.
 _FINDER_CHECKPOINT_PREFIXES = (".lr_find_", ".scale_batch_size_")
-_HOOKS_BEFORE_BACKWARD = ("training_step", "on_before_backward")
+_HOOKS_BEFORE_BACKWARD = ("training_step", "on_before_zero_grad", "on_before_backward")
 
 
 def _create_base_class() -> type:

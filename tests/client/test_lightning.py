@@ -686,7 +686,7 @@ class ScalingLayer(torch.nn.Module):
         return 2 * self.linear(inputs)
 
 
-@pytest.mark.parametrize("tracer", ["compile", "compile_in_place", "trace", "export", "vmap"])
+@pytest.mark.parametrize("tracer", ["compile", "compile_in_place", "trace", "export", "strict_export", "vmap"])
 def test_start_hook_may_trace_a_layer(peer, create_trainer, serialize_model, tracer):
     """There are more validations than the eight compilations that `fullgraph` allows."""
 
@@ -698,6 +698,8 @@ def test_start_hook_may_trace_a_layer(peer, create_trainer, serialize_model, tra
             torch.jit.trace(layer, inputs)
         elif tracer == "export":
             torch.export.export(layer, (inputs,))
+        elif tracer == "strict_export":
+            torch.export.export(layer, (inputs,), strict=True)
         elif tracer == "vmap":
             torch.vmap(compute_output)({name: value[None] for name, value in layer.named_parameters()})
         module(inputs)
@@ -950,3 +952,15 @@ def test_metric_object_of_the_epoch_end_omits_the_batches_of_evaluate_model(crea
     hooks = {"evaluate_model": lambda module: module.validation_step(None, 0) or {}}
     create_trainer([saver], hooks, max_epochs=1).fit(model, LOADER, LOADER)
     assert list(saver.best_k_models.values()) == [4, 12, 16]
+
+
+def test_checkpoint_in_on_before_zero_grad(peer, create_trainer, tmp_path):
+    class Module(CounterModule):
+        def training_step(self, batch, batch_index):
+            return 0 * self.weight.square() - self.weight
+
+        def on_before_zero_grad(self, optimizer):
+            self.trainer.save_checkpoint(tmp_path / "checkpoint")
+
+    create_trainer(max_epochs=1).fit(Module(), LOADER)
+    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]

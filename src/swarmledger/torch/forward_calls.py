@@ -1,6 +1,8 @@
 """Reports the forward passes of a module's layers, without an effect on a script that compiles or exports them."""
 
+import importlib
 import inspect
+import threading
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import wraps
@@ -37,10 +39,32 @@ def watch_forward_calls(layers: Collection[torch.nn.Module], on_enter: LayerHook
         for hooks, value in entries:
             hooks[_HOOK_KEY] = value
             stack.callback(hooks.pop, _HOOK_KEY, None)
+        stack.enter_context(_suspend_hooks_in_export([hooks for hooks, _ in entries]))
         for owner in (*layers, *{base for layer in layers for base in type(layer).__mro__}):
             if inspect.isfunction(function := vars(owner).get("forward")) and _may_write_parameters(function):
                 stack.enter_context(_wrap_forward(owner, enter_call, exit_call))
         yield
+
+
+@contextmanager
+def _suspend_hooks_in_export(registries: list[dict[int, Any]]) -> Iterator[None]:
+    """A strict `torch.export.export` fails with any global hook. It looks up `_export` in each call."""
+    namespace, thread_id = vars(importlib.import_module("torch.export._trace")), threading.get_ident()
+    export = namespace["_export"]
+
+    def export_without_hooks(*arguments: object, **options: object) -> object:
+        with ExitStack() as stack:
+            for hooks in registries:
+                # Another thread could restore the hooks after the block.
+                if _HOOK_KEY in hooks and threading.get_ident() == thread_id:
+                    stack.callback(hooks.update, {_HOOK_KEY: hooks.pop(_HOOK_KEY)})
+            return export(*arguments, **options)
+
+    namespace["_export"] = export_without_hooks
+    try:
+        yield
+    finally:
+        namespace["_export"] = export
 
 
 def _is_traced() -> bool:
