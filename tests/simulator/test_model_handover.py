@@ -331,8 +331,7 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
         else:
             change = RemoveMember(holder.name, holder.key)
             removal = asyncio.ensure_future(apply_change(study, change))
-        # The joiner awaits no unavailable model, and counts toward the majority of the next members.
-        for site in others[:1] if is_replaced else others:
+        for site in others:
             await asyncio.sleep(30)
             assert holder.key in study.checker.state.members
             if is_destroyed:
@@ -341,12 +340,41 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
             study.start_site(holder)
         await wait_until(study, removal.done, "the removal")
         if is_destroyed:
+            # The count of the next members needs a heartbeat of the joiner.
+            if is_replaced:
+                await wait_until(study, lambda: "model_lost" in list_warning_codes(others[0]), "the warning")
             assert "model_lost" in list_warning_codes(others[0])
         else:
             await wait_until(study, lambda: get_peer_state(holder.peer) == "removed", "the handover")
             assert_models_are_on_a_majority(study)
 
     assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
+
+
+@pytest.mark.parametrize("acceptance_count", [0, 1])
+def test_concurrent_replacement_does_not_permit_the_replacement_of_the_only_holder(acceptance_count, monkeypatch):
+    async def run_scenario(study):
+        holder, others = await stop_only_holder(study)
+        # In this order, the two joiners are a majority of the members after the holder's replacement.
+        monkeypatch.setattr("swarmledger.protocol.changes._get_order", lambda state, change: change.key == holder.key)
+        pairs = list(zip((others[0], holder), study.sites[3:], strict=True))
+        changes = [ReplaceMember(site.name, site.key, joiner.member) for site, joiner in pairs]
+        with monkeypatch.context() as patches:
+            # Both changes wait until one entry could apply them.
+            patches.setattr("swarmledger.protocol.changes.has_voting_majority", lambda members, statuses: False)
+            replacements = [start_join(study, *pair) for pair in zip(study.sites[3:], changes, strict=True)]
+            await asyncio.sleep(30)
+            for site in others[1:][:acceptance_count]:
+                site.peer.removal_readiness.accept_model_loss(changes[1])
+            await asyncio.sleep(10)
+        await wait_until(study, replacements[0].done, "the replacement of the online site")
+        await asyncio.sleep(30)
+        assert holder.key in study.checker.state.members
+        study.start_site(holder)
+        await wait_until(study, lambda: holder.peer and get_peer_state(holder.peer) == "removed", "the handover")
+        assert_models_are_on_a_majority(study)
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=2)
 
 
 @pytest.mark.parametrize("damaged_count", [1, 2])

@@ -1,8 +1,9 @@
 """When an offline member may be removed or replaced, which permits erasing its disk. `copy_survey.py` has the rule.
 
 A peer is *ready* for an approved removal once it has read its own copies since the approval. A member also needs each
-model that it lacks to be safe without the leavers, lost, or accepted as lost for that removal. The leader waits for a
-ready majority of the next members, and checks the newest model itself.
+model that it lacks to be safe without the leavers, lost, or accepted as lost for that removal. A joiner cannot accept
+a loss, so it is not ready while a model is unavailable. The leader waits for a ready majority of the next members, and
+checks the newest model itself.
 """
 
 import dataclasses
@@ -61,7 +62,7 @@ class RemovalReadiness:
     def list_ready_prefixes(self) -> tuple[bytes, ...]:
         if not self._removals or self._verification.unread_rounds or any(self._find_unsafe_rounds()):
             return ()
-        unavailable_hashes = self._replicas.find_unavailable_hashes() if self._is_member else set()
+        unavailable_hashes = self._replicas.find_unavailable_hashes()
         return tuple(
             get_proposal_prefix(proposal_id)
             for proposal_id, change in self._removals.items()

@@ -211,7 +211,7 @@ def _check_readiness(
     if isinstance(change, RemoveMember | ReplaceMember) and change.key not in online:
         prefix = get_proposal_prefix(proposal_id)
         ready_keys = [key for key, status in online.items() if prefix in status.ready_removal_prefixes]
-        # A joiner does not wait for a model that only an offline member may hold.
+        # A joiner without a count of the copies does not know which models are unavailable.
         has_ready_member = any(key in state.members for key in ready_keys)
         if not has_ready_member or sum(key in members for key in ready_keys) < members.majority:
             raise LedgerError(
