@@ -82,7 +82,7 @@ class SimulatedFile:
         self._inode.unsynced_writes += ((offset, data),)
         self._disk.on_operation()
 
-    def resize(self, byte_count: int) -> None:
+    def resize(self, byte_count: int, *, step_bytes: int = 0) -> None:
         self._allocate_bytes(byte_count)
         self._inode.data, self._inode.size = self._inode.data[:byte_count], byte_count
         self._disk.on_operation()
@@ -255,6 +255,9 @@ class SimulatedDisk:
     def clear_log_damage_flag(self) -> None:
         """A simulated database has no log."""
 
+    def reset_log_index(self) -> None:
+        """A simulated database has no log."""
+
     def connect_database(self) -> sqlite3.Connection:
         connection = sqlite3.connect(":memory:", isolation_level=None, factory=_Connection)
         connection.disk = self
@@ -264,6 +267,19 @@ class SimulatedDisk:
 
     def check_database_writable(self) -> None:
         """The commit draws the write errors."""
+
+    def check_database_readable(self) -> None:
+        """A simulated database has no read errors."""
+
+    def has_other_members_flag(self) -> bool:
+        """The flag matters only for a read error."""
+        return True
+
+    def set_other_members_flag(self) -> None:
+        """The flag is constant."""
+
+    def clear_other_members_flag(self) -> None:
+        """The flag is constant."""
 
     def discard_database(self) -> None:
         self.commit_database(b"")

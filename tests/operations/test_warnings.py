@@ -13,10 +13,10 @@ SMALL_DISK_PATCH = """
 import errno, pathlib, swarmledger.storage.disk as disk
 def get_free_bytes(self):
     return int(pathlib.Path({path!r}).read_text() or 0)
-def resize_file(self, byte_count, resize=disk.LocalFile.resize):
+def resize_file(self, byte_count, resize=disk.LocalFile.resize, **options):
     if byte_count - self.get_size() > get_free_bytes(self):
         raise OSError(errno.ENOSPC, "No space left on device")
-    resize(self, byte_count)
+    resize(self, byte_count, **options)
 disk.LocalDisk.get_free_bytes, disk.LocalFile.resize = get_free_bytes, resize_file
 """
 HUNG_DISK_PATCH = """

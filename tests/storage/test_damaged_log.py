@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import secrets
 import shutil
 import sqlite3
 import struct
@@ -11,10 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 from swarmledger.consensus.recovery import DistrustCause
+from swarmledger.errors import RequestError
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
 from swarmledger.storage import data_directory, database_files, votes
-from swarmledger.storage.data_directory import initialize_data_directory
+from swarmledger.storage.data_directory import confirm_data_directory, initialize_data_directory
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from swarmledger.storage.marker import remove_markers
@@ -339,3 +341,19 @@ def test_garbled_salts_are_damage_in_the_original_directory(tmp_path):
 def test_garbled_salts_are_damage_in_a_copy(tmp_path):
     site = create_crashed_site(tmp_path / "site", Study(), garble_salts)
     assert read_database_error(Site(shutil.copytree(site.path, tmp_path / "copy"))) is not None
+
+
+@pytest.mark.parametrize("damage_log", [lambda log: log[:-FRAME_BYTES], garble_salts, None])
+def test_refused_confirmation_keeps_the_error_until_the_peer_starts(tmp_path, damage_log):
+    """None deletes the database."""
+    site = create_crashed_site(tmp_path / "site", study := Study(), damage_log or bytes, has_voted=True)
+    if damage_log is None:
+        (site.data_path / DATABASE_NAME).unlink()
+    for _ in range(2):
+        with pytest.raises(RequestError, match="known to have lost votes"):
+            confirm_data_directory(LocalDisk(site.data_path), study.genesis, study.keys[0], secrets.token_bytes)
+        with SiteReader(site) as reader:
+            assert reader.database_error is not None
+            assert reader.is_empty == (damage_log is None)
+    open_site(site, study).database.close()
+    assert read_database_error(site) is None

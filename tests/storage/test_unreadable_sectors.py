@@ -1,6 +1,5 @@
 """A sector of SQLite's files fails with EIO, permanently or once."""
 
-import contextlib
 import errno
 import io
 from pathlib import Path
@@ -69,19 +68,42 @@ def test_transient_read_error_loses_no_state(tmp_path, monkeypatch, name, offset
     assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a permanent error looks the same, and needs the discard")
+def inject_page_error(monkeypatch, failure_count):
+    """Fail `failure_count` integrity checks of a database with entries, as SQLite does for EIO inside a statement."""
+    errors = [CorruptDatabaseError("database disk image is malformed")] * failure_count
+
+    def check_integrity(database):
+        if errors and database.read_entries(1, 1):
+            raise errors.pop()
+
+    monkeypatch.setattr(Database, "check_integrity", check_integrity)
+
+
 def test_transient_read_error_after_the_header_loses_no_state(tmp_path, monkeypatch):
-    """SQLite reports EIO inside a statement as corruption."""
-
-    def fail_on_stored_entries(database):
-        if database.read_entries(1, 1):
-            raise CorruptDatabaseError("database disk image is malformed")
-
-    site = create_crashed_site(tmp_path / "site", study := Study(), lambda log: log)
-    with monkeypatch.context() as patches, contextlib.suppress(OSError):
+    site = create_crashed_site(tmp_path / "site", study := Study(1), lambda log: log)
+    with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{DATABASE_NAME}"):
         inject_read_error(patches, site.data_path / DATABASE_NAME, 8192)
-        patches.setattr(Database, "check_integrity", fail_on_stored_entries)
-        open_site(site, study).database.close()
+        inject_page_error(patches, 2)
+        open_site(site, study)
     stored = open_site(site, study)
     stored.database.close()
-    assert stored.history.state.round == 3
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
+
+
+def test_read_error_that_only_sqlite_gets_loses_no_state(tmp_path, monkeypatch):
+    site = create_crashed_site(tmp_path / "site", study := Study(1), lambda log: log)
+    inject_page_error(monkeypatch, 1)
+    stored = open_site(site, study)
+    stored.database.close()
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
+
+
+@pytest.mark.parametrize(("member_count", "is_readable"), [(1, True), (2, False), (3, False)])
+def test_permanent_page_error_counts_as_lost_state(tmp_path, monkeypatch, member_count, is_readable):
+    site = create_crashed_site(tmp_path / "site", study := Study(member_count), lambda log: log)
+    if not is_readable:
+        inject_read_error(monkeypatch, site.data_path / DATABASE_NAME, 8192)
+    inject_page_error(monkeypatch, 2)
+    stored = open_site(site, study)
+    stored.database.close()
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 0)

@@ -32,7 +32,13 @@ from swarmledger.replica.actions import Call, FetchCheckpoint, FindFork, Send, V
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS
-from swarmledger.storage.data_directory import DECISIONS_NAME, FORK_NAME, MEMBERSHIP_ROUND_NAME, WITNESSES_NAME
+from swarmledger.storage.data_directory import (
+    DECISIONS_NAME,
+    FORK_NAME,
+    MEMBERSHIP_ROUND_NAME,
+    WITNESSES_NAME,
+    has_other_members,
+)
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import CHECKPOINT_NAME
@@ -221,10 +227,16 @@ class Driver:
             values[FORK_NAME] = write.fork
         if write.checkpoint is not None:
             values[CHECKPOINT_NAME] = write.checkpoint
+        changes_members = bool(write.records and (membership_rounds or write.checkpoint is not None))
+        is_only_member = changes_members and not has_other_members(write.records[-1][1], self._replica.key)
+        if is_only_member:
+            self._disk.clear_other_members_flag()
         if write.voter is None:
             self._database.write(values, entries)
         else:
             write_voter(self._disk, self._database, write.voter, values, entries)
+        if changes_members and not is_only_member:
+            self._disk.set_other_members_flag()
 
     async def find_fork(self, source: Key, history: History) -> Fork | None:
         """Find the first round without a common entry, and return the fork if it has two certificates.

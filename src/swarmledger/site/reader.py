@@ -21,6 +21,8 @@ from swarmledger.storage.data_directory import (
     APPROVALS_PREFIX,
     EVALUATION_PREFIX,
     FORK_NAME,
+    OFFLINE_LOSS_NAME,
+    OfflineLoss,
     check_directory_markers,
     check_study,
 )
@@ -77,11 +79,13 @@ class SiteReader:
                 self._database.check_integrity()
             else:
                 self._database.check_pages()
+            if loss := self._database.read_value(OFFLINE_LOSS_NAME, OfflineLoss):
+                self.is_current, self.is_rolled_back = False, True
             if file_damage is not None:
                 self.database_error = str(CorruptDatabaseError(file_damage))
-            elif self.voter is None:
+            elif self.voter is None or (loss and loss.is_empty):
                 self.database_error = _NO_LEDGER_ERROR
-            elif lacks_last_vote(self.disk, self._database):
+            elif lacks_last_vote(self.disk, self._database) or (loss and loss.is_damaged):
                 self.database_error = LOST_VOTE_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)

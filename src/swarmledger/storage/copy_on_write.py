@@ -1,4 +1,7 @@
-"""Exempts a mapped file from Btrfs's copy-on-write, with which a write to it on a full disk raises SIGBUS."""
+"""Handles two effects of Btrfs's copy-on-write on a full disk.
+
+A write to a mapped file raises SIGBUS, and a truncation frees only whole extents.
+"""
 
 import contextlib
 import ctypes
@@ -15,6 +18,8 @@ _STATFS_BYTES = 256
 _BTRFS_SUPER_MAGIC = 0x9123683E
 _FS_IOC_SETFLAGS = 0x40086602
 _FS_NOCOW_FL = 0x00800000
+_INDEX_LOCK_OFFSET = 128
+"""Every SQLite process holds a shared POSIX lock on this byte of the log's index while it uses the file."""
 
 
 def create_without_copy_on_write(path: Path) -> None:
@@ -26,6 +31,25 @@ def create_without_copy_on_write(path: Path) -> None:
                 fcntl.ioctl(descriptor, _FS_IOC_SETFLAGS, struct.pack("l", _FS_NOCOW_FL))
             finally:
                 os.close(descriptor)
+
+
+def reset_log_index(path: Path) -> None:
+    """Try to empty an unused index on Btrfs, as SQLite's first connection does, and to set the flag.
+
+    This releases the process's POSIX locks on the file, so it may have no connection open.
+    """
+    if _is_on_btrfs(path):
+        with contextlib.suppress(OSError), path.open("r+b", buffering=0) as file:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, _INDEX_LOCK_OFFSET)
+            file.truncate(0)
+            fcntl.ioctl(file, _FS_IOC_SETFLAGS, struct.pack("l", _FS_NOCOW_FL))
+
+
+def allocate_separate_extents(descriptor: int, byte_count: int, extent_bytes: int) -> None:
+    """On Btrfs, allocate the first `byte_count` bytes in extents of at most `extent_bytes`."""
+    if _is_on_btrfs(Path(f"/proc/self/fd/{descriptor}")):
+        for offset in range(0, byte_count, extent_bytes):
+            os.posix_fallocate(descriptor, offset, min(extent_bytes, byte_count - offset))
 
 
 def _is_on_btrfs(path: Path) -> bool:

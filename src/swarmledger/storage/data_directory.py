@@ -16,7 +16,7 @@ from swarmledger.consensus.recovery import (
     renew_incarnation,
 )
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.encoding import LedgerError, hash_value
+from swarmledger.ledger.encoding import LedgerError, Record, hash_value
 from swarmledger.ledger.entry import CommittedDecision, Evaluation
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import Proposal, SignedApprovals
@@ -24,6 +24,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE
 from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
@@ -35,6 +36,7 @@ from swarmledger.storage.votes import (
     check_unknown_markers,
     find_identity_index,
     is_from_earlier_release,
+    lacks_last_vote,
     read_marker,
     read_voter,
     write_voter,
@@ -50,12 +52,21 @@ MEMBERSHIP_ROUND_NAME = "membership_round"
 """The last entry that changed the members and that this disk has applied. It is the only copy of some records."""
 DECISIONS_NAME = "decisions"
 FORK_NAME = "fork"
+OFFLINE_LOSS_NAME = "offline_loss"
+"""The `OfflineLoss` that a refused `confirm-disk` has stored. The peer's next start deletes it."""
 APPROVALS_PREFIX = "declaration/"
 EVALUATION_PREFIX = "evaluation/"
 PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
 _INITIAL_KEY_NAME = "initial_key"
 """The key for which the directory was created. Its first start, which knows the study, stores the owner."""
+
+
+class OfflineLoss(Record, frozen=True):
+    """Replaces the evidence that opening the directory has erased. Without either flag, it is a rollback."""
+
+    is_empty: bool
+    is_damaged: bool
 
 
 @dataclasses.dataclass
@@ -102,7 +113,13 @@ def check_study(database: Database, genesis: Genesis) -> None:
 
 
 def open_data_directory(
-    disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes], *, is_restored: bool = False
+    disk: Disk,
+    genesis: Genesis,
+    key: Key,
+    create_token: Callable[[int], bytes],
+    *,
+    is_restored: bool = False,
+    is_offline: bool = False,
 ) -> StoredState:
     """Load a peer's state. If the directory is untrusted, a new incarnation is stored before this returns."""
     retry_with_reserve(disk, disk.create_directories)
@@ -111,12 +128,8 @@ def open_data_directory(
     if has_damaged_log := disk.find_log_damage(is_original=is_original_directory(disk)) is not None:
         # The connection keeps the transactions before the damage, and removes the others with the evidence.
         retry_with_reserve(disk, disk.set_log_damage_flag)
-    try:
-        stored = _read_state(disk, genesis, key)
-    except CorruptDatabaseError:
-        disk.discard_database()
-        stored = _read_state(disk, genesis, key)
-        stored.distrust_cause = DistrustCause.CORRUPT
+    disk.reset_log_index()
+    stored = _read_or_discard_state(disk, genesis, key)
     if has_damaged_log:
         stored.distrust_cause = DistrustCause.CORRUPT
     if is_restored:
@@ -126,6 +139,11 @@ def open_data_directory(
         # The disk has lost no record of this release, and those of earlier ones have lower sequence numbers.
         stored.database.write({RECOVERED_INCARNATION_NAME: stored.voter.incarnation, UNREAD_RECORDS_NAME: True})
     values = build_known_sequences(disk, stored.database)
+    if not is_offline:
+        values[OFFLINE_LOSS_NAME] = None
+    elif (cause := stored.distrust_cause) is not None and cause.shows_lost_state:
+        is_damaged = cause is DistrustCause.CORRUPT or lacks_last_vote(disk, stored.database)
+        values[OFFLINE_LOSS_NAME] = OfflineLoss(cause is DistrustCause.EMPTY, is_damaged)
     if stored.distrust_cause is not None:
         incarnation = create_token(INCARNATION_SIZE)
         if _has_confirmable_records(stored) and not stored.distrust_cause.shows_lost_state:
@@ -140,12 +158,20 @@ def open_data_directory(
     if has_damaged_log:
         disk.clear_log_damage_flag()
     stored.database.refill_reserve()
+    if has_other_members(state, key):
+        disk.set_other_members_flag()
+    else:
+        disk.clear_other_members_flag()
     return stored
+
+
+def has_other_members(state: StudyState, key: Key) -> bool:
+    return len(state.members) > 1 or key not in state.members
 
 
 def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes]) -> None:
     """Store the operator's statement that the directory of a stopped peer was not rolled back."""
-    stored = open_data_directory(disk, genesis, key, create_token)
+    stored = open_data_directory(disk, genesis, key, create_token, is_offline=True)
     with contextlib.closing(stored.database):
         state, voter = stored.history.state, stored.voter
         # No entry of a finished study records a replaced disk, so only its records can be confirmed.
@@ -170,6 +196,23 @@ def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter:
     if (stored_key := _read_stored_key(database)) is not None:
         return stored_key != key
     return any(member.key == key and member.incarnation != voter.incarnation for member in genesis.founders)
+
+
+def _read_or_discard_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
+    """A read error looks like corruption and may be transient, so it must not discard what may be the only ledger.
+
+    The second attempt covers a read error that has ended before `check_database_readable`.
+    """
+    for _ in range(2):
+        with contextlib.suppress(CorruptDatabaseError):
+            return _read_state(disk, genesis, key)
+        if disk.has_other_members_flag():
+            break
+        disk.check_database_readable()
+    disk.discard_database()
+    stored = _read_state(disk, genesis, key)
+    stored.distrust_cause = DistrustCause.CORRUPT
+    return stored
 
 
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:

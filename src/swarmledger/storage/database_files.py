@@ -24,6 +24,7 @@ _PAGE_SIZES = {2**exponent for exponent in range(9, 16)}
 _LOG_HEADER_BYTES = 32
 _FRAME_HEADER_BYTES = 24
 _SECTOR_BYTES = 512
+_READ_BLOCK_BYTES = 2**20
 _MAX_GENERATION_DISTANCE = 2**20
 _INDEX_HEADER = struct.Struct("=8xI4xI12x8s2I")
 """The transaction count, the committed frame count, the salts and the checksum."""
@@ -88,6 +89,14 @@ def find_log_damage(path: Path, is_original: bool = False) -> LogDamage | None:
     """A scan may read a frame while a peer writes it, and the proof later. A second scan then reads other bytes."""
     damage = _scan_log(path, is_original)
     return damage if damage is not None and damage == _scan_log(path, is_original) else None
+
+
+def check_files_readable(path: Path) -> None:
+    """Read the database and its log to their ends. SQLite reports EIO inside a statement as corruption."""
+    for file_path in (path, Path(f"{path}-wal")):
+        offset = 0
+        while content := _read_range(file_path, offset, _READ_BLOCK_BYTES):
+            offset += len(content)
 
 
 def read_index_header(path: Path) -> bytes | None:

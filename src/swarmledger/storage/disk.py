@@ -19,14 +19,21 @@ from typing import NamedTuple, Protocol
 
 from swarmledger.files import SECRET_MODE, sync_directory, sync_files
 from swarmledger.merge.schema import Buffer
-from swarmledger.storage.copy_on_write import create_without_copy_on_write
-from swarmledger.storage.database_files import LogDamage, find_header_damage, find_log_damage, read_index_header
+from swarmledger.storage.copy_on_write import allocate_separate_extents, create_without_copy_on_write, reset_log_index
+from swarmledger.storage.database_files import (
+    LogDamage,
+    check_files_readable,
+    find_header_damage,
+    find_log_damage,
+    read_index_header,
+)
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
 
 DATABASE_NAME = "ledger.sqlite3"
 _LOG_DAMAGE_FLAG_NAME = "damaged-log"
+_OTHER_MEMBERS_FLAG_NAME = "other-members"
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
@@ -42,8 +49,11 @@ class File(Protocol):
 
     def read(self, offset: int, byte_count: int) -> bytes: ...
     def write(self, offset: int, data: Buffer) -> None: ...
-    def resize(self, byte_count: int) -> None:
-        """Set the size and reserve the space, or raise OSError with ENOSPC."""
+    def resize(self, byte_count: int, *, step_bytes: int = 0) -> None:
+        """Set the size and reserve the space, or raise OSError with ENOSPC.
+
+        A later truncation to a multiple of `step_bytes` frees its space, even on Btrfs.
+        """
 
     def get_size(self) -> int: ...
     def start_writeback(self, offset: int, byte_count: int) -> None:
@@ -119,12 +129,25 @@ class Disk(Protocol):
         """Durably make `find_log_damage` report damage, even after a connection has removed the damaged frames."""
 
     def clear_log_damage_flag(self) -> None: ...
+    def reset_log_index(self) -> None:
+        """Exempt an existing index from copy-on-write. This erases its proof of damage. No connection may be open."""
+
     def connect_database(self) -> sqlite3.Connection:
         """Return a connection in autocommit mode whose transactions are durable when they commit."""
 
     def check_database_writable(self) -> None:
         """Raise `PermissionError` if the file system no longer accepts writes to the open database."""
 
+    def check_database_readable(self) -> None:
+        """Raise `OSError` with the path if a sector of the database is unreadable. No connection may be open."""
+
+    def has_other_members_flag(self) -> bool:
+        """Return whether a file outside the database shows that its ledger has another member than this site."""
+
+    def set_other_members_flag(self) -> None:
+        """Try to create that file. A failure raises nothing, because a missing file only prevents a discard."""
+
+    def clear_other_members_flag(self) -> None: ...
     def discard_database(self) -> None:
         """Move a corrupt database aside, so that `connect_database` starts an empty one."""
 
@@ -150,11 +173,13 @@ class LocalFile:
         while written_count < len(view):
             written_count += os.pwrite(self.descriptor, view[written_count:], offset + written_count)
 
-    def resize(self, byte_count: int) -> None:
+    def resize(self, byte_count: int, *, step_bytes: int = 0) -> None:
         # Allocating first keeps a file from having the full size without the space. Shrinking must not allocate,
         # because a full XFS refuses that even for an allocated range.
         if byte_count and byte_count >= self.get_size() and hasattr(os, "posix_fallocate"):
             try:
+                if step_bytes:
+                    allocate_separate_extents(self.descriptor, byte_count, step_bytes)
                 os.posix_fallocate(self.descriptor, 0, byte_count)
             except OSError as error:
                 # Some file systems cannot preallocate, and only glibc emulates it.
@@ -334,6 +359,9 @@ class LocalDisk:
         self.remove_file(_LOG_DAMAGE_FLAG_NAME)
         self.sync_directory(".")
 
+    def reset_log_index(self) -> None:
+        reset_log_index(self._root / f"{DATABASE_NAME}-shm")
+
     def connect_database(self) -> sqlite3.Connection:
         path = self._root / DATABASE_NAME
         _check_log_index_space(self._root)
@@ -366,6 +394,21 @@ class LocalDisk:
         path = self._root / f"{DATABASE_NAME}-shm"
         if not os.access(path, os.W_OK) and path.exists():
             raise PermissionError(errno.EPERM, "the database is not writable", str(path))
+
+    def check_database_readable(self) -> None:
+        check_files_readable(self._root / DATABASE_NAME)
+
+    def has_other_members_flag(self) -> bool:
+        return (self._root / _OTHER_MEMBERS_FLAG_NAME).exists()
+
+    def set_other_members_flag(self) -> None:
+        with contextlib.suppress(OSError):
+            (self._root / _OTHER_MEMBERS_FLAG_NAME).touch(SECRET_MODE, exist_ok=False)
+            self.sync_directory(".")
+
+    def clear_other_members_flag(self) -> None:
+        self.remove_file(_OTHER_MEMBERS_FLAG_NAME)
+        self.sync_directory(".")
 
     def discard_database(self) -> None:
         # A crash must not leave the database without its log, because it may then be intact, but lack votes.

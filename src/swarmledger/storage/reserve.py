@@ -40,7 +40,7 @@ def refill_reserve(disk: Disk, min_free_bytes: int) -> None:
         for name in reversed(_FILE_NAMES):
             file = disk.open_file(name, create=True)
             if file.get_size() != _FILE_BYTES:
-                file.resize(_FILE_BYTES)
+                file.resize(_FILE_BYTES, step_bytes=_STEP_BYTES)
 
 
 def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT], *, is_starting: bool = True) -> ResultT:
