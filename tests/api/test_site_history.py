@@ -68,6 +68,34 @@ def test_second_replacement_inherits_the_last_merged_round_of_the_first_key(crea
     assert Client(replacement.path).get_tensor_catalog()["has_contributed"]
 
 
+@pytest.mark.parametrize("is_same_site", [True, False], ids=["misspelled_name", "unrelated_site"])
+def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replacement(create_cluster, is_same_site):
+    cluster = create_cluster(3, min_updates=1)
+    first = cluster[2]
+
+    def admit_site(name, *arguments):
+        joiner = cluster.add_site(name)
+        joiner.start()
+        for peer in cluster[:2]:
+            run_command("member", arguments[0], peer.path, *arguments[1:], joiner.path / "member.json")
+        joiner.wait_for_state("ready")
+        return joiner
+
+    cluster.start_trainers()
+    wait_until(lambda: first.get_status()["last_merged_round"], "an update of the first key")
+    if is_same_site:
+        second = admit_site("second", "replace", first.name)
+    else:
+        run_command("member", "remove", first.path, first.name)
+        first.wait_for_state("removed")
+        second = admit_site("second", "add")
+    cluster.start_trainers([second])
+    second_round = wait_until(lambda: second.get_status()["last_merged_round"], "an update of the second key")
+    third = admit_site(first.name, "replace", second.name)
+    inherited_round = Client(third.path).get_tensor_catalog()["last_merged_round"]
+    assert inherited_round >= second_round if is_same_site else 0 < inherited_round < second_round
+
+
 def test_joiner_inherits_nothing_from_a_site_that_the_same_entry_removes(create_cluster):
     cluster = create_cluster(3, close_early=True, round_interval_seconds=600)
     founders = list(cluster)

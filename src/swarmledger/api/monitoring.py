@@ -140,17 +140,27 @@ def _is_successor_founder(history: History, key: Key) -> bool:
 
 
 async def _find_last_merged_round(peer: Peer) -> int:
-    """Count the keys with this site's name, or if none has been merged, those that they replaced. 0 means none."""
+    """Count the keys with this site's name, and those in a chain of replacements between two of them.
+
+    If none has been merged, count all keys that they replaced, which may be another site's. 0 means none.
+    """
     history = peer.history
     name = history.find_name(peer.key)
     keys = {key for key in (*history.state.members.keys, *history.departures) if history.find_name(key) == name}
+    # Each key, and the replacements that lead from it to a key with this site's name.
+    chains = {key: {key} for key in keys}
     for round_number in sorted({departure.round for departure in history.departures.values()}, reverse=True):
-        if not keys.isdisjoint(history.last_merged_rounds):
+        if any(history.last_merged_rounds.get(key, 0) > round_number for key in keys):
             break
-        next_keys = keys.intersection(history.get_members(round_number + 1).keys)
+        next_keys = set(chains).intersection(history.get_members(round_number + 1).keys)
         if next_keys.difference(history.get_members(round_number).keys):
-            changes = [proposal.change for proposal in (await read_entry(peer, round_number)).entry.proposals]
-            keys |= {item.key for item in changes if isinstance(item, ReplaceMember) and item.member.key in keys}
+            for proposal in (await read_entry(peer, round_number)).entry.proposals:
+                if isinstance(change := proposal.change, ReplaceMember) and change.member.key in chains:
+                    if change.key in keys:
+                        keys |= chains[change.member.key]
+                    chains[change.key] = {change.key, *chains[change.member.key]}
+    if keys.isdisjoint(history.last_merged_rounds):
+        keys = set(chains)
     return max((history.last_merged_rounds.get(key, 0) for key in keys), default=0)
 
 
