@@ -5,8 +5,11 @@ import io
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from swarmledger import Client
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.entry import MAX_METRIC_COUNT
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
 from tests.support.cluster import run_command, run_json_command, wait_until
 
@@ -51,6 +54,25 @@ def test_concurrent_metrics_survive_a_wiped_disk_with_their_own_counts(create_cl
     assert (rows[0]["evaluation_sample_count"], rows[0]["evaluation_sample_count.metric_3"]) == ("", "13")
     assert {row["evaluation_sample_count"] for row in rows} == {"", "100"}
     assert clients[1].get_entry(round_number)["updates"][0]["evaluation_sample_count"] == 100
+
+
+def test_response_and_metric_limit_count_the_evaluations_of_a_former_key(create_cluster):
+    cluster = create_cluster(3)
+    metrics = {f"metric_{index}": 0.5 for index in range(MAX_METRIC_COUNT - 1)}
+
+    def put_metrics(peer, values):
+        return peer.request("PUT", "/v1/rounds/0/evaluation", {"metrics": values})["metrics"]
+
+    wait_until(lambda: put_metrics(cluster[2], metrics))
+    replacement = cluster.add_site(cluster[2].name)
+    replacement.start()
+    for peer in cluster[:2]:
+        run_command("member", "replace", peer.path, cluster[2].name, replacement.path / "member.json")
+    replacement.wait_for_state("ready")
+    assert wait_until(lambda: put_metrics(replacement, {"auc": 0.7})) == metrics | {"auc": 0.7}
+    with pytest.raises(SwarmLedgerError, match=f"would have {MAX_METRIC_COUNT + 1} metrics"):
+        Client(replacement.path).submit_evaluation(0, {"loss": 0.1})
+    assert wait_until(lambda: put_metrics(replacement, {"metric_0": 0.25}))["metric_0"] == 0.25
 
 
 def test_scores_that_follow_the_next_commit_keep_the_best_model(create_cluster):

@@ -88,9 +88,20 @@ def test_restored_peer_of_a_finished_study_lists_no_withdrawn_approval(create_st
     peer.start()
     wait_until(peer.get_status)
     assert get_refusal(peer.list_proposals) == (503, "recovering")
+    assert peer.request("GET", "/v1/dashboard")["proposals"] is None
     for member in cluster[1:]:
         member.start()
     wait_until(lambda: not any(row["approvers"] for row in peer.list_proposals().values()))
+
+
+def test_removed_site_lists_no_proposals(create_study):
+    cluster = create_study(3)
+    leaver, proposal_id = cluster[2], cluster.propose_change(cluster[:1], "pause")
+    wait_until(lambda: proposal_id in leaver.list_proposals())
+    cluster.propose_change([leaver], "remove", member=leaver.name)
+    leaver.wait_for_state("removed")
+    assert get_refusal(leaver.list_proposals) == (403, "not_member")
+    assert leaver.request("GET", "/v1/dashboard")["proposals"] is None
 
 
 def test_approval_survives_the_crash_of_every_peer(create_study):

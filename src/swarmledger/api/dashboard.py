@@ -19,6 +19,7 @@ from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_change, describe_entry
 from swarmledger.peer.approvals import list_proposals
+from swarmledger.peer.queries import has_left_study
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.storage.database import Database
@@ -66,6 +67,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
     is_unconfirmed = not (state.is_finished or (is_member and peer.replica.quorum.is_recovered))
+    has_proposal_records = peer.gossip.may_sign if is_member else not has_left_study(peer)
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]
     selected_rounds = [query.selected_round] if query.selected_round else []
@@ -82,7 +84,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         "may_lack_rounds": is_unconfirmed or not history.is_complete,
         "open_round": _describe_open_round(view) if is_member and not state.is_finished else None,
         "absences": _list_absences(view),
-        "proposals": [item | {"text": format_change(item["change"])} for item in list_proposals(view)],
+        "proposals": _describe_proposals(view) if has_proposal_records else None,
         "commit_times": [(times.round, times.commit_seconds) for times in view.recent_rounds],
         "round_limit": round_limit,
         "change_count": len(history.change_rounds),
@@ -101,6 +103,10 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         }
 
     return create_json_response(document | await peer.runtime.run_blocking(read_rounds))
+
+
+def _describe_proposals(view: PeerView) -> list[dict[str, Any]]:
+    return [item | {"text": format_change(item["change"])} for item in list_proposals(view)]
 
 
 def _describe_open_round(view: PeerView) -> dict[str, Any]:

@@ -6,7 +6,7 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, parse_query, read_json_body
 from swarmledger.api.rounds import ROUND_PATH
 from swarmledger.ledger.views import describe_evaluations
-from swarmledger.peer.evaluations import create_scoreboard, require_scores, submit_evaluation
+from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, require_scores, submit_evaluation
 
 
 class _EvaluationQuery(msgspec.Struct):
@@ -28,6 +28,7 @@ async def put_evaluation(request: web.Request) -> web.Response:
 
 async def get_evaluations(request: web.Request) -> web.Response:
     peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
+    await require_own_evaluations(peer)
     await require_scores(peer, round_number)
     evaluations = describe_evaluations(peer.history, create_scoreboard(peer), round_number)
     return create_json_response({"evaluations": evaluations})

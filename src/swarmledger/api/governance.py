@@ -14,7 +14,7 @@ from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import require_known_end
+from swarmledger.peer.queries import has_left_study, require_membership, require_own_records
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
 
@@ -29,11 +29,9 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
 
 
 async def list_proposals(request: web.Request) -> web.Response:
-    if not (peer := request.app[PEER]).gossip.may_sign:
-        # A new or restored disk may lack approvals that this site has acknowledged.
-        require_known_end(peer)
-        if peer.key in peer.history.state.members:
-            await peer.own_records.require_earlier_records()
+    await require_own_records(peer := request.app[PEER])
+    if has_left_study(peer):
+        require_membership(peer)
     return create_json_response({"proposals": approvals.list_proposals(get_view(request))})
 
 

@@ -3,14 +3,20 @@
 import functools
 from typing import Any
 
+from swarmledger.consensus.recovery import is_known_lost, is_unrecorded_copy
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_METRIC_COUNT, check_update_fields
-from swarmledger.ledger.reports import index_reports
-from swarmledger.ledger.scores import Scoreboard
+from swarmledger.ledger.scores import Scoreboard, SiteScores
 from swarmledger.ledger.views import describe_site_scores
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import get_round, require_history, require_membership, require_recovery
+from swarmledger.peer.queries import (
+    get_round,
+    require_history,
+    require_membership,
+    require_own_records,
+    require_recovery,
+)
 from swarmledger.runtime.tasks import run_shielded_request
 
 MAX_PENDING_EVALUATIONS = 256
@@ -35,17 +41,28 @@ async def submit_evaluation(
     require_membership(peer)
     require_recovery(peer)
     await require_scores(peer, round_number)
-    key, name = peer.key, peer.config.name
     await run_shielded_request(_store_evaluation(peer, round_number, sample_count, metrics))
-    reports = create_scoreboard(peer).list_site_reports(key, round_number)
-    scores = index_reports(report for report in reports if report.is_evaluation)
-    return describe_site_scores(name, scores)
+    scores = {name: report for name, report in _get_own_scores(peer, round_number).items() if report.is_evaluation}
+    return describe_site_scores(peer.config.name, scores)
 
 
 async def require_scores(peer: Peer, round_number: int) -> None:
     """Require a committed round, and the entries since the round that produced its model."""
     await get_round(peer, round_number)
     await require_history(peer, peer.history.scoreboard.origin_rounds[round_number])
+
+
+async def require_own_evaluations(peer: Peer) -> None:
+    """A reboot alone refuses no read, because the other members of a finished study are usually stopped."""
+    voter, state = peer.replica.voter.state, peer.history.state
+    if is_known_lost(voter, state, peer.key) or is_unrecorded_copy(voter, state, peer.key):
+        await require_own_records(peer)
+
+
+def _get_own_scores(peer: Peer, round_number: int) -> SiteScores:
+    """Return this site's scores of a round's model, including those of its former keys."""
+    scoreboard = create_scoreboard(peer)
+    return scoreboard.get_site_scores(round_number).get(scoreboard.get_site_key(peer.key), {})
 
 
 async def _store_evaluation(peer: Peer, round_number: int, sample_count: int | None, metrics: dict[str, float]) -> None:
@@ -73,9 +90,9 @@ def _check_limits(peer: Peer, round_number: int, metrics: dict[str, float]) -> N
             f"{peer.config.name!r} has evaluated {len(pending_rounds)} models since the last committed round, which "
             "is the limit",
         )
-    reports = create_scoreboard(peer).list_site_reports(peer.key, round_number)
-    names = set(metrics).union(*(report.metrics for report in reports if report.is_evaluation))
-    if len(names) > MAX_METRIC_COUNT and not names <= {name for report in reports for name in report.metrics}:
+    scores = _get_own_scores(peer, round_number)
+    names = set(metrics).union(name for name, report in scores.items() if report.is_evaluation)
+    if len(names) > MAX_METRIC_COUNT and not names <= scores.keys():
         raise RequestError(
             "invalid_evaluation",
             f"with this site's earlier scores, the model of round {round_number} would have {len(names)} "

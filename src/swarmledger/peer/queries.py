@@ -45,6 +45,19 @@ def require_known_end(peer: Peer) -> None:
         require_recovery(peer)
 
 
+async def require_own_records(peer: Peer) -> None:
+    """A new or restored disk may lack approvals and scores that this site has acknowledged."""
+    if not peer.gossip.may_sign:
+        require_known_end(peer)
+        if peer.key in peer.history.state.members:
+            await peer.own_records.require_earlier_records()
+
+
+def has_left_study(peer: Peer) -> bool:
+    """Return whether this site is a former member that gets no further entries or records."""
+    return get_peer_state(peer) in ("leaving", "removed")
+
+
 def require_membership(peer: Peer) -> None:
     """A new or restored disk may lack the entry that admitted this site."""
     if peer.key not in peer.history.state.members:

@@ -16,6 +16,7 @@ function createWarning(tone, title, parts) {
 }
 
 export function createProposals({ proposals, may_lack_rounds: mayLackRounds }) {
+  if (!proposals) return createElement("li", { class: "note" }, "Not known at this site");
   if (!proposals.length) return createElement("li", { class: "note" }, mayLackRounds ? "Not known yet" : "None");
   return proposals.map((proposal) => {
     const progress = proposal.is_approved

@@ -1,0 +1,96 @@
+"""A site serves no score whose correction it has acknowledged, and a reboot alone refuses no read."""
+
+import contextlib
+import os
+import shutil
+
+import pytest
+
+from swarmledger.client.http import HttpStatusError
+from swarmledger.storage.identity import STAMP_NAMES
+from tests.support.cluster import run_command, wait_until
+from tests.support.faults import get_refusal
+
+pytestmark = pytest.mark.slow
+
+
+def put_score(peer, value):
+    wait_until(lambda: peer.request("PUT", "/v1/rounds/0/evaluation", {"metrics": {"auc": value}}))
+
+
+def list_scores(peer):
+    evaluations = peer.request("GET", "/v1/rounds/0/evaluations", timeout_seconds=60)["evaluations"]
+    return [item["metrics"]["auc"] for item in evaluations if "auc" in item["metrics"]]
+
+
+@pytest.fixture
+def cluster(create_study):
+    """Stopped peers. The first has corrected its score from 0.99 to 0.1 after its snapshot."""
+    cluster = create_study(3)
+    put_score(peer := cluster[0], 0.99)
+    peer.take_snapshot()
+    peer.start()
+    put_score(peer, 0.1)
+    for member in cluster:
+        member.kill()
+    return cluster
+
+
+@pytest.mark.parametrize("fault", ["wipe", "rollback", "copy"])
+def test_new_or_restored_disk_serves_scores_only_after_reading_the_records(cluster, fault):
+    peer = cluster[0]
+    if fault == "rollback":
+        peer.roll_back_disk()
+    else:
+        peer.reboot()
+        # The original keeps its inodes, so the copy cannot reuse them.
+        peer.data_path.rename(peer.path / "original")
+    if fault == "copy":
+        shutil.copytree(peer.path / "snapshot", peer.data_path)
+    peer.start()
+    wait_until(peer.get_status)
+    assert get_refusal(lambda: list_scores(peer)) in {(503, "recovering"), (503, "no_quorum")}
+    for member in cluster[1:]:
+        member.start()
+    assert wait_until(lambda: list_scores(peer)) == [0.1]
+
+
+def test_rebooted_peer_serves_its_scores_without_a_majority(cluster):
+    (peer := cluster[0]).reboot()
+    peer.start()
+    wait_until(peer.get_status)
+    assert list_scores(peer) == [0.1]
+
+
+def test_moved_disk_of_a_finished_study_serves_its_scores_after_a_confirmation(create_study):
+    cluster = create_study(3)
+    put_score(peer := cluster[0], 0.1)
+    cluster.apply_change(cluster[:2], "finish")
+    for member in cluster:
+        member.reboot()
+    shutil.copytree(peer.data_path.rename(peer.path / "original"), peer.data_path)
+    peer.start()
+    wait_until(peer.get_status)
+    run_command("confirm-disk", peer.path)
+    assert list_scores(peer) == [0.1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback with a reboot looks like a power loss")
+def test_peer_serves_no_corrected_score_after_a_block_level_rollback_and_a_reboot(create_study):
+    cluster = create_study(3, start=False, round_interval_seconds=600)
+    cluster.start()
+    put_score(peer := cluster[0], 0.99)
+    peer.pause()
+    os.waitid(os.P_PID, peer.process.pid, os.WSTOPPED)
+    paths = [path for path in peer.data_path.iterdir() if path.is_file() and path.name not in STAMP_NAMES]
+    snapshot = {path: path.read_bytes() for path in paths}
+    peer.resume()
+    put_score(peer, 0.1)
+    for member in cluster:
+        member.reboot()
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+    peer.start()
+    wait_until(peer.get_status)
+    with contextlib.suppress(HttpStatusError):
+        assert list_scores(peer) == [0.1]
