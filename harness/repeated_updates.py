@@ -22,6 +22,8 @@ _CERTAIN_CANCELLING_RATIO, _POSSIBLE_CANCELLING_RATIO = 1.24, 1.26
 _CERTAIN_DEVIATION_RATIO, _ROUNDING_DISTANCE = 256, 2.0**-22
 # A masked header rounds its distances up to 8 bits.
 _DISTANCE_TOLERANCE = 0.01
+# A plain round with more members times tensors has no digests of single matrices.
+_MAX_PLAIN_DIGEST_COUNT = 2**15
 
 
 class EarlierRound(NamedTuple):
@@ -83,13 +85,23 @@ class Repeats:
         self.possible = self._select_sites(_POSSIBLE_REPEAT_DISTANCE) | self.assumed
 
     def select_matrix(self, matrix_name: str) -> "Repeats":
-        """Return a copy in which a site that repeats only the matrix `matrix_name` is a possible repeat too."""
-        selected = copy.copy(self)
-        selected.possible = self.possible | {
-            name
+        """Return a copy in which a site that repeats only the matrix `matrix_name` is a possible repeat too.
+
+        The repeat of a plain matrix is certain if all of its elements change, because a sketch samples them.
+        """
+        members = self.earlier.entry.get("members", self.earlier.entry["updates"])
+        if not self.is_masked and len(members) * len(self._base_model) > _MAX_PLAIN_DIGEST_COUNT:
+            return self
+        matrices = {
+            name: new[matrix_name]
             for name, (new, old) in self._update_pairs.items()
             if _compare_steps(self._base_model, new, old, [matrix_name]) == 0
         }
+        selected = copy.copy(self)
+        selected.possible = self.possible | matrices.keys()
+        if not self.is_masked:
+            base = self._base_model[matrix_name]
+            selected.certain = self.certain | {name for name, values in matrices.items() if np.all(values != base)}
         return selected
 
     def is_exact_multiple(self, new: Contributors, old: Contributors) -> bool:

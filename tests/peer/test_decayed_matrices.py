@@ -1,7 +1,10 @@
 """A step of only weight decay is a multiple of the base model, so it neither needs nor gives any cover."""
 
+import functools
+
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from harness.withholding import WithholdingLimits, list_withholding_errors
 from swarmledger.masking.weight_decay import find_undecayed_matrices
@@ -11,6 +14,7 @@ from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec
 from tests.peer.test_contributions import SETTINGS, revert_to_initial_model
 from tests.peer.test_repeated_matrices import BASE, create_steps, create_updates
 from tests.peer.test_sum_combinations import submit_steps
+from tests.support.cluster import wait_until
 
 
 def apply_weight_decay(values, step_count=100, rate=1e-5):
@@ -42,14 +46,36 @@ def test_weight_decay_does_not_hide_the_only_site_that_trains_a_matrix(create_cl
     submit_steps(cluster, steps)
     entry = cluster[0].get_entry(1)
     assert entry["ring_scale"].get("withheld_tensors") == {"weight": "too_few_sites"}
-    assert not list(list_withholding_errors(entry, BASE, create_updates(steps), WithholdingLimits(3, 1000)))
+    limits = WithholdingLimits(3, 1000)
+    assert not list(list_withholding_errors(entry, BASE, create_updates(steps), limits))
+    rates = np.random.default_rng(0).uniform(0.01, 0.015, (64, 64))
+    uneven_steps = {index: item | {"weight": -rates * BASE["weight"]} for index, item in steps.items()}
+    for other_steps in (create_decay_steps(4, 1, 4), uneven_steps):
+        [error] = list_withholding_errors(entry, BASE, create_updates(other_steps), limits)
+        assert error.startswith("withholds 'weight'")
+    del entry["ring_scale"]["withheld_tensors"]
+    [error] = list_withholding_errors(entry, BASE, create_updates(steps), limits)
+    assert error.startswith("merges 'weight'")
 
 
-def is_decayed(values, base=BASE["weight"], dtype="F32"):
+def test_weight_decay_of_the_site_with_the_most_steps_withholds_nothing(create_cluster):
+    cluster = create_cluster(3, weights=BASE, secure_aggregation=True, **SETTINGS)
+    for peer, update, step_count in zip(cluster, create_updates(create_steps(3, 1)), (3000, 500, 400), strict=False):
+        body = safetensors.numpy.save(update | {"weight": apply_weight_decay(BASE["weight"], step_count, 1e-6)})
+        query = {"base_model_hash": peer.get_entry(0)["model_hash"], "sample_count": 100, "step_count": step_count}
+        wait_until(functools.partial(peer.put_update, 1, body, **query))
+    cluster.wait_for_round(1)
+    entry = cluster[0].get_entry(1)
+    assert len(entry["updates"]) == 3 and not entry["ring_scale"].get("withheld_tensors")
+
+
+def is_decayed(values, base=BASE["weight"], dtype="F32", step_count=0):
     layout = ModelLayout([TensorSpec("weight", dtype, base.shape)])
     models, size = [item.astype(NUMPY_DTYPES[dtype]).tobytes() for item in (values, base)], layout.chunk_size
     return not any(
-        find_undecayed_matrices(RingLayout(layout), index, *(data[index * size :][:size] for data in models))
+        find_undecayed_matrices(
+            RingLayout(layout), index, *(data[index * size :][:size] for data in models), step_count
+        )
         for index in range(layout.chunk_count)
     )
 
@@ -62,6 +88,15 @@ def test_weight_decay_is_recognized_unless_one_element_has_a_gradient(step_count
     assert not is_decayed(values)
 
 
+@pytest.mark.parametrize("rate", [6e-8, 1e-7, 3e-7, 5e-7, 1e-6, 1e-5])
+@pytest.mark.parametrize("step_count", [1, 400, 1500, 20000])
+def test_weight_decay_is_recognized_at_every_step_count(step_count, rate):
+    values = apply_weight_decay(BASE["weight"], step_count, rate)
+    assert is_decayed(values, step_count=step_count)
+    values[5, 5] *= 0.99
+    assert not is_decayed(values, step_count=step_count)
+
+
 def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
     ones = np.ones((8, 8))
     assert not is_decayed(BASE["weight"]) and not is_decayed(ones - 0.01, ones) and not is_decayed(0 * ones, 0 * ones)
@@ -70,3 +105,14 @@ def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="16-bit rounding gives each element another decay rate")
 def test_weight_decay_of_a_16_bit_matrix_is_recognized():
     assert is_decayed(apply_weight_decay(BASE["weight"], rate=1e-4), dtype="BF16")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Adam's normalized L2 term is no multiple of the base")
+def test_l2_penalty_of_adam_is_recognized():
+    gradient = 1e-4 * BASE["weight"]
+    assert is_decayed(BASE["weight"] - 1e-3 * gradient / (abs(gradient) + 1e-8), step_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only step_count bounds the rounding errors")
+def test_weight_decay_of_many_unreported_steps_is_recognized():
+    assert is_decayed(apply_weight_decay(BASE["weight"], 3000, 1e-6))

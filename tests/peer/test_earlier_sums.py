@@ -356,6 +356,7 @@ def test_warning_names_the_remedy_for_steps_of_the_same_length_without_sketches(
     revert_to_initial_model(cluster, cluster.peers)
     assert not submit_sign_steps(cluster, cluster.peers, range(3, 6), [100] * 3)["updates"]
     wait_for_warning(cluster[0], "no_merge", "random seed", "change the length of its step by at least 2%")
+    wait_for_warning(cluster[0], "no_merge", "its weights, or only the length of its step")
     assert len(submit_sign_steps(cluster, cluster.peers, range(3, 6), [100] * 3, 0.0102)["updates"]) == 3
 
 

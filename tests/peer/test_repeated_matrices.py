@@ -2,12 +2,15 @@
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
+from swarmledger.client.http import HttpStatusError
 from swarmledger.masking.sketches import list_equal_matrices
 from tests.operations.sites import create_patched_command
-from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model
+from tests.peer.test_contributions import SETTINGS, WEIGHTS, list_reasons, revert_to_initial_model, submit_weights
+from tests.peer.test_earlier_sums import apply_change
 from tests.peer.test_near_repeats import create_sketch
 from tests.peer.test_sum_combinations import create_step, submit_steps
 from tests.support.cluster import run_command, wait_until
@@ -155,7 +158,11 @@ def test_matrix_that_is_repeated_from_a_plain_round_is_withheld(create_cluster):
         assert sums["head"].any() and not sums["weight"].any()
     earlier = EarlierRound(cluster[0].get_entry(1), create_updates(create_steps(3, 1)), 1000, has_same_members=True)
     limits, updates = WithholdingLimits(3, 1000, [earlier]), create_updates(create_steps(4, 2))
-    assert not list(list_withholding_errors(cluster[0].get_entry(3), BASE, updates, limits))
+    entry = cluster[0].get_entry(3)
+    assert not list(list_withholding_errors(entry, BASE, updates, limits))
+    assert entry["ring_scale"].pop("withheld_tensors") == {"weight": "repeated_update"}
+    [error] = list_withholding_errors(entry, BASE, updates, limits)
+    assert error == "merges 'weight', which must be withheld as repeated_update"
     assert submit_steps(cluster, {index: {"weight": create_step(50 + index, 0)} for index in range(4)})["weight"].any()
 
 
@@ -224,15 +231,7 @@ def test_matrix_that_repeats_a_round_without_digests_is_withheld(create_cluster,
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_secure",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would read every plain entry")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_secure", [True, False])
 def test_round_that_freezes_a_matrix_hides_no_repeat_of_a_plain_round(create_cluster, is_secure):
     cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
     submit_steps(cluster, create_steps(3, 1))
@@ -244,3 +243,73 @@ def test_round_that_freezes_a_matrix_hides_no_repeat_of_a_plain_round(create_clu
         submit_steps(cluster, create_head_steps(2))
     sums = submit_steps(cluster, create_steps(4, 3))
     assert sums["head"].any() and not sums["weight"].any()
+
+
+def create_weight_steps(site_count, first_seed=0):
+    return {index: {"weight": create_step(first_seed + index, 0)} for index in range(site_count)}
+
+
+@pytest.mark.slow
+def test_matrices_that_repeat_two_plain_rounds_are_both_withheld(create_cluster):
+    cluster = create_cluster(4, weights=BASE | {"extra": BASE["head"]}, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_weight_steps(3))
+    submit_steps(cluster, create_head_steps(1) | {3: {}})
+    set_secure_aggregation(cluster, True)
+    submit_steps(cluster, create_weight_steps(4, 50))
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = {index: item | {"extra": create_step(60 + index, 0)} for index, item in create_steps(4, 1).items()}
+    sums = submit_steps(cluster, steps)
+    assert sums["extra"].any() and not sums["weight"].any() and not sums["head"].any()
+
+
+@pytest.mark.slow
+def test_round_that_withholds_other_steps_hides_no_repeat_of_a_plain_round(create_cluster):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    set_secure_aggregation(cluster, True)
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = create_head_steps(2)
+    for index, item in create_weight_steps(2, 50).items():
+        steps[index] |= item
+    assert not submit_steps(cluster, steps)["weight"].any()
+    sums = submit_steps(cluster, create_steps(4, 3))
+    assert sums["head"].any() and not sums["weight"].any()
+
+
+@pytest.mark.slow
+def test_negligible_step_beside_repeats_of_a_plain_round_is_withheld(create_cluster):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, max_distance_ratio=10, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    set_secure_aggregation(cluster, True)
+    revert_to_initial_model(cluster, cluster.peers)
+    steps = create_steps(4, 2)
+    steps[3]["weight"] /= 20
+    sums = submit_steps(cluster, steps)
+    assert sums["head"].any() and not sums["weight"].any()
+
+
+@pytest.mark.slow
+def test_plain_update_that_repeats_one_masked_matrix_needs_the_consent_of_a_removed_site(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    peers = cluster[:3]
+    cluster[3].kill()
+    apply_change(cluster, peers, type="remove", member=cluster[3].name)
+    apply_change(cluster, peers, type="set", settings={"secure_aggregation": False})
+    revert_to_initial_model(cluster, peers)
+    round_number = cluster.get_committed_round(peers) + 1
+    query = {"base_model_hash": cluster[0].get_entry(0)["model_hash"], "sample_count": 100}
+    cluster[0].wait_for_state("ready")
+    with pytest.raises(HttpStatusError, match="masked sum of round 1"):
+        cluster[0].put_update(round_number, safetensors.numpy.save(create_updates(create_steps(1, 2))[0]), **query)
+    assert submit_weights(cluster[0], round_number, create_updates(create_head_steps(2))[0])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digests would exceed the size limit of an entry")
+def test_matrix_that_repeats_a_plain_round_with_many_tensors_is_withheld(create_cluster):
+    vectors = {f"vector{index}": np.zeros(1, "f4") for index in range(2**13)}
+    cluster = create_cluster(4, weights=BASE | vectors, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    set_secure_aggregation(cluster, True)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert not submit_steps(cluster, create_steps(4, 2))["weight"].any()

@@ -9,6 +9,7 @@ import collections
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Container, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -47,6 +48,16 @@ assert len(_WIDE_WEIGHT_FACTORS) == WEIGHT_FACTOR_COUNT
 _DISTANCE_TOLERANCE = 1e-6
 
 
+class RoundSummary(NamedTuple):
+    """What the search of one site needs from a committed entry. `unmerged_indices` is None without a masked list."""
+
+    has_updates: bool
+    keeps_matrices: bool
+    unmerged_indices: tuple[int, ...] | None
+    has_own_sketch: bool
+    plain_digests: tuple[bytes, ...]
+
+
 def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
     """Return the factor for the sample count of `site` in the round after `last_entry`."""
     indices = [index for index, reason in last_entry.excluded if reason == ExclusionReason.REPEATED_UPDATE]
@@ -80,27 +91,34 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
-def resumes_unmerged_matrix(state: StudyState, key: Key, header: UpdateHeader, layout: ModelLayout) -> bool:
+def resumes_unmerged_matrix(history: History, key: Key, header: UpdateHeader, layout: ModelLayout) -> bool:
     """Return whether `header` changes a matrix that the last masked list neither merged nor had a step of `key` in.
 
     An update with such a step has declared the site's earlier sums of that matrix, as `may_have_earlier_sums` sees.
+    It has declared a plain round only if it repeated it, so such a step is ignored if a round may have been plain.
     """
-    masked_list = state.previous_masked_list
+    masked_list = history.state.previous_masked_list
     indices = find_changed_matrices(header.sketch) & _find_unmerged_matrices(masked_list, layout)
     if not indices or masked_list is None:
         return False
+    earlier_settings = map(history.get_settings, history.settings_rounds)
+    if not (history.is_complete and all(item.secure_aggregation for item in earlier_settings)):
+        return True
     own_updates = tuple(update for update in masked_list.updates if update.signer == key)
     return not own_updates or bool(indices & _find_frozen_matrices(replace(masked_list, updates=own_updates), layout))
 
 
 async def list_comparable_rounds(
-    history: History, key: Key, header: UpdateHeader, layout: ModelLayout, read_entry: Callable[[int], Awaitable[Entry]]
+    history: History,
+    header: UpdateHeader,
+    read_entry: Callable[[int], Awaitable[Entry]],
+    load_summary: Callable[[int], Awaitable[RoundSummary]],
 ) -> list[int]:
-    """Return the committed rounds with a sum that `header` of site `key` may repeat.
+    """Return the committed rounds with a sum that `header` may repeat.
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
     Merges that have all frozen or withheld one of its changed matrices count too, for a round that has summed that
-    matrix and has a sketch of `key`, or has received it unmasked.
+    matrix and has a sketch of this site, or has received it unmasked.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
@@ -115,50 +133,77 @@ async def list_comparable_rounds(
     async def find_connected_rounds(matrix_indices: set[int]) -> dict[int, set[int]]:
         """Map each round to those of `matrix_indices` that its base shares with `base`.
 
-        A traversed merge is included only if it started from `base`, so that headers stay small.
+        A traversed merge is included only if it started from `base` or has a repeated plain matrix, so that headers
+        stay small.
         """
         shared_matrices, pending_models, skipped_rounds = {base: matrix_indices}, [base], set()
         while pending_models:
             model = pending_models.pop()
             for number in adjacent_rounds[model]:
                 for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
-                    entry, indices = await read_entry(number), shared_matrices[model]
-                    if not (keeps_matrices := _keeps_matrices(entry)):
-                        indices = _select_kept_matrices(entry, indices, header, layout)
-                    if keeps_matrices or indices:
+                    summary, indices = await load_summary(number), shared_matrices[model]
+                    if not summary.keeps_matrices:
+                        indices = _select_kept_matrices(summary, indices, header)
+                    if summary.keeps_matrices or indices:
                         shared_matrices[new_model] = indices
                         pending_models.append(new_model)
-                        if models[number - 1] != base:
+                        is_repeated = summary.unmerged_indices is None and indices != shared_matrices[model]
+                        if models[number - 1] != base and not is_repeated:
                             skipped_rounds.add(number)
         base_hashes = {item for item, original in originals.items() if original in shared_matrices}
         numbers = set(list_rounds_with_base(history, base_hashes)) - skipped_rounds
         return {number: shared_matrices[models[number - 1]] for number in sorted(numbers)}
 
     round_numbers = set(await find_connected_rounds(set()))
-    # Unless a model recurs, every connected round is a traversed merge. The first secure round skips the search,
-    # which would read every entry of the study.
-    if len(set(models)) < len(models) and history.state.previous_masked_list:
+    if not history.state.previous_masked_list:
+        # All rounds were plain and so are connected. The search would read every entry of the study.
+        indices = find_changed_matrices(header.sketch)
+        for number in _list_discarded_rounds(hashes):
+            plain_digests = (await load_summary(number)).plain_digests if indices else ()
+            if repeated_indices := indices & _find_plain_matrices(plain_digests, header):
+                round_numbers.add(number)
+                indices -= repeated_indices
+    # Unless a model recurs, every connected round is a traversed merge.
+    elif len(set(models)) < len(models):
         for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
-            entry = await read_entry(number)
-            masked_list = find_masked_list(entry.decisions)
+            summary = await load_summary(number)
             # Without a sketch, any step of the earlier length would count as a repeat.
-            has_sketch = masked_list and any(update.signer == key and update.sketch for update in masked_list.updates)
-            was_summed = has_sketch and indices - _find_unmerged_matrices(masked_list, layout)
-            if was_summed or indices & _find_plain_matrices(entry, header):
+            was_summed = summary.has_own_sketch and indices.difference(summary.unmerged_indices or ())
+            if was_summed or indices & _find_plain_matrices(summary.plain_digests, header):
                 round_numbers.add(number)
     return sorted(round_numbers)
 
 
-def _select_kept_matrices(entry: Entry, indices: set[int], header: UpdateHeader, layout: ModelLayout) -> set[int]:
-    """Return those of `indices` for which the search for earlier sums of `header` continues across `entry`.
+def _list_discarded_rounds(hashes: Sequence[bytes]) -> list[int]:
+    """Return the rounds that merged nothing or were reverted. `hashes` has the model hash of every round from 0."""
+    first_rounds = {model_hash: number for number, model_hash in reversed(list(enumerate(hashes)))}
+    round_numbers, number = set(range(1, len(hashes))), len(hashes)
+    while number := first_rounds[hashes[number - 1]]:
+        round_numbers.remove(number)
+    return sorted(round_numbers)
 
-    A plain merge has no summaries, so it may have frozen any matrix. One that `header` repeats ends the search.
+
+def summarize_round(entry: Entry, key: Key, layout: ModelLayout) -> RoundSummary:
+    masked_list = find_masked_list(entry.decisions)
+    return RoundSummary(
+        bool(entry.updates),
+        _keeps_matrices(entry),
+        tuple(_find_unmerged_matrices(masked_list, layout)) if masked_list else None,
+        any(update.signer == key and update.sketch for update in (masked_list.updates if masked_list else ())),
+        _list_plain_digests(entry),
+    )
+
+
+def _select_kept_matrices(summary: RoundSummary, indices: set[int], header: UpdateHeader) -> set[int]:
+    """Return those of `indices` for which the search for earlier sums of `header` continues across a round.
+
+    A plain merge has no norms, so it may have frozen any matrix. The search ends for those that `header` repeats.
     """
-    if not (entry.updates and indices):
+    if not (summary.has_updates and indices):
         return set()
-    if masked_list := find_masked_list(entry.decisions):
-        return indices & _find_unmerged_matrices(masked_list, layout)
-    return set() if indices & _find_plain_matrices(entry, header) else indices
+    if summary.unmerged_indices is not None:
+        return indices.intersection(summary.unmerged_indices)
+    return indices - _find_plain_matrices(summary.plain_digests, header)
 
 
 def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
@@ -267,7 +312,7 @@ def list_earlier_sums(
             for update in (*entry.updates, *entry.excluded_updates)
         ):
             return [record]
-        indices = _find_plain_matrices(entry, header)
+        indices = _find_plain_matrices(_list_plain_digests(entry), header)
         return [replace(record, is_repeated=False, repeated_matrices=tuple(sorted(indices)))] if indices else []
     if _has_zero_sum(history, entry):
         return []
@@ -321,10 +366,23 @@ def list_earlier_sums(
     return [add_matrix_counts(record, *arguments) for record in records]
 
 
-def _find_plain_matrices(entry: Entry, header: UpdateHeader) -> set[int]:
-    """Return the indices of the changed matrices of `header` that the round of `entry` has received unmasked."""
-    updates = *entry.updates, *entry.excluded_updates
-    return {index for update in updates for index in match_matrix_digests(header.sketch, update.matrix_digests)}
+def unmasks_summed_matrix(entry: Entry, signer: Signer, header: UpdateHeader, layout: ModelLayout) -> bool:
+    """Return whether the plain `header` repeats a trained matrix that `signer` added to the masked sum of `entry`."""
+    masked_list = find_masked_list(entry.decisions)
+    for listed in masked_list.updates if masked_list and header.matrix_digests else ():
+        if listed.signer == signer.key:
+            indices = set(match_matrix_digests(apply_sketch_pad(signer, listed), header.matrix_digests))
+            return bool(indices.difference(listed.decayed_matrices, _find_unmerged_matrices(masked_list, layout)))
+    return False
+
+
+def _list_plain_digests(entry: Entry) -> tuple[bytes, ...]:
+    return tuple(filter(None, (update.matrix_digests for update in (*entry.updates, *entry.excluded_updates))))
+
+
+def _find_plain_matrices(plain_digests: Sequence[bytes], header: UpdateHeader) -> set[int]:
+    """Return the indices of the changed matrices of `header` that a round with `plain_digests` received unmasked."""
+    return {index for digests in plain_digests for index in match_matrix_digests(header.sketch, digests)}
 
 
 def _has_zero_sum(history: History, entry: Entry) -> bool:

@@ -18,7 +18,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.sum_combinations import SumId, SumRecords, count_combination_contributors
 from swarmledger.merge.ring.scale import create_decay_mask, decode_scale
-from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
 from swarmledger.merge.ring.withholding import ExposureRule, find_significant_changes
 
@@ -28,7 +28,7 @@ def add_matrix_counts(
 ) -> EarlierSum:
     """`record` is for a sum of `masked_list`, which has an update of `key`. The other arguments are of its round."""
     updates = _select_group(masked_list.updates, members, record.group_index)
-    is_contributor = _find_matrix_contributors(updates, layout, max_ratio)
+    is_contributor = find_significant_changes(_decode_trained_norms(updates, layout), max_ratio)
     withheld = decode_scale(masked_list.scale).withheld_tensors
     is_contributor &= np.array([name not in withheld for name in layout.matrix_names], bool)
     own_row = is_contributor[[update.signer for update in updates].index(key)]
@@ -61,13 +61,11 @@ def _find_exposed_indices(
 ) -> set[int]:
     """`group_sums` has all groups' records of the earlier sums that a combination may include."""
     keys, required_count = [update.signer for update in updates], rule.min_contributor_count
-    is_contributor = _find_matrix_contributors(updates, layout, rule.max_change_ratio)
+    is_contributor = _find_unknown_contributors(updates, layout, rule.max_change_ratio)
     earlier_sums: dict[tuple[int, int], dict[Key, EarlierSum]] = collections.defaultdict(dict)
-    for row, update in zip(is_contributor, updates, strict=True):
+    for update in updates:
         for record in update.earlier_sums:
-            if record.was_unmasked:
-                row &= not record.is_repeated and ~np.isin(np.arange(len(row)), record.repeated_matrices)
-            elif len(record.matrix_counts) == len(row):
+            if not record.was_unmasked and len(record.matrix_counts) == len(layout.matrix_names):
                 earlier_sums[record.round, record.group_index][update.signer] = record
     group_sums = {sum_id: records for sum_id, records in group_sums.items() if sum_id in earlier_sums}
     all_records = [item for records in (*earlier_sums.values(), *group_sums.values()) for item in records.values()]
@@ -127,10 +125,23 @@ def _select_group(updates: Sequence[UpdateHeader], members: MemberSet, group_ind
     return [update for update in updates if group_index in (ALL_GROUPS, members.get_group_index(update.signer))]
 
 
-def _find_matrix_contributors(
+def _find_unknown_contributors(
     updates: Sequence[UpdateHeader], layout: RingLayout, max_ratio: float
 ) -> NDArray[np.bool]:
-    """The result has a row for each update, and a column for each matrix."""
+    """Omit the steps that repeat a plain round. If no contributor remains, the negligible steps are the whole sum."""
+    norms = _decode_trained_norms(updates, layout)
+    is_known = np.zeros(norms.shape, bool)
+    for row, update in zip(is_known, updates, strict=True):
+        for record in update.earlier_sums:
+            if record.was_unmasked:
+                row |= record.is_repeated or np.isin(np.arange(len(row)), record.repeated_matrices)
+    is_contributor = find_significant_changes(norms, max_ratio) & ~is_known
+    is_remaining = find_significant_changes(np.where(is_known, 0.0, norms), max_ratio)
+    return np.where(is_contributor.any(axis=0), is_contributor, is_remaining)
+
+
+def _decode_trained_norms(updates: Sequence[UpdateHeader], layout: RingLayout) -> FloatArray:
+    """The result has a row for each update, and a column for each matrix. It is 0 for a step of only weight decay."""
     norms = decode_summaries(layout, [item.amplitudes for item in updates]).norms
     is_decayed = create_decay_mask(layout, [item.decayed_matrices for item in updates])
-    return find_significant_changes(np.where(is_decayed, 0.0, norms), max_ratio)
+    return np.where(is_decayed, 0.0, norms)

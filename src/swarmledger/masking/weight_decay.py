@@ -9,14 +9,17 @@ from swarmledger.merge import native
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
-# The elements' decay rates may differ by the rounding errors of 1,000 float32 steps, and by this fraction of the rate.
+# The rounding of one float32 multiplication separates two elements' decay rates by at most this difference and ratio.
+_MAX_RATE_SPREAD_PER_STEP = 2.0**-23
+_MAX_RATE_RATIO = 2
+# At any `step_count`, they may differ by the rounding errors of 1,000 steps, and by this fraction of the rate.
 _MAX_RATE_SPREAD = 2.0**-13
 _MAX_RELATIVE_RATE_SPREAD = 0.25
 # A trained run fails on this prefix, which saves a pass over its elements.
 _PREFIX_LENGTH = 64
 
 
-def find_undecayed_matrices(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> set[str]:
+def find_undecayed_matrices(layout: RingLayout, index: int, chunk: Buffer, base: Buffer, step_count: int) -> set[str]:
     """Return the names of the matrices whose run in chunk `index` is not its base times a factor between 0 and 1."""
     names = set()
     with np.errstate(all="ignore"):
@@ -24,17 +27,18 @@ def find_undecayed_matrices(layout: RingLayout, index: int, chunk: Buffer, base:
             dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
             values, base_values = (np.frombuffer(memoryview(data)[run.byte_range], dtype) for data in (chunk, base))
             has_grown = np.any(abs(values[:_PREFIX_LENGTH]) > abs(base_values[:_PREFIX_LENGTH]))
-            if has_grown or values[0] == base_values[0] != 0 or not _is_decayed(values, base_values):
+            if has_grown or values[0] == base_values[0] != 0 or not _is_decayed(values, base_values, step_count):
                 names.add(run.name)
     return names
 
 
-def _is_decayed(values: FloatArray, base_values: FloatArray) -> bool:
+def _is_decayed(values: FloatArray, base_values: FloatArray, step_count: int) -> bool:
     is_nonzero = (values != 0) | (base_values != 0)
     base_values = base_values[is_nonzero].astype(np.float64)
     # With base values of similar magnitude, a constant step would pass as a multiple.
-    if not len(base_values) or abs(base_values).max() <= 2 * abs(base_values).min():
+    if not len(base_values) or abs(base_values).max() <= _MAX_RATE_RATIO * abs(base_values).min():
         return False
     rates = 1 - values[is_nonzero].astype(np.float64) / base_values
     low, high = float(rates.min()), float(rates.max())
-    return 0 < low <= high < 1 and high - low <= min(_MAX_RATE_SPREAD, _MAX_RELATIVE_RATE_SPREAD * low)
+    is_rounding = high - low <= step_count * _MAX_RATE_SPREAD_PER_STEP and high <= _MAX_RATE_RATIO * low
+    return 0 < low <= high < 1 and (is_rounding or high - low <= min(_MAX_RATE_SPREAD, _MAX_RELATIVE_RATE_SPREAD * low))

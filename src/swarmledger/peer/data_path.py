@@ -10,6 +10,7 @@ from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key, Signer
+from swarmledger.masking.earlier_sums import RoundSummary
 from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import (
@@ -92,6 +93,7 @@ class DataPath:
         self.session = self._create_session(None)
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""
+        self.summary_cache: dict[int, RoundSummary] = {}
         self.submitted_hashes: dict[int, bytes] = {}
         """The update hash of each recent round for which this process took an update."""
 

@@ -1,5 +1,6 @@
 """Takes a trainer's update for the open round, and reports what became of it."""
 
+import asyncio
 import dataclasses
 from collections.abc import AsyncIterator
 from typing import Any
@@ -12,6 +13,7 @@ from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, chec
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
+    RoundSummary,
     choose_weight_factor,
     find_overlapping_rounds,
     list_comparable_rounds,
@@ -19,6 +21,8 @@ from swarmledger.masking.earlier_sums import (
     list_rounds_with_base,
     may_have_earlier_sums,
     resumes_unmerged_matrix,
+    summarize_round,
+    unmasks_summed_matrix,
 )
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
@@ -166,7 +170,7 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
 
 async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submission) -> tuple[EarlierSum, ...]:
     history, state = peer.history, peer.history.state
-    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(state, peer.key, header, peer.layout)):
+    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(history, peer.key, header, peer.layout)):
         return ()
     await require_history(peer, 0)
     if submission.value_digests is not None:
@@ -175,12 +179,21 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     async def load_entry(round_number: int) -> Entry:
         return (await read_entry(peer, round_number)).entry
 
+    async def load_summary(round_number: int) -> RoundSummary:
+        """A site that read a long series of rounds for every update would miss every deadline."""
+        if round_number in (cache := peer.data.summary_cache):
+            # A long search must not block the event loop.
+            await asyncio.sleep(0)
+        else:
+            cache[round_number] = summarize_round(await load_entry(round_number), peer.key, peer.layout)
+        return cache[round_number]
+
     earlier_sums: list[EarlierSum] = []
     overlapping_rounds: set[int] = set()
-    for round_number in await list_comparable_rounds(history, peer.key, header, peer.layout, load_entry):
+    for round_number in await list_comparable_rounds(history, header, load_entry, load_summary):
         entry = await load_entry(round_number)
         records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
-        if any(record.is_repeated for record in records):
+        if any(item.is_repeated for item in records) or unmasks_summed_matrix(entry, peer.signer, header, peer.layout):
             _check_consent_to_repeat(peer, entry)
         earlier_sums += records
         overlapping_rounds |= find_overlapping_rounds(history, entry)

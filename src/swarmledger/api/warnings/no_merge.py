@@ -55,8 +55,9 @@ def _create_alert(view: PeerView, subject: str, report: NoMergeReport) -> Alert:
         remedy = f"its sample_count would outweigh all others; correct it, or if it is right, run {command}"
         causes["dominant sample_count"] = [*report.dominant_indices], remedy
     if report.repeating_indices:
+        subject = "its weights, or only the length of its step," if report.has_assumed_repeats else "its weights"
         remedy = (
-            "each of these trainers repeats its weights of an earlier round, and the sites are too few for reweighting "
+            f"each of these trainers repeats {subject} of an earlier round, and the sites are too few for reweighting "
             "to hide that; restart each with a random seed derived from the round"
         )
         if report.has_assumed_repeats:

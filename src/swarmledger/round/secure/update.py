@@ -81,12 +81,13 @@ class StagedSubmission(Submission):
         self.masked: MaskedUpdate | None = None
         self._codec = ring.codec
         self._base_hash = b""
+        self._step_count = 0
         self._measurements: dict[int, Measurement] = {}
         self._sketches: dict[int, ChunkSketch] = {}
         self._undecayed_names: set[str] = set()
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
-        self._base_hash = base.model_hash
+        self._base_hash, self._step_count = base.model_hash, request.step_count or 0
         header = await super().read_update(request, body, base)
         distance = round_up_distance(header.distance)
         if self.distance is None:
@@ -155,7 +156,7 @@ class StagedSubmission(Submission):
         for index, chunk in chunks.items():
             arguments = get_ring_layout(self._layout), index, chunk, base_chunks[index]
             self._sketches[index] = compute_chunk_sketch(*arguments)
-            self._undecayed_names.update(find_undecayed_matrices(*arguments))
+            self._undecayed_names.update(find_undecayed_matrices(*arguments, self._step_count))
         return {index: (chunks[index], item.squared_distance) for index, item in results.items()}
 
 
