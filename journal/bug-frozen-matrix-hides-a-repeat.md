@@ -14,4 +14,4 @@
 | Only a new site trained the matrix, so no header declared an earlier sum, and the next round skipped the search | A site also searches if the last list withheld the matrix and had no step of that site in it | That submission needs the whole ledger, and may read the entries of all those rounds. A site that trains the matrix in every round reads none. |
 | A plain round froze it, and its entry has no summaries | The search continues across plain merges | It may read every adjacent plain entry, as when secure aggregation is turned on again |
 
-**Still open.** A study's first secure round skips this search, because it would read the whole ledger at every site. So it misses a matrix that repeats a plain round, if another plain round has frozen it since the revert. A cheaper search was not tried. One case of `test_round_that_freezes_a_matrix_hides_no_repeat_of_a_plain_round` is expected to fail.
+See bug-gaps-in-the-comparison-with-plain-matrices.md and bug-search-for-earlier-sums-misses-deadlines.md for later changes of this search.

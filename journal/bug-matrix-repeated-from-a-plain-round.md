@@ -15,4 +15,6 @@ Such headers fit a repeated matrix as well as a new one, so any rule treats both
 
 **Failed attempt** for a secure round. Each site assumed a near repeat if that round was its only earlier sum and had a spare site in every matrix, unless its weight was already changed. The tester's case was then refused, and a test of it was merged with other weights one round later. But so was an upgraded study of five reseeded trainers that repeated nothing: it lost a round, and the next merge was over 5% from the mean at their sample counts. The rule also covered neither a sum of *k* sites nor a second revert, so it was dropped.
 
-The expected failure is `test_matrix_that_repeats_a_round_without_digests_is_withheld`.
+Shorter digests do not help a large study: 128 KiB leave 2 bits for each of those matrices, so a quarter of the new steps would count as repeats.
+
+The expected failures are `test_matrix_that_repeats_a_round_without_digests_is_withheld` and `test_matrix_that_repeats_a_plain_round_with_many_tensors_is_withheld`.
