@@ -11,6 +11,7 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.planning.masked_list_policy import MaskedListPolicy
 from swarmledger.planning.owners import Owners
 from swarmledger.protocol.messages import Directive, MergeProgress, MergeResult, ModelId, compute_plan_id
+from swarmledger.protocol.pings import LinkActivity
 from tests.ledger.builders import create_member
 from tests.protocol.leader import UPDATE_BYTES, Leader
 
@@ -225,6 +226,44 @@ def test_connected_member_of_a_dropped_group_is_recorded_as_too_slow():
     assert leader.listed_indices == [0, 1, 2]
     assert leader.run_until(37).excluded_owners == (1,)
     assert (leader.listed_indices, get_reason(leader, 1)) == ([0, 2], ExclusionReason.UPLOAD_TOO_SLOW)
+
+
+def create_leader_with_ambiguous_upload():
+    """Site 5 is the only owner of the group {1, 5}. It lacks the update of site 1, and the others lack its sums."""
+    leader = Leader(6, max_group_size=2)
+    leader.set_fields([1], **SLOW_LINK)
+    leader.run_until(-60)
+    leader.announce_updates()
+    plan = leader.run_until(0)
+    assert list(plan.owner_weights) == [4, 0, 4, 4, 4, 4]
+    plan_id = compute_plan_id(leader.merge_id, plan.owner_weights, ())
+    for index in (0, 2, 3, 4):
+        inputs = {4 - index: 0} if index in (0, 4) else {}
+        partial_sums = {source: 100 * (source == 5) for source in (0, 2, 3, 4, 5) if source != index}
+        leader.set_fields([index], merge=MergeProgress(plan_id, inputs, partial_sums, {}))
+    leader.set_fields([5], merge=MergeProgress(plan_id, {1: 100}, {}, dict.fromkeys((0, 2, 3, 4), 100)))
+    leader.set_fields([1], upload_remaining_fraction=1.0, upload_seconds_left=900)
+    return leader
+
+
+def test_slow_upload_to_a_sole_owner_is_dropped_after_three_failure_timeouts():
+    leader = create_leader_with_ambiguous_upload()
+    leader.run_until(15)
+    assert leader.listed_indices == ALL[:6]
+    leader.run_until(16)
+    assert (leader.listed_indices, get_reason(leader, 1)) == ([0, 2, 3, 4, 5], ExclusionReason.UPLOAD_TOO_SLOW)
+
+
+def test_exemption_of_an_upload_to_a_sole_owner_does_not_raise_its_cutoff():
+    leader = create_leader_with_ambiguous_upload()
+    leader.set_fields([1], upload_seconds_left=0.0)
+    leader.run_until(14)
+    leader.links = dict.fromkeys(range(1, 5), lambda now: LinkActivity(now, False, ()))
+    leader.set_fields([1], link_delay_seconds=2.0)
+    leader.run_until(35)
+    assert leader.listed_indices == ALL[:6]
+    leader.run_until(36)
+    assert leader.listed_indices == [0, 2, 3, 4, 5]
 
 
 def test_result_is_proposed_once_two_members_have_it():

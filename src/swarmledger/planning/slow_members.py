@@ -143,13 +143,13 @@ class SlowMemberHandler:
         grace_seconds = max(get_grace_seconds(self._state.settings), tuning.MIN_GRACE_TIMEOUTS * timeout_seconds)
         grace_seconds += self._queue_seconds
         bottlenecks = find_bottlenecks(reports)
-        uploaders = self._remove_healthy_ends(find_lagging_sources(report.inputs for report in reports), bottlenecks)
+        uploaders = find_lagging_sources(report.inputs for report in reports)
         if congested := self._list_congested_members():
             awaited = find_awaited_sources(report.inputs for report in reports)
             bottlenecks = congested
             uploaders = list(filter(awaited.get, congested))
         draft.lagging_since = {index: draft.lagging_since.get(index, draft.now) for index in (*bottlenecks, *uploaders)}
-        for index in uploaders:
+        for index in self._remove_healthy_ends(uploaders, bottlenecks):
             if draft.is_leader_delayed and members.keys[index] != self._detector.key:
                 continue
             # A drop can change the scale, which restarts every upload.
@@ -183,11 +183,17 @@ class SlowMemberHandler:
         return True
 
     def _remove_healthy_ends(self, uploaders: list[int], bottlenecks: list[int]) -> list[int]:
-        """With few owners in a group, one slow receiver makes the other sites of the group look like slow uploaders."""
+        """With few owners in a group, one slow receiver makes the other sites of the group look like slow uploaders.
+
+        A slow uploader causes the same reports, so the exemption lasts only for `LATE_TIMEOUTS`, in which the failure
+        detector can identify a slow receiver.
+        """
         group_count, owner_counts = self._members.group_count, self._draft.owners.group_counts
         groups = {index % group_count for index in bottlenecks if index in self._draft.owners.indices}
         small_groups = {group for group in groups if owner_counts[group] < tuning.MIN_REPORTING_OWNER_COUNT}
-        return [index for index in uploaders if index in bottlenecks or index % group_count not in small_groups]
+        cutoff = self._draft.now - tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
+        suspects = {*bottlenecks, *(index for index, since in self._draft.lagging_since.items() if since < cutoff)}
+        return [index for index in uploaders if index in suspects or index % group_count not in small_groups]
 
     def _list_congested_members(self) -> list[int]:
         """Return those whose groups have too few owners for the reports to tell which end of a transfer is slow."""
