@@ -1,9 +1,17 @@
 """One member's slow link in a group that is too small for its receivers to tell which end is slow."""
 
+import math
+import random
+
 import pytest
 
 from swarmledger.ledger.entry import ExclusionReason
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_for_next_leader
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_next_leader,
+)
 
 
 def assert_no_other_update_is_dropped(study, slow_site):
@@ -51,3 +59,25 @@ def test_no_schedule_with_a_saturated_leader_drops_a_healthy_update():
     """The failing seeds change with the sizes of the messages."""
     for seed in range(48):
         assert_saturated_leader_drops_no_other_update(member_count=5, seed=seed)
+
+
+def assert_slow_links_stall_no_round(seed):
+    async def run_scenario(study):
+        generator = random.Random(seed)
+        for _ in range(6):
+            await wait_for_full_round(study, timeout_seconds=600)
+            leader = await wait_for_next_leader(study)
+            slow_site = generator.choice([site for site in study.sites if site is not leader])
+            study.fabric.set_bandwidth(slow_site.host, 6000)
+            await wait_for_more_rounds(study, 1, timeout_seconds=45)
+            study.fabric.set_bandwidth(slow_site.host, math.inf)
+
+    assert_scenario_passes(run_scenario, 6, seed=seed, parameter_count=200_000, max_group_size=2, close_early=True)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups of two can wait for a slow link for over 45 s")
+def test_no_schedule_with_one_slow_link_stalls_a_round():
+    """The failing seeds change with the sizes of the messages."""
+    for seed in range(24):
+        assert_slow_links_stall_no_round(seed)
