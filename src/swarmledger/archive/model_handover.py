@@ -3,7 +3,7 @@
 | Role | Waits until each of these rounds is safe |
 |---|---|
 | New disk | Those that it lacks, up to the one that was open when it caught up. Its former disk has no later vote. |
-| Joiner | The same, on a majority of the members including the approved joiners |
+| Joiner | All that it lacks, on a majority of the members including the approved joiners |
 | Leaver | Those that it holds, among the members after it |
 
 A new disk and a joiner do not wait for a model that nobody can supply.
@@ -113,6 +113,8 @@ class ModelHandover:
         needs_verification = bool(self._history.departures) or self._key not in added_keys
         min_verified_at = self._context.get_time() if needs_verification else -math.inf
         self._set_goal(("join", quorum_gained_at, needs_verification), min_verified_at)
+        # A member that it replaces may vote until the admission. The leader checks the newest model itself.
+        self._goal.last_round = max(self._goal.last_round, self._history.state.round - 1)
         min_copy_count = (len(self._history.state.members) + len(added_keys)) // 2 + 1
         if min_copy_count > self._goal.min_copy_count:
             self._goal = dataclasses.replace(self._goal, min_copy_count=min_copy_count, safe_rounds=set())
