@@ -8,6 +8,7 @@ from simulator.operators import apply_change
 from simulator.stored_models import holds_model
 from swarmledger.api.warnings import find_warnings
 from swarmledger.archive.model_server import ModelServer
+from swarmledger.consensus.election import rotate_members
 from swarmledger.ledger.governance import ReplaceMember, SetLifecycle, SetSettings
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import create_view
@@ -52,6 +53,43 @@ def test_leader_without_space_for_a_pending_score_does_not_stall_the_majority():
         await wait_for_more_rounds(study, 4)
 
     assert_scenario_passes(run_scenario, 3, retention={"keep_best": {"metric": "auc", "mode": "max"}})
+
+
+async def pause_and_list_sites(study):
+    """Return the sites in the order of their turns, starting with a leader that has compared the approvals."""
+    await wait_for_more_rounds(study, 6)
+    await apply_change(study, SetLifecycle("pause"))
+    await asyncio.sleep(10)
+    study.is_healed = True
+    keys = rotate_members(study.checker.state.members, study.sites[0].peer.replica.election.leader)
+    return sorted(study.sites, key=lambda site: keys.index(site.key))
+
+
+@pytest.mark.parametrize(("member_count", "max_group_size"), [(3, 64), (5, 64), (7, 3)])
+def test_leader_without_space_for_later_approvals_does_not_stall_the_majority(member_count, max_group_size):
+    async def run_scenario(study):
+        for site in (await pause_and_list_sites(study))[: member_count // 2]:
+            site.disk.capacity_bytes = 0
+        change = asyncio.ensure_future(apply_change(study, SetLifecycle("resume")))
+        await wait_until(study, change.done, "the change", 120)
+        await wait_for_more_rounds(study, 2, 120)
+
+    assert_scenario_passes(run_scenario, member_count, max_group_size=max_group_size)
+
+
+@pytest.mark.parametrize("full_count", [2, 3])
+@pytest.mark.parametrize("has_leader_reserve", [False, True])
+def test_full_majority_applies_a_retention_policy(full_count, has_leader_reserve):
+    async def run_scenario(study):
+        sites = await pause_and_list_sites(study)
+        for site in sites[:full_count]:
+            site.disk.capacity_bytes = site.disk.get_used_bytes()
+        if not has_leader_reserve:
+            use_up_reserve(sites[0])
+        change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
+        await wait_until(study, change.done, "the change")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=150_000)
 
 
 def test_full_peers_leave_every_model_on_a_majority():

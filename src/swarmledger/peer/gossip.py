@@ -35,7 +35,7 @@ from swarmledger.protocol.proposals import (
     has_read_quorum,
     list_records,
 )
-from swarmledger.replica.leader import Leader
+from swarmledger.replica.entry_builder import EntryBuilder
 from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Job
@@ -148,7 +148,7 @@ class Gossip:
         if leadership := self._replica.election.leadership:
             for key in self._list_leader_sources()[: DEFAULT_MAX_GROUP_SIZE - len(self._leader_pull_keys)]:
                 self._leader_pull_keys.add(key)
-                self._context.tasks.start_task(self._pull_for_ballot(leadership, key))
+                self._context.tasks.start_task(self._pull_for_ballot(leadership.builder, key))
 
     async def confirm_records(self) -> bool:
         """Take the statement that this disk was not rolled back. Return False if it is known to lack records."""
@@ -256,11 +256,25 @@ class Gossip:
             return
         values: dict[str, object | None] = dict.fromkeys(map(self._get_value_name, pending.discarded))
         values |= {self._get_value_name(record): record for record in new_records}
-        await self._context.runtime.run_blocking(lambda: self.database.write(values))
+        try:
+            await self._context.runtime.run_blocking(lambda: self.database.write(values))
+        except TRANSIENT_ERRORS as error:
+            if is_disk_full(error):
+                self._resign_if_records_are_required(new_records)
+            raise
         del pending.discarded[:discarded_count]
         learners = pending.learners
         pending.add_records(new_records)
         self._on_change(pending.learners != learners)
+
+    def _resign_if_records_are_required(self, unstored_records: Iterable[PendingRecord]) -> None:
+        """Until it proposes a value, a leader needs every approval, and during a comparison every record."""
+        leadership = self._replica.election.leadership
+        if leadership is None or leadership.directive.value is not None:
+            return
+        has_approvals = any(isinstance(record, SignedApprovals | Proposal) for record in unstored_records)
+        if has_approvals or leadership.builder.approval_sources:
+            leadership.resignation_reason = "the disk has no space for the pending approvals and scores"
 
     def _find_membership_round(self) -> int:
         history, directive = self._history, self._replica.election.directive
@@ -313,18 +327,13 @@ class Gossip:
         keys = leadership.builder.approval_sources if leadership else ()
         return [key for key in keys if key not in self._leader_pull_keys]
 
-    async def _pull_for_ballot(self, leadership: Leader, source: Key) -> None:
-        builder = leadership.builder
+    async def _pull_for_ballot(self, builder: EntryBuilder, source: Key) -> None:
         try:
             inputs = builder.compared_inputs
             await self.pull_all_records(source, is_approvals_only=not inputs)
             if inputs == builder.compared_inputs:
                 builder.record_approval_source(source)
             self._context.on_change()
-        except TRANSIENT_ERRORS as error:
-            if is_disk_full(error) and source in builder.approval_sources:
-                leadership.resignation_reason = "the disk has no space for the pending approvals and scores"
-            raise
         finally:
             self._leader_pull_keys.remove(source)
 
