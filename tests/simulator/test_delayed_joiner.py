@@ -7,7 +7,6 @@ import pytest
 from swarmledger.ledger.governance import AddMember, ReplaceMember
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_handover import (
-    assert_models_are_on_a_majority,
     assert_waits_for_the_backfill,
     start_join,
     suspend_backfill,

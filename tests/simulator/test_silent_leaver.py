@@ -11,7 +11,7 @@ from swarmledger.ledger.governance import RemoveMember, SetLifecycle
 from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import get_peer_state
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_model_handover import assert_waits_for_the_backfill, damage_model, suspend_backfill
 
 
