@@ -7,4 +7,4 @@
 - **Rejected:** exiting at every site would end the automatic recovery from a permanently bad sector.
 - **Failed attempts:** none.
 - **Cost:** a directory of an earlier release has no such file, so a bad sector at its first start needs the operator.
-- **Tests:** the last three in `tests/storage/test_unreadable_sectors.py`, and `tests/faults/test_other_members_flag.py`
+- **Tests:** `tests/storage/test_unreadable_sectors.py` and `tests/faults/test_other_members_flag.py`

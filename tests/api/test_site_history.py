@@ -68,8 +68,17 @@ def test_second_replacement_inherits_the_last_merged_round_of_the_first_key(crea
     assert Client(replacement.path).get_tensor_catalog()["has_contributed"]
 
 
-@pytest.mark.parametrize("is_same_site", [True, False], ids=["misspelled_name", "unrelated_site"])
-def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replacement(create_cluster, is_same_site):
+SUBSTITUTE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a misspelled name has the same entries")
+
+
+@pytest.mark.parametrize(
+    ("is_replaced", "is_same_site"),
+    [(True, True), (False, False), pytest.param(True, False, marks=SUBSTITUTE_MARK)],
+    ids=["misspelled_name", "unrelated_site", "substitute"],
+)
+def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replacement(
+    create_cluster, is_replaced, is_same_site
+):
     cluster = create_cluster(3, min_updates=1)
     first = cluster[2]
 
@@ -83,7 +92,7 @@ def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replace
 
     cluster.start_trainers()
     wait_until(lambda: first.get_status()["last_merged_round"], "an update of the first key")
-    if is_same_site:
+    if is_replaced:
         second = admit_site("second", "replace", first.name)
     else:
         run_command("member", "remove", first.path, first.name)

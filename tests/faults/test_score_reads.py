@@ -75,6 +75,31 @@ def test_moved_disk_of_a_finished_study_serves_its_scores_after_a_confirmation(c
     assert list_scores(peer) == [0.1]
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_recovered_disk_of_a_finished_study_serves_scores_after_reboots_but_not_as_a_copy(create_study, is_moved):
+    cluster = create_study(3)
+    put_score(peer := cluster[0], 0.99)
+    cluster.apply_change(cluster[:2], "finish")
+    peer.reboot()
+    original_path = peer.data_path.rename(peer.path / "original")
+    if is_moved:
+        shutil.copytree(original_path, peer.data_path)
+    peer.start()
+    put_score(peer, 0.1)
+    for member in cluster[1:]:
+        member.kill()
+    for _ in range(2):
+        peer.reboot()
+        peer.start()
+        wait_until(peer.get_status)
+        assert list_scores(peer) == [0.1]
+    peer.reboot()
+    shutil.copytree(peer.data_path.rename(peer.path / "recovered"), peer.data_path)
+    peer.start()
+    wait_until(peer.get_status)
+    assert get_refusal(lambda: list_scores(peer)) in {(503, "recovering"), (503, "no_quorum")}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback with a reboot looks like a power loss")
 def test_peer_serves_no_corrected_score_after_a_block_level_rollback_and_a_reboot(create_study):
     cluster = create_study(3, start=False, round_interval_seconds=600)

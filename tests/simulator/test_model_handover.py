@@ -351,6 +351,24 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
     assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one field states the copies and the acceptance")
+def test_accepted_model_loss_permits_a_replacement_while_a_member_lacks_older_models(monkeypatch):
+    async def run_scenario(study):
+        holder, others = await stop_only_holder(study)
+        # A disk without space for older models does not download them either.
+        monkeypatch.setattr(others[1].peer.backfill, "start_downloads", lambda *arguments: None)
+        damage_model(study, others[1], 2)
+        change = ReplaceMember(holder.name, holder.key, study.sites[3].member)
+        replacement = start_join(study, study.sites[3], change)
+        await asyncio.sleep(30)
+        for site in others:
+            site.peer.removal_readiness.accept_model_loss(change)
+        await asyncio.sleep(30)
+        assert replacement.done()
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=1)
+
+
 @pytest.mark.parametrize("acceptance_count", [0, 1])
 def test_concurrent_replacement_does_not_permit_the_replacement_of_the_only_holder(acceptance_count, monkeypatch):
     async def run_scenario(study):

@@ -275,6 +275,32 @@ def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
 
 
+NO_SEED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows no address of a current member")
+
+
+@pytest.mark.parametrize("has_seed", [True, pytest.param(False, marks=NO_SEED_MARK)])
+def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_were_replaced(has_seed):
+    async def run_scenario(study):
+        study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
+        await wait_for_more_rounds(study, 1)
+        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        await wait_until(study, lambda: get_peer_state(leaver.peer) == "removed", "the release")
+        leaver.stop_process(loses_power=False)
+        for founder, joiner in zip(founders, joiners, strict=True):
+            study.start_site(joiner)
+            await apply_change(study, ReplaceMember(founder.name, founder.key, joiner.member))
+            await wait_until(study, lambda site=founder: get_peer_state(site.peer) == "removed", "the replacement")
+            study.retire_site(founder)
+        readmission = asyncio.ensure_future(apply_change(study, AddMember(leaver.member)))
+        leaver.seeds = (joiners[0].member.address,) if has_seed else ()
+        study.start_site(leaver)
+        await asyncio.sleep(60)
+        assert get_peer_state(leaver.peer) != "removed"
+        assert readmission.done()
+
+    assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
+
+
 @pytest.mark.xfail(strict=True, reason="a rollback with a reboot cannot be told from a power loss")
 def test_founder_that_is_rolled_back_with_a_reboot_behind_a_partition_stalls():
     async def run_scenario(study):

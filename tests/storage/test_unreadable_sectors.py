@@ -8,7 +8,7 @@ import pytest
 
 from swarmledger.site.reader import SiteReader
 from swarmledger.storage.database import CorruptDatabaseError, Database
-from swarmledger.storage.disk import DATABASE_NAME
+from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from tests.ledger.builders import Study
 from tests.storage.test_damaged_header import open_site
 from tests.storage.test_damaged_log import INDEX_NAME, LOG_NAME, create_crashed_site
@@ -79,12 +79,16 @@ def inject_page_error(monkeypatch, failure_count):
     monkeypatch.setattr(Database, "check_integrity", check_integrity)
 
 
-def test_transient_read_error_after_the_header_loses_no_state(tmp_path, monkeypatch):
-    site = create_crashed_site(tmp_path / "site", study := Study(1), lambda log: log)
+DISCARD_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a permanent error looks the same")
+
+
+@pytest.mark.parametrize("member_count", [1, pytest.param(3, marks=DISCARD_MARK)])
+def test_transient_read_error_after_the_header_loses_no_state(tmp_path, monkeypatch, member_count):
+    site = create_crashed_site(tmp_path / "site", study := Study(member_count), lambda log: log)
     with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{DATABASE_NAME}"):
         inject_read_error(patches, site.data_path / DATABASE_NAME, 8192)
         inject_page_error(patches, 2)
-        open_site(site, study)
+        open_site(site, study).database.close()
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
@@ -107,3 +111,15 @@ def test_permanent_page_error_counts_as_lost_state(tmp_path, monkeypatch, member
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="nothing shows that another member can supply the ledger")
+def test_permanent_page_error_counts_as_lost_state_without_the_flag(tmp_path, monkeypatch):
+    """A directory of release 0.3.0 or of a finished study lacks `other-members`."""
+    site = create_crashed_site(tmp_path / "site", study := Study(3), lambda log: log)
+    LocalDisk(site.data_path).clear_other_members_flag()
+    inject_read_error(monkeypatch, site.data_path / DATABASE_NAME, 8192)
+    inject_page_error(monkeypatch, 2)
+    stored = open_site(site, study)
+    stored.database.close()
+    assert stored.voter.has_lost_state

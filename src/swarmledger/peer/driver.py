@@ -229,7 +229,7 @@ class Driver:
             values[CHECKPOINT_NAME] = write.checkpoint
         changes_members = bool(write.records and (membership_rounds or write.checkpoint is not None))
         is_only_member = changes_members and not has_other_members(write.records[-1][1], self._replica.key)
-        if is_only_member:
+        if is_only_member or (entries and write.records[-1][1].is_finished):
             self._disk.clear_other_members_flag()
         if write.voter is None:
             self._database.write(values, entries)

@@ -55,7 +55,8 @@ async def require_scores(peer: Peer, round_number: int) -> None:
 async def require_own_evaluations(peer: Peer) -> None:
     """A reboot alone refuses no read, because the other members of a finished study are usually stopped."""
     voter, state = peer.replica.voter.state, peer.history.state
-    if is_known_lost(voter, state, peer.key) or is_unrecorded_copy(voter, state, peer.key):
+    is_replaced = is_known_lost(voter, state, peer.key) or is_unrecorded_copy(voter, state, peer.key)
+    if is_replaced and not peer.gossip.has_only_rebooted:
         await require_own_records(peer)
 
 

@@ -45,6 +45,7 @@ from swarmledger.storage.data_directory import (
     EVALUATION_PREFIX,
     MEMBERSHIP_ROUND_NAME,
     PROPOSAL_PREFIX,
+    REBOOTED_INCARNATION_NAME,
     RECOVERED_INCARNATION_NAME,
     UNREAD_RECORDS_NAME,
     StoredState,
@@ -104,6 +105,7 @@ class Gossip:
         self._recovered_incarnation = stored.database.read_value(RECOVERED_INCARNATION_NAME, bytes)
         """The incarnation for which this disk has read all records."""
         self._confirmable_incarnation = stored.database.read_value(CONFIRMABLE_INCARNATION_NAME, bytes)
+        self._rebooted_incarnation = stored.database.read_value(REBOOTED_INCARNATION_NAME, bytes)
         self._has_unread_records = bool(stored.database.read_value(UNREAD_RECORDS_NAME, bool))
         self._approvals_read_at = -math.inf
         self._leader_pull_keys: set[Key] = set()
@@ -119,6 +121,12 @@ class Gossip:
         voter = self._replica.voter
         is_recovered = voter.is_trusted or voter.state.incarnation == self._recovered_incarnation
         return is_recovered and voter.distrust_cause is None
+
+    @property
+    def has_only_rebooted(self) -> bool:
+        """Whether only reboots have happened to this disk since it read all records."""
+        voter = self._replica.voter
+        return voter.state.incarnation == self._rebooted_incarnation and voter.distrust_cause is None
 
     @property
     def may_serve_learners(self) -> bool:

@@ -216,7 +216,8 @@ def _check_readiness(
         if not has_ready_member or sum(key in members for key in ready_keys) < members.majority:
             raise LedgerError(
                 "a majority of the next members has not verified all retained models yet; if no online member has "
-                f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority"
+                f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority; a member "
+                "that lacks models may need disk space"
             )
 
 

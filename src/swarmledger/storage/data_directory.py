@@ -46,6 +46,8 @@ WITNESSES_NAME = "witnesses"
 RECOVERED_INCARNATION_NAME = "records_incarnation"
 CONFIRMABLE_INCARNATION_NAME = "confirmable_records_incarnation"
 """The newest incarnation that only reboots and moves separate from one that has read all records."""
+REBOOTED_INCARNATION_NAME = "rebooted_records_incarnation"
+"""The newest incarnation that only reboots separate from one that has read all records."""
 UNREAD_RECORDS_NAME = "has_unread_records"
 """Set while that incarnation has not read the records from before the upgrade, which release 0.3.0 may have missed."""
 MEMBERSHIP_ROUND_NAME = "membership_round"
@@ -148,6 +150,8 @@ def open_data_directory(
         incarnation = create_token(INCARNATION_SIZE)
         if _has_confirmable_records(stored) and not stored.distrust_cause.shows_lost_state:
             values[CONFIRMABLE_INCARNATION_NAME] = incarnation
+        if stored.distrust_cause is DistrustCause.UNCONFIRMED and _has_read_records(stored, REBOOTED_INCARNATION_NAME):
+            values[REBOOTED_INCARNATION_NAME] = incarnation
         stored.voter = renew_incarnation(stored.voter, state, key, stored.distrust_cause, incarnation)
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
         # The marker must also be ahead of the same snapshot after a second rollback.
@@ -166,7 +170,8 @@ def open_data_directory(
 
 
 def has_other_members(state: StudyState, key: Key) -> bool:
-    return len(state.members) > 1 or key not in state.members
+    """The members of a finished study do not count, because they are usually stopped."""
+    return not state.is_finished and (len(state.members) > 1 or key not in state.members)
 
 
 def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes]) -> None:
@@ -182,7 +187,12 @@ def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token:
 
 
 def _has_confirmable_records(stored: StoredState) -> bool:
-    names = RECOVERED_INCARNATION_NAME, CONFIRMABLE_INCARNATION_NAME
+    return _has_read_records(stored, CONFIRMABLE_INCARNATION_NAME)
+
+
+def _has_read_records(stored: StoredState, successor_name: str) -> bool:
+    """Return whether the voter's incarnation has read all records, or is the value `successor_name`."""
+    names = RECOVERED_INCARNATION_NAME, successor_name
     return any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
 
 
