@@ -77,12 +77,12 @@ def test_leader_without_space_for_later_approvals_does_not_stall_the_majority(me
     assert_scenario_passes(run_scenario, member_count, max_group_size=max_group_size)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only site with an address has the first turn again")
 def test_outbound_only_majority_replaces_a_leader_without_space():
     async def run_scenario(study):
         (await pause_and_list_sites(study))[0].disk.capacity_bytes = 0
         change = asyncio.ensure_future(apply_change(study, SetLifecycle("resume")))
         await wait_until(study, change.done, "the change", 60)
+        await wait_for_more_rounds(study, 2, 120)
 
     assert_scenario_passes(run_scenario, 3, outbound_only_indices=(1, 2))
 

@@ -283,6 +283,7 @@ class Gossip:
         has_approvals = any(isinstance(record, SignedApprovals | Proposal) for record in unstored_records)
         if has_approvals or leadership.builder.approval_sources:
             leadership.resignation_reason = "the disk has no space for the pending approvals and scores"
+            self._replica.election.delay_campaign(self._context.get_time())
 
     def _find_membership_round(self) -> int:
         history, directive = self._history, self._replica.election.directive

@@ -119,8 +119,12 @@ class Election:
                 self._resign(leadership.resignation_reason, now)
             if leadership.builder.planner.plan.resignation_reason is not None:
                 # This peer's own link is the likely cause, and would also hide the next leader from it for a while.
-                self._next_campaign_at = now + tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
+                self.delay_campaign(now)
         return record
+
+    def delay_campaign(self, now: float) -> None:
+        """Leave the next turns of this round to the other members, including the outbound-only ones."""
+        self._next_campaign_at = now + tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
 
     def _check_leadership(self, leadership: Leader, candidate_ballot: Ballot | None) -> str | None:
         """Return a reason to resign. After a decision, the ballot continues in the next instance."""
