@@ -26,6 +26,7 @@ MAX_RELATIVE_ERROR = 0.045
 # A summary rounds a norm down by less than this factor.
 _ROUNDING_MARGIN = 1.2
 _MAX_DECAY_SPREAD, _MAX_DECAY_SPREAD_PER_STEP = 2.0**-13, 2.0**-23
+_DEFAULT_STEP_COUNT = 1024
 
 
 class WithholdingLimits(NamedTuple):
@@ -150,7 +151,8 @@ def _measure_trained_changes(
     trained_updates = []
     for fields, update in zip(entry["updates"], updates, strict=True):
         pairs = ([values.ravel()[run.start : run.stop] for values in (base, update[name])] for run in runs)
-        is_decayed = runs and all(_is_decayed(old, new, fields.get("step_count") or 0) for old, new in pairs)
+        step_count = fields.get("step_count") or _DEFAULT_STEP_COUNT
+        is_decayed = runs and all(_is_decayed(old, new, step_count) for old, new in pairs)
         trained_updates.append({name: base} if is_decayed else update)
     return _measure_changes(entry, name, base, trained_updates)
 

@@ -97,6 +97,15 @@ def test_weight_decay_is_recognized_at_every_step_count(step_count, rate):
     assert not is_decayed(values, step_count=step_count)
 
 
+@pytest.mark.parametrize("rate", [6e-8, 1e-7, 2e-7, 1e-6])
+@pytest.mark.parametrize("step_count", [1, 40, 1024])
+def test_weight_decay_at_a_small_rate_is_recognized_without_a_step_count(step_count, rate):
+    values = apply_weight_decay(BASE["weight"], step_count, rate)
+    assert is_decayed(values)
+    values[5, 5] *= 0.999
+    assert not is_decayed(values)
+
+
 def test_unchanged_matrix_and_constant_step_are_no_weight_decay():
     ones = np.ones((8, 8))
     assert not is_decayed(BASE["weight"]) and not is_decayed(ones - 0.01, ones) and not is_decayed(0 * ones, 0 * ones)

@@ -304,6 +304,74 @@ def test_plain_update_that_repeats_one_masked_matrix_needs_the_consent_of_a_remo
     assert submit_weights(cluster[0], round_number, create_updates(create_head_steps(2))[0])
 
 
+def remove_last_site_and_revert(cluster):
+    """Return the remaining peers."""
+    cluster[3].kill()
+    apply_change(cluster, cluster[:3], type="remove", member=cluster[3].name)
+    revert_to_initial_model(cluster, cluster[:3])
+    return cluster[:3]
+
+
+def submit_updates(cluster, peers, updates):
+    """Return the entry of their round."""
+    round_number = cluster.get_committed_round(peers) + 1
+    for peer, update in zip(peers, updates, strict=False):
+        submit_weights(peer, round_number, update)
+    cluster.wait_for_round(round_number, peers)
+    return peers[0].get_entry(round_number)
+
+
+def is_refused_as_plain_update(cluster, peers, update):
+    """Turn secure aggregation off without a merge, and submit `update` at the first of `peers`."""
+    change = {"type": "set", "settings": {"secure_aggregation": False}}
+    for peer in peers:
+        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", change))
+    for peer in peers:
+        wait_until(lambda peer=peer: peer.request("GET", "/v1/proposals")["proposals"][0]["is_approved"])
+    model = safetensors.numpy.load(peers[0].get_model(cluster.get_committed_round(peers)))
+    wait_until(lambda: submit_updates(cluster, peers, [model] * len(peers))["changes"])
+    round_number = cluster.get_committed_round(peers)
+    query = {"base_model_hash": peers[0].get_entry(round_number)["model_hash"], "sample_count": 100}
+    peers[0].wait_for_state("ready")
+    try:
+        peers[0].put_update(round_number + 1, safetensors.numpy.save(update), **query)
+    except HttpStatusError as error:
+        if "masked sum of round 1" not in str(error):
+            raise
+        return True
+    return False
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("decay_rate", [0, 0.01])
+def test_plain_repeat_of_a_matrix_needs_no_consent_of_a_site_that_did_not_train_it(cluster, decay_rate):
+    steps = create_steps(4, 1)
+    steps[3]["weight"] = -decay_rate * BASE["weight"]
+    assert submit_steps(cluster, steps)["weight"].any()
+    peers = remove_last_site_and_revert(cluster)
+    assert not is_refused_as_plain_update(cluster, peers, create_updates(create_steps(1, 2))[0])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for a plain update crosses no merge")
+def test_plain_repeat_of_a_withheld_matrix_needs_the_consent_of_a_removed_site(cluster):
+    submit_steps(cluster, create_steps(4, 1))
+    peers = remove_last_site_and_revert(cluster)
+    entry = submit_updates(cluster, peers, create_updates(create_steps(3, 2)))
+    assert entry["ring_scale"]["withheld_tensors"] == {"weight": "repeated_update"}
+    assert is_refused_as_plain_update(cluster, peers, create_updates(create_steps(1, 3))[0])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain merge is compared only after a revert")
+def test_matrix_with_the_values_of_the_preceding_plain_round_is_withheld(create_cluster):
+    cluster = create_cluster(4, weights=BASE, min_updates=3, **SETTINGS)
+    submit_steps(cluster, create_steps(3, 1))
+    set_secure_aggregation(cluster, True)
+    entry = submit_updates(cluster, cluster.peers, create_updates(create_steps(4, 2)))
+    assert entry["ring_scale"].get("withheld_tensors") == {"weight": "repeated_update"}
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digests would exceed the size limit of an entry")
 def test_matrix_that_repeats_a_plain_round_with_many_tensors_is_withheld(create_cluster):

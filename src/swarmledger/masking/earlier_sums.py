@@ -366,14 +366,23 @@ def list_earlier_sums(
     return [add_matrix_counts(record, *arguments) for record in records]
 
 
-def unmasks_summed_matrix(entry: Entry, signer: Signer, header: UpdateHeader, layout: ModelLayout) -> bool:
-    """Return whether the plain `header` repeats a trained matrix that `signer` added to the masked sum of `entry`."""
+def list_repeated_matrix_contributors(
+    entry: Entry, signer: Signer, header: UpdateHeader, layout: ModelLayout
+) -> list[Key]:
+    """Return the sites that trained a matrix of the masked sum of `entry` which `signer`'s plain `header` repeats."""
     masked_list = find_masked_list(entry.decisions)
-    for listed in masked_list.updates if masked_list and header.matrix_digests else ():
-        if listed.signer == signer.key:
-            indices = set(match_matrix_digests(apply_sketch_pad(signer, listed), header.matrix_digests))
-            return bool(indices.difference(listed.decayed_matrices, _find_unmerged_matrices(masked_list, layout)))
-    return False
+    if masked_list is None or not header.matrix_digests:
+        return []
+    if (listed := next((update for update in masked_list.updates if update.signer == signer.key), None)) is None:
+        return []
+    indices = set(match_matrix_digests(apply_sketch_pad(signer, listed), header.matrix_digests))
+    indices.difference_update(listed.decayed_matrices, _find_unmerged_matrices(masked_list, layout))
+    keys = []
+    for update in masked_list.updates if indices else ():
+        frozen_indices = _find_frozen_matrices(replace(masked_list, updates=(update,)), layout)
+        if indices.difference(frozen_indices, update.decayed_matrices):
+            keys.append(update.signer)
+    return keys
 
 
 def _list_plain_digests(entry: Entry) -> tuple[bytes, ...]:

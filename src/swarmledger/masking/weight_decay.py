@@ -12,6 +12,8 @@ from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 # The rounding of one float32 multiplication separates two elements' decay rates by at most this difference and ratio.
 _MAX_RATE_SPREAD_PER_STEP = 2.0**-23
 _MAX_RATE_RATIO = 2
+# The same step must have the same class at a site that reports no `step_count`.
+_DEFAULT_STEP_COUNT = 1024
 # At any `step_count`, they may differ by the rounding errors of 1,000 steps, and by this fraction of the rate.
 _MAX_RATE_SPREAD = 2.0**-13
 _MAX_RELATIVE_RATE_SPREAD = 0.25
@@ -21,7 +23,7 @@ _PREFIX_LENGTH = 64
 
 def find_undecayed_matrices(layout: RingLayout, index: int, chunk: Buffer, base: Buffer, step_count: int) -> set[str]:
     """Return the names of the matrices whose run in chunk `index` is not its base times a factor between 0 and 1."""
-    names = set()
+    names, step_count = set(), step_count or _DEFAULT_STEP_COUNT
     with np.errstate(all="ignore"):
         for run in layout.matrix_runs[index]:
             dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]

@@ -18,11 +18,11 @@ from swarmledger.masking.earlier_sums import (
     find_overlapping_rounds,
     list_comparable_rounds,
     list_earlier_sums,
+    list_repeated_matrix_contributors,
     list_rounds_with_base,
     may_have_earlier_sums,
     resumes_unmerged_matrix,
     summarize_round,
-    unmasks_summed_matrix,
 )
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
@@ -193,8 +193,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     for round_number in await list_comparable_rounds(history, header, load_entry, load_summary):
         entry = await load_entry(round_number)
         records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
-        if any(item.is_repeated for item in records) or unmasks_summed_matrix(entry, peer.signer, header, peer.layout):
-            _check_consent_to_repeat(peer, entry)
+        _check_consent_to_repeat(peer, entry, header, is_whole_repeat=any(item.is_repeated for item in records))
         earlier_sums += records
         overlapping_rounds |= find_overlapping_rounds(history, entry)
     return tuple(
@@ -210,10 +209,12 @@ def _may_stream(peer: Peer) -> bool:
     return not list_rounds_with_base(peer.history, {state.model_hash})
 
 
-def _check_consent_to_repeat(peer: Peer, entry: Entry) -> None:
+def _check_consent_to_repeat(peer: Peer, entry: Entry, header: UpdateHeader, *, is_whole_repeat: bool) -> None:
     """The members could subtract unmasked repeats from the masked sum of `entry`, whatever the round then merges."""
-    masked_list = find_masked_list(entry.decisions)
-    keys = [update.signer for update in (masked_list.updates if masked_list else ()) if update.distance]
+    if is_whole_repeat and (masked_list := find_masked_list(entry.decisions)):
+        keys = [update.signer for update in masked_list.updates if update.distance]
+    else:
+        keys = list_repeated_matrix_contributors(entry, peer.signer, header, peer.layout)
     if names := peer.history.list_names(filter(peer.consent.is_missing, keys)):
         raise RequestError(
             "requirement_unmet",
