@@ -12,6 +12,17 @@
 
 By the medians, the fixes add 0.04 to 0.18 s to a commit of 20 MB, and 0.24 s at 800 MB. An earlier series with 721f20f gave 0.04 to 0.16 s, and 0.54 s.
 
+4553c09 ran in the same way. It also computes digests and a test for weight decay for each matrix.
+
+| Encoding | Commit, 68fd13f | Commit, 4553c09 | CPU seconds per peer, 68fd13f | CPU seconds per peer, 4553c09 |
+|---|---|---|---|---|
+| `lossless` | 0.67, 0.73, 0.74 | 0.74, 0.81, 0.80 | 0.44, 0.42, 0.41 | 0.48, 0.46, 0.46 |
+| `int8` | 0.43, 0.45, 0.44 | 0.56, 0.52, 0.55 | 0.36, 0.36, 0.35 | 0.44, 0.43, 0.43 |
+| `int2` | 0.41, 0.41, 0.39 | 0.58, 0.54, 0.54 | 0.33, 0.32, 0.31 | 0.44, 0.42, 0.41 |
+| Secure | 0.74, 0.65, 0.72 | 0.94, 0.93, 0.94 | 0.65, 0.57, 0.60 | 0.75, 0.72, 0.73 |
+
+By the medians, that is 0.07 to 0.22 s more than 68fd13f.
+
 ## 1,000 peers
 
 68fd13f and cdfb420 ran in the same way, with `--peers 1000 --parameters 1000000 --rounds 3 --compression int8`. The peers saturate the 32 cores, so the times follow their CPU use. Inclusion was 100%. The host was contended in the first run of 68fd13f.
