@@ -8,7 +8,7 @@
 
 **Cost.** The preceding callbacks get that first evaluation. One that both adds the metric and saves the module sees the local weights with their score, as in 0.3.0. So do all callbacks if none adds the name.
 
-**Other lookups.** `pop` without a default acts as a subscript. `get`, `in` and `pop` with a default tolerate a missing name, so they run all hooks only in the first evaluation. Later they run only the callbacks that have added metrics, and only for a name that one has added. They thus miss a metric that the first evaluation lacks.
+**Other lookups.** `pop` without a default acts as a subscript. `get`, `in` and `pop` with a default tolerate a missing name, so they run all hooks only in the first evaluation. Later they run only the callbacks that have added metrics, and only for a name that one has added. They thus miss a metric that the first evaluation lacks (`test_get_returns_a_metric_that_on_evaluate_adds_only_later`, expected to fail). Running the hooks for each absent name would show them the local weights.
 
 **Open.** An iteration or a copy runs no hook. Running them in `items()` was tried. A script that only filters the metrics then showed each round's local weights to a callback that adds one, and that may save them as the best (`test_callback_whose_metric_is_not_used_sees_no_local_weights`).
 

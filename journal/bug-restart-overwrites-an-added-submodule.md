@@ -4,9 +4,9 @@
 
 **Cause.** Stored tensors were loaded only in `on_train_begin`, and the next update replaced the file.
 
-**Fix.** They stay in the file until their submodule exists, and the callback's next hook loads them. With a Trainer, that hook precedes the next step. A loss's constants, tensors of another shape and those that are tied to the network keep the script's values. So does a submodule from `on_merged_model` or `evaluate_model`, which may be a copy of the new model. Stored values that differ from those go to `local-tensors-*.replaced-ROUND`, with a warning.
+**Fix.** They stay in the file until their submodule exists, and the callback's next hook loads them, [until the first step](bug-stored-submodule-overwrites-a-new-fit.md). With a Trainer, that hook precedes the next step. A loss's constants, tensors of another shape and those that are tied to the network keep the script's values. So does a submodule from `on_merged_model` or `evaluate_model`, which may be a copy of the new model. Stored values that differ from those go to `local-tensors-*.replaced-ROUND`, with a warning.
 
-**Cost.** Each step lists the module's submodules while one is absent. Nothing deletes the backups.
+**Cost.** Nothing deletes the backups.
 
 **Open.** A plain loop calls no hook before its step, so one step uses the script's values, and its change of the submodule is discarded.
 

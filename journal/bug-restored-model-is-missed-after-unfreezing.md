@@ -6,6 +6,8 @@
 
 **Fix.** Each sampled parameter has its own hash. An epoch hook counts as a step only in a loop without `on_batch_end`.
 
-**Open.** A rollback that a further step follows is merged: no hook of a plain loop sees the restored weights (the test's case `step`).
+**Open.** A rollback that a further step follows is merged (the test's case `step`).
+
+**Failed attempt.** A prototype compared the hashes in the optimizer's step pre-hook, and discarded the round's training after a match. The committed weights 0, 3, 6, 4 became 0, 3, 6. But a script that takes a trial step from an old model and returns to its own weights lost a valid update: 0, 3, 6 instead of 0, 3, 6, 9. No hash recognizes a checkpoint of local weights either. Clearing the match on such a return was not tried.
 
 **Test.** `test_restored_model_is_recognized_despite_another_event` in `tests/client/test_restored_checkpoints.py`.

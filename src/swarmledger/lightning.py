@@ -183,6 +183,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         adapter.add_override(wrap_method(validation_loop, "on_run_start", validation.watch_start_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", validation.watch_end_hooks))
         adapter.add_override(wrap_method(validation_loop, "on_run_start", logs.reset_metric_objects))
+        adapter.add_override(wrap_method(validation_loop, "on_run_end", logs.restore_metric_objects))
         adapter.add_override(wrap_method(validation_loop, "on_run_end", logs.remove_validation_metrics))
         self._last_global_step = trainer.global_step
         self._update_stop_conditions(trainer, swarm)
@@ -456,11 +457,13 @@ def _use_batch_hook_name(module: Any) -> Iterator[None]:
 def _expose_results(connector: Any, results: Any) -> Iterator[None]:
     """Add `results` to `trainer.callback_metrics`, `logged_metrics` and `progress_bar_metrics` for the block."""
     get_training_metrics = type(connector).metrics.fget
-    names = ("_callback_metrics", "_logged_metrics", "_progress_bar_metrics")
-    caches = [(getattr(connector, name), dict(getattr(connector, name))) for name in names]
+    attributes = {"callback": "_callback_metrics", "log": "_logged_metrics", "pbar": "_progress_bar_metrics"}
+    previous_values = {kind: dict(getattr(connector, attribute)) for kind, attribute in attributes.items()}
+    exposed_keys: set[tuple[str, str]] = set()
 
     def get_metrics(connector: Any) -> dict[str, Any]:
         step_metrics, epoch_metrics = results.metrics(on_step=True), results.metrics(on_step=False)
+        exposed_keys.update((kind, name) for kind in attributes for name in step_metrics[kind] | epoch_metrics[kind])
         metrics = get_training_metrics(connector)
         return {kind: values | step_metrics[kind] | epoch_metrics[kind] for kind, values in metrics.items()}
 
@@ -468,9 +471,13 @@ def _expose_results(connector: Any, results: Any) -> Iterator[None]:
         with override_members(connector, metrics=property(get_metrics)):
             yield
     finally:
-        for cache, previous_values in caches:
-            cache.clear()
-            cache.update(previous_values)
+        # The block's assignments to other names stay.
+        for kind, name in exposed_keys:
+            cache = getattr(connector, attributes[kind])
+            if name in previous_values[kind]:
+                cache[name] = previous_values[kind][name]
+            else:
+                cache.pop(name, None)
 
 
 class _EvaluationLogs:
@@ -481,6 +488,7 @@ class _EvaluationLogs:
         self._logged_names: set[str] = set()
         self._update_counts: dict[int, int] = {}
         """After the last `evaluate_model`, by the `id` of each TorchMetrics object that was unused before it."""
+        self._saved_states: list[tuple[Any, dict[str, Any]]] = []
 
     @contextmanager
     def omit_validation_metrics(self) -> Iterator[None]:
@@ -489,10 +497,22 @@ class _EvaluationLogs:
         log, metric_objects = type(block_results).log, []
         module = self._epoch_loop.trainer.lightning_module
         is_train_start = module._current_fx_name == "on_train_start"
+        signatures: list[dict[str, Any]] = []
+
+        def log_block_metric(name: str, value: Any, options: dict[str, Any]) -> None:
+            # Two hooks may log one name with different options, which Lightning refuses under one hook name.
+            signature = options | {"batch_size": None, "name": name, "is_tensor": isinstance(value, torch.Tensor)}
+            if signature not in signatures:
+                signatures.append(signature)
+            log(block_results, f"evaluate_model_{signatures.index(signature)}", name, value, **options)
 
         def log_other_metric(results: Any, hook_name: str, name: str, value: Any, **options: Any) -> None:
-            is_forked = options["on_step"] and options["on_epoch"]
-            log(block_results, hook_name, name, value, **options | {"on_step": is_forked, "on_epoch": True})
+            # With `on_step` and `sync_dist`, `log` would wait for ranks that may not call it.
+            epoch_options = options | {"on_step": False, "on_epoch": True}
+            log_block_metric(name, value, epoch_options)
+            if options["on_step"] and options["on_epoch"]:
+                log_block_metric(f"{name}_epoch", value, epoch_options)
+                log_block_metric(f"{name}_step", value, options | {"on_epoch": False, "sync_dist": False})
             if not isinstance(value, torch.Tensor):
                 metric_objects.append(value)
             elif name not in self._list_validation_names():
@@ -517,10 +537,25 @@ class _EvaluationLogs:
     @contextmanager
     def reset_metric_objects(self) -> Iterator[None]:
         """The block starts a validation, whose TorchMetrics objects must not count the batches of `evaluate_model`."""
-        for metric in self._list_unused_metric_objects():
-            if metric._update_count:
-                metric.reset()
+        yield
+        self._saved_states = [
+            (metric, {name: copy.copy(getattr(metric, name)) for name in (*metric._defaults, "_update_count")})
+            for metric in self._list_unused_metric_objects()
+            if metric._update_count
+        ]
+        for metric, _ in self._saved_states:
+            metric.reset()
         self._update_counts = {}
+
+    @contextmanager
+    def restore_metric_objects(self) -> Iterator[None]:
+        """The block ends a validation. An object that its batches have not updated belongs to `evaluate_model`."""
+        for metric, state in self._saved_states:
+            if not metric._update_count:
+                for name, value in state.items():
+                    setattr(metric, name, value)
+                self._update_counts[id(metric)] = metric._update_count
+        self._saved_states = []
         yield
 
     def _list_unused_metric_objects(self) -> list[Any]:

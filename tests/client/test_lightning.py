@@ -964,3 +964,78 @@ def test_checkpoint_in_on_before_zero_grad(peer, create_trainer, tmp_path):
 
     create_trainer(max_epochs=1).fit(Module(), LOADER)
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+
+
+def test_metric_that_evaluate_model_assigns_stays(create_trainer):
+    def evaluate_model(module):
+        module.trainer.callback_metrics["holdout"] = module.weight.clone()
+        return {}
+
+    (trainer := create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1)).fit(CounterModule(), LOADER)
+    assert trainer.callback_metrics["holdout"] == 16
+
+
+@pytest.mark.parametrize("class_name", ["MeanMetric", "CatMetric"])
+def test_validation_keeps_a_metric_object_that_only_evaluate_model_updates(create_trainer, class_name):
+    def evaluate_model(module):
+        module.holdout.reset()
+        module.holdout.update(module.weight.item())
+        return {}
+
+    (model := CounterModule()).holdout = getattr(pytest.importorskip("torchmetrics"), class_name)()
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER, LOADER)
+    assert model.holdout.compute() == 16
+
+
+def test_evaluate_model_may_log_a_name_with_different_options(peer, create_trainer):
+    def evaluate_model(module):
+        module.log("score", -1.0)
+        module.log("score", module.weight.item(), prog_bar=True)
+        return {"score": module.trainer.callback_metrics["score"].item()}
+
+    trainer = create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1)
+    trainer.num_sanity_val_steps = 1
+    trainer.fit(CounterModule(), LOADER, LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 16}
+
+
+def test_validation_name_in_evaluate_model_needs_no_other_rank(create_trainer):
+    reduced_values = []
+
+    def evaluate_model(module):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(module.trainer.strategy, "reduce", lambda value, **_: reduced_values.append(value) or value)
+            patch.setattr(type(module.trainer._accelerator_connector), "is_distributed", True)
+            module.log("score", 1.0, on_epoch=True, sync_dist=True)
+        return {}
+
+    trainer = create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1)
+    trainer.num_sanity_val_steps = 1
+    trainer.fit(CounterModule(), LOADER, LOADER)
+    assert reduced_values == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log does not get the batch of a direct call")
+def test_score_that_evaluate_model_logs_is_weighted_by_the_inferred_batch_size(peer, create_trainer):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.log("score", batch.mean(), on_step=False, on_epoch=True)
+
+    def evaluate_model(module):
+        module.validation_step(torch.zeros(3), 0)
+        module.validation_step(torch.ones(1), 1)
+        return {"score": module.trainer.callback_metrics["score"].item()}
+
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 0.25}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object that is not logged is not reset")
+def test_metric_object_that_evaluate_model_computes_omits_its_earlier_calls(peer, create_trainer):
+    def evaluate_model(module):
+        module.mean.update(module.weight.item())
+        return {"score": module.mean.compute().item()}
+
+    (model := CounterModule()).mean = pytest.importorskip("torchmetrics").MeanMetric()
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 16}

@@ -3,6 +3,8 @@
 import copy
 import hashlib
 import pickle
+import subprocess
+import sys
 
 import pytest
 
@@ -14,6 +16,7 @@ from torch import nn  # noqa: E402
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.merge.schema import SchemaError  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
+from tests.client import added_submodule_trainer  # noqa: E402
 from tests.client.test_trained_local_tensors import assert_same_state  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
 
@@ -454,3 +457,93 @@ def test_forward_pass_of_a_hook_keeps_the_statistics_of_a_frozen_normalization(r
     model = nn.Sequential(nn.BatchNorm1d(4).requires_grad_(False), nn.Linear(4, 2))
     run_study(model, local_tensors="0.*", on_merged_model=lambda module, _: module.train()(INPUTS))
     assert model[0].num_batches_tracked == 0
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.ao")
+def test_copy_of_a_frozen_normalization_can_be_fused(run_study):
+    backbone, copies = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)).requires_grad_(False), []
+    model = nn.Sequential(backbone, nn.Linear(4, 2))
+    run_study(model, local_tensors="0.*", on_merged_model=lambda module, _: copies.append(copy.deepcopy(module)))
+    fused_model = torch.ao.quantization.fuse_modules(copies[0].eval(), [["0.0", "0.1"]])
+    torch.testing.assert_close(fused_model(INPUTS), copies[0](INPUTS), atol=1e-4, rtol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "has_stepped",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks new"))],
+)
+def test_restarted_script_keeps_a_submodule_that_it_has_fitted(site_with_added_submodule, has_stepped):
+    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+    if has_stepped:
+        train_one_round(model, callback)
+    model.average = nn.Linear(1, 1)
+    model.average.bias.data.fill_(9)
+    callback.on_train_end()
+    assert model.average.bias == 9
+    [backup_path] = site_with_added_submodule.glob("local-tensors-*.replaced-*")
+    assert safetensors.torch.load_file(backup_path)["average.bias"] == 7
+
+
+def test_restart_after_a_revert_restores_only_optimized_submodules(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
+    for bias in (7, 9):
+        callback = SwarmCallback(model := create_two_layers(), peer.site_directory, sample_count=1, sync_frequency=1)
+        callback.on_train_begin()
+        model.head, model.average = nn.Linear(1, 1), nn.Linear(1, 1)
+        model.head.bias.data.fill_(bias)
+        model.average.bias.data.fill_(bias)
+        (optimizer := torch.optim.SGD(model.head.parameters())).step()
+        train_one_round(model, callback)
+        optimizer.zero_grad()
+        callback.close()
+        peer.changes[len(peer.models)] = [{"type": "revert", "round": 0}]
+        peer.models.append(peer.models[0])
+    assert (model.head.bias, model.average.bias) == (7, 9)
+
+
+def test_restart_accepts_a_first_local_file_that_a_hook_has_written(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
+    options = {"sync_frequency": 1, "on_merged_model": lambda module, _: module.add_module("average", nn.Linear(1, 1))}
+    for _ in range(2):
+        callback = SwarmCallback(model := create_two_layers(), peer.site_directory, sample_count=1, **options)
+        callback.on_train_begin()
+        train_one_round(model, callback)
+        callback.close()
+    assert callback.model_round == 2
+
+
+@pytest.mark.slow
+def test_restarted_ranks_agree_on_a_submodule_of_evaluate_model(site_with_added_submodule, tmp_path):
+    arguments = [added_submodule_trainer.__file__, site_with_added_submodule, (tmp_path / "store").as_uri()]
+    processes = [subprocess.Popen([sys.executable, *arguments, rank], stdout=subprocess.PIPE) for rank in "01"]
+    try:
+        outputs = [process.communicate(timeout=300)[0] for process in processes]
+    finally:
+        for process in processes:
+            process.kill()
+    assert [output.split()[-1:] for output in outputs] == [[b"9.0"], [b"9.0"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an average of the whole module is recognized")
+def test_revert_restarts_an_averaged_model_of_a_submodule(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(model := create_two_layers()), auto_commit=True, max_rounds=4)
+    peer.changes = {2: [{"type": "revert"}]}
+    (callback := SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)).on_train_begin()
+    model.average = torch.optim.swa_utils.AveragedModel(model[0])
+    for _ in range(2):
+        model.average.update_parameters(model[0])
+        train_one_round(model, callback)
+    callback.close()
+    assert model.average.n_averaged == 0
+
+
+@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the continuity check samples local parameters")
+def test_hook_may_reset_a_trainable_local_parameter_after_a_restart(site_with_added_submodule):
+    optimizer = torch.optim.SGD((model := create_two_layers())[0].parameters())
+    options = {"local_tensors": "1.*", "on_merged_model": lambda module, _: module[1].bias.data.zero_()}
+    (callback := SwarmCallback(model, site_with_added_submodule, sample_count=1, **options)).on_train_begin()
+    try:
+        optimizer.step()
+        train_one_round(model, callback)
+    finally:
+        callback.close()

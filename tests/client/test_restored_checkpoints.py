@@ -13,6 +13,7 @@ from swarmledger.torch import SwarmCallback  # noqa: E402
     ("last_weight", "expected_weights"),
     [
         pytest.param(2, [0, 2, 4], id="earlier_committed_model"),
+        pytest.param(4, [0, 2, 4], id="last_committed_model"),
         pytest.param(50, [0, 2, 4, 50], id="other_change"),
         pytest.param(
             1,

@@ -849,3 +849,33 @@ def test_trainer_uses_weights_that_are_loaded_after_an_exception(
     assert trainer.evaluate()["eval_loss"] == -4
     trainer.model.weight.data.fill_(100)
     assert trainer.evaluate()["eval_loss"] == -100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="get runs all hooks only in the first evaluation")
+def test_get_returns_a_metric_that_on_evaluate_adds_only_later(peer, tmp_path):
+    class MetricCallback(TrainerCallback):
+        def on_evaluate(self, args, state, control, metrics, **context):
+            if state.global_step:
+                metrics["score"] = -metrics["eval_loss"]
+
+    options = {"evaluate_model": lambda module: {"score": trainer.evaluate().get("score", -1)}}
+    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
+    (trainer := create_trainer(tmp_path, [MetricCallback(), callback])).train()
+    assert peer.evaluations[4]["metrics"] == {"score": 16}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log must run, because it may add metrics")
+def test_log_of_a_subclass_gets_no_score_of_evaluate_model(peer, tmp_path):
+    records = []
+
+    class LoggingTrainer(transformers_trainer.Trainer):
+        def log(self, logs, *arguments, **options):
+            records.append(dict(logs))
+            super().log(logs, *arguments, **options)
+
+    options = {"evaluate_model": lambda module: {"loss": trainer.evaluate()["eval_loss"]}}
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, **options)]
+    arguments, dataset = create_trainer(tmp_path, []).args, transformers_trainer.DATASET
+    trainer = LoggingTrainer(Counter(), arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks)
+    trainer.train()
+    assert not any("eval_loss" in record for record in records)

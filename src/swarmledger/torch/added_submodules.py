@@ -2,7 +2,7 @@
 
 import json
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 import torch
@@ -10,7 +10,7 @@ import torch
 from swarmledger.text import format_list
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.local_files import write_tensor_file
-from swarmledger.torch.optimization import list_optimized_parameters
+from swarmledger.torch.optimization import find_optimizers, list_optimized_parameters
 from swarmledger.torch.roles import list_loss_constants
 from swarmledger.torch.state import (
     Tensors,
@@ -40,6 +40,10 @@ class AddedSubmodules:
         self._visited_paths: set[str] = set()
         self.pending_tensors: Tensors = {}
         """The stored tensors that are not loaded. They stay in the site's file."""
+        self.has_stepped = False
+        """A submodule that appears after this process's first step may stem from its training, as a calibration."""
+        self.follows_revert = False
+        """Whether `pending_tensors` may have an average of undone rounds."""
 
     def create_metadata(self) -> dict[str, str]:
         self._added_paths |= map_modules_by_prefix(self._module).keys() - self._initial_paths
@@ -53,6 +57,8 @@ class AddedSubmodules:
 
     def load_pending_tensors(self) -> set[str]:
         """Load the tensors of the submodules that have appeared since the last call, and return their names."""
+        if self.has_stepped:
+            return set()
         if not (paths := {name.rpartition(".")[0] for name in self.pending_tensors} - self._visited_paths):
             return set()
         owners = map_modules_by_prefix(self._module)
@@ -64,7 +70,7 @@ class AddedSubmodules:
             names = names.difference(*(list_loss_constants(path, owner) for path, owner in owners.items()))
             load_tensors(self._module, {name: self.pending_tensors[name] for name in names}, allow_resize=True)
         self._visited_paths |= paths
-        self.pending_tensors = {name: value for name, value in self.pending_tensors.items() if name not in names}
+        self.discard_pending_tensors(names)
         if names:
             logger.warning("restored the local tensors %s of this site's last update", format_list(sorted(names)))
         return names
@@ -82,7 +88,10 @@ class AddedSubmodules:
                 format_list(sorted(names)),
                 backup_path,
             )
-        self.pending_tensors = {name: value for name, value in tensors.items() if name not in new_tensors}
+        self.discard_pending_tensors(new_tensors)
+
+    def discard_pending_tensors(self, names: Collection[str]) -> None:
+        self.pending_tensors = {name: value for name, value in self.pending_tensors.items() if name not in names}
 
     def report_unshared_parameters(self, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         parameters = {parameter for optimizer in optimizers for parameter in list_optimized_parameters(optimizer)}
@@ -100,6 +109,9 @@ class AddedSubmodules:
 
     def _select_loadable_names(self, owners: dict[str, torch.nn.Module]) -> set[str]:
         state, names = get_state(self._module), set()
+        if self.follows_revert:
+            parameters = {value for item in find_optimizers(self._module) for value in list_optimized_parameters(item)}
+            owners = {path: owner for path, owner in owners.items() if not parameters.isdisjoint(owner.parameters())}
         for name, value in self.pending_tensors.items():
             path, _, attribute = name.rpartition(".")
             has_same_shape = is_dense_tensor(state.get(name)) and state[name].shape == value.shape

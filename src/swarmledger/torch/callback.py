@@ -261,7 +261,7 @@ class SwarmCallback:
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
-                if has_trained and self._ranks.run_on_rank_zero(self._continuity.has_restored_earlier_model):
+                if has_trained and self._ranks.run_on_rank_zero(self._has_restored_model):
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
                 elif has_trained:
                     self._synchronize_model()
@@ -339,6 +339,13 @@ class SwarmCallback:
             self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), self._proximal_mu)
             self._proximal_term.anchors = anchors
 
+    def _has_restored_model(self) -> bool:
+        """The last committed model would be an update of zero, with the weight of the site's samples."""
+        if self._continuity.has_restored_last_model():
+            with use_mode(self._model, is_training=True):
+                return self._replica.has_committed_model()
+        return self._continuity.has_restored_earlier_model()
+
     def _release_optimizers(self) -> None:
         self._load_hooks.close()
         for schedule in reversed(self._schedules):
@@ -377,6 +384,7 @@ class SwarmCallback:
 
     def _synchronize_if_due(self, follows_step: bool) -> None:
         self.restore_added_submodules()
+        self._keeper.added_submodules.has_stepped = True
         training, now = self._get_training(), time.monotonic()
         if self.should_stop:
             return
@@ -587,6 +595,8 @@ class SwarmCallback:
             if self._session is None:
                 load_tensors(self._model, changes, allow_resize=True)
                 local_state.adopt_changes()
+                # Rank 0 discards them once it has written their backup.
+                self._keeper.added_submodules.discard_pending_tensors(changes)
         self._store_local_changes()
 
     def _store_local_changes(self) -> None:
@@ -630,6 +640,7 @@ class SwarmCallback:
         self._keeper.reverted_model_hash = self._wait_for_peer(
             lambda session: session.fetch_entry(self._revert_round or round_number)["model_hash"]
         )
+        self._keeper.added_submodules.follows_revert = True
         self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.update_optimizers())
         self._run_script_hook(self._on_revert, round_number)

@@ -132,10 +132,14 @@ class ContinuityCheck:
 
     def has_restored_earlier_model(self) -> bool:
         """Return whether the script has loaded a committed model other than the last one since its last step."""
-        if _hash_sample(sample_parameters(self._parameters)) == _hash_sample(self._trained_sample):
+        if not self._has_changed_since_step():
             return False
         current_items, last_items = self._hash_parameters().items(), self._model_digests[-1].items()
         return any(items <= current_items and not items <= last_items for items in map(dict.items, self._model_digests))
+
+    def has_restored_last_model(self) -> bool:
+        """Return whether the sampled parameters have returned to the last committed model since the last step."""
+        return self._has_changed_since_step() and self._hash_parameters() == self._model_digests[-1]
 
     def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
         self._script_optimizers = script_optimizers
@@ -149,6 +153,9 @@ class ContinuityCheck:
     def release(self) -> None:
         self._pending_load = None
         self._hooks.close()
+
+    def _has_changed_since_step(self) -> bool:
+        return _hash_sample(sample_parameters(self._parameters)) != _hash_sample(self._trained_sample)
 
     def _hash_parameters(self) -> dict[str, int]:
         sampled_parameters = set(self._parameters)

@@ -157,13 +157,14 @@ class LocalTensorKeeper:
         if self._stored_names and self._may_have_lost_tensors:
             raise _create_missing_file_error(self._get_writable_path())
         self._may_have_lost_tensors = False
+        # A hook may write the first file, which must cover the updates that needed none.
+        self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         # An empty file records that nothing is trained, for a later restart in which something is.
         has_local_tensors = bool(self._selection.matched_names or local_state.snapshot)
         has_local_tensors |= bool(self.added_submodules.pending_tensors)
         if not self._stored_names and not (has_local_tensors and self._is_writable()):
             return
         path = self._get_writable_path()
-        self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
         metadata |= self._extra_state.create_metadata() | self.added_submodules.create_metadata()

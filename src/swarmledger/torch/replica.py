@@ -355,7 +355,8 @@ def _enter_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor]) -> N
 
 def _exit_frozen_call(layer: torch.nn.Module, inputs: tuple[torch.Tensor], output: torch.Tensor) -> None:
     if not torch.jit.is_scripting():  # type: ignore[attr-defined]
-        layer.training = layer._swarmledger_was_training  # type: ignore[assignment]
+        # `fuse_modules` moves this hook to a layer without the attribute.
+        layer.training = getattr(layer, "_swarmledger_was_training", layer.training)
 
 
 def _enter_evaluation_mode(layer: torch.nn.Module, inputs: object) -> None:
