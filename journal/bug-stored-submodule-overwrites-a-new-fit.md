@@ -8,6 +8,8 @@
 
 **Cost.** A later submodule continues from the script's values, as in 0.3.0. The stored ones move to a backup.
 
-**Open.** A fit before that hook looks like an initialization, and is still replaced.
+**Open.** A fit before that hook looks like an initialization, and is still replaced. Keeping the script's values would contradict `test_stored_submodule_survives_a_process_that_never_creates_it`, which calls the same hooks.
 
-**Test.** `test_restarted_script_keeps_a_submodule_that_it_has_fitted` in `tests/client/test_module_kinds.py`.
+**Backup.** Rank 0 first writes the values that a load replaces to `local-tensors-*.overwritten-INDEX`, with a warning. Each such load costs one file, which nothing deletes. If the disk lacks space or the write fails, the warning reports the loss. An exception would end only rank 0.
+
+**Tests.** `test_restarted_script_keeps_a_submodule_that_it_has_fitted` and the two after it in `tests/client/test_module_kinds.py`.

@@ -7,6 +7,7 @@ describes the weights that are saved with it. After `fit`, the Trainer has the s
 import copy
 import importlib
 import importlib.util
+import inspect
 import logging
 import math
 import os
@@ -504,6 +505,8 @@ class _EvaluationLogs:
             signature = options | {"batch_size": None, "name": name, "is_tensor": isinstance(value, torch.Tensor)}
             if signature not in signatures:
                 signatures.append(signature)
+            if options["batch_size"] is None:
+                options = options | {"batch_size": _infer_batch_size(self._epoch_loop.trainer)}
             log(block_results, f"evaluate_model_{signatures.index(signature)}", name, value, **options)
 
         def log_other_metric(results: Any, hook_name: str, name: str, value: Any, **options: Any) -> None:
@@ -688,6 +691,23 @@ class _CommittedValidation:
         foldable_parameters = {value for layer in layers for value in layer.parameters() if not value.requires_grad}
         names = map_parameters_to_state_names(self._module)
         return {name for parameter, name in names.items() if parameter not in foldable_parameters}
+
+
+def _infer_batch_size(trainer: Any) -> int | None:
+    """Return the batch size of the running `validation_step`. A wrapper would invalidate `torch.compile`'s guards."""
+    code = getattr(inspect.unwrap(trainer.lightning_module.validation_step), "__code__", None)
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_code is not code:
+        frame = frame.f_back
+    if frame is None or frame.f_code.co_argcount < 2:
+        return None
+    package_name = type(trainer.fit_loop).__module__.rpartition(".loops")[0]
+    extract_batch_size = importlib.import_module(f"{package_name}.utilities.data").extract_batch_size
+    try:
+        return int(extract_batch_size(frame.f_locals[frame.f_code.co_varnames[1]]))
+    except Exception:
+        # Lightning iterates over the script's objects, and raises if they contain no tensor.
+        return None
 
 
 def _list_optimization_objects(trainer: Any) -> list[object]:

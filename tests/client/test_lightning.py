@@ -1015,7 +1015,28 @@ def test_validation_name_in_evaluate_model_needs_no_other_rank(create_trainer):
     assert reduced_values == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log does not get the batch of a direct call")
+def test_metric_object_of_evaluate_model_can_track_the_best_score(create_trainer):
+    (model := CounterModule()).best_score = pytest.importorskip("torchmetrics").MinMetric()
+    hooks = {"evaluate_model": lambda module: module.best_score.update(module.weight.item()) or {}}
+    create_trainer([], hooks, max_epochs=1).fit(model, LOADER)
+    assert model.best_score.compute() == 0
+
+
+def test_evaluate_model_may_copy_the_module_and_pass_a_batch_without_a_size(peer, create_trainer):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.log("score", batch)
+
+    def evaluate_model(module):
+        assert type(copy.deepcopy(module)) is Module
+        module.validation_step(0.0, 0)
+        module.validation_step(batch=1.0, batch_index=1)
+        return {"score": module.trainer.callback_metrics["score"].item()}
+
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 0.5}
+
+
 def test_score_that_evaluate_model_logs_is_weighted_by_the_inferred_batch_size(peer, create_trainer):
     class Module(CounterModule):
         def validation_step(self, batch, batch_index):
@@ -1039,3 +1060,32 @@ def test_metric_object_that_evaluate_model_computes_omits_its_earlier_calls(peer
     (model := CounterModule()).mean = pytest.importorskip("torchmetrics").MeanMetric()
     create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER)
     assert peer.evaluations[4]["metrics"] == {"score": 16}
+
+
+@pytest.mark.slow
+def test_evaluate_model_compiles_the_forward_pass_once(create_trainer):
+    class Module(CounterModule):
+        def forward(self):
+            return self.weight + 1
+
+    model, graphs = Module(), []
+    torch.compiler.reset()
+    forward = torch.compile(model.forward, backend=lambda graph, _: graphs.append(graph) or graph, fullgraph=True)
+    create_trainer([], {"evaluate_model": lambda module: {"score": forward().item()}}, max_epochs=1).fit(model, LOADER)
+    assert len(graphs) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log reads the current value of the batch parameter")
+def test_score_is_weighted_if_validation_step_reassigns_its_batch(peer, create_trainer):
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            batch = batch.mean()
+            self.log("score", batch)
+
+    def evaluate_model(module):
+        module.validation_step(torch.zeros(3), 0)
+        module.validation_step(torch.ones(1), 1)
+        return {"score": module.trainer.callback_metrics["score"].item()}
+
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 0.25}

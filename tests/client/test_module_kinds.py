@@ -484,6 +484,27 @@ def test_restarted_script_keeps_a_submodule_that_it_has_fitted(site_with_added_s
     assert safetensors.torch.load_file(backup_path)["average.bias"] == 7
 
 
+def test_each_restart_backs_up_the_values_that_it_overwrites(site_with_added_submodule, caplog):
+    for bias in (8, 7, 9):
+        callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+        model.average = nn.Linear(1, 1)
+        model.average.bias.data.fill_(bias)
+        callback.on_train_end()
+    paths = sorted(site_with_added_submodule.glob("local-tensors-*.overwritten-*"))
+    backups = [safetensors.torch.load_file(path) for path in paths]
+    assert [backup["average.bias"] for backup in backups if "average.bias" in backup] == [8, 9]
+    assert all(str(path) in caplog.text for path in paths)
+
+
+def test_restart_without_space_for_a_backup_reports_the_loss(site_with_added_submodule, caplog, monkeypatch):
+    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
+    monkeypatch.setattr("swarmledger.torch.local_files._RESERVED_BYTES", 2**80)
+    model.average = nn.Linear(1, 1)
+    callback.close()
+    assert model.average.bias == 7
+    assert "have no backup" in caplog.text
+
+
 def test_restart_after_a_revert_restores_only_optimized_submodules(start_fake_peer, serialize_model):
     peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
     for bias in (7, 9):

@@ -2,7 +2,7 @@
 
 import json
 import logging
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import torch
@@ -55,7 +55,7 @@ class AddedSubmodules:
         self.pending_tensors = {name: tensors[name] for name in _list_absent_names(self._module, tensors, metadata)}
         return {name: value for name, value in tensors.items() if name not in self.pending_tensors}
 
-    def load_pending_tensors(self) -> set[str]:
+    def load_pending_tensors(self, back_up_tensors: Callable[[Tensors], None]) -> set[str]:
         """Load the tensors of the submodules that have appeared since the last call, and return their names."""
         if self.has_stepped:
             return set()
@@ -68,6 +68,11 @@ class AddedSubmodules:
             names = self._select_loadable_names({path: owners[path] for path in paths})
             # A loss's constants, such as class weights, are the script's.
             names = names.difference(*(list_loss_constants(path, owner) for path, owner in owners.items()))
+            state = {name: value for name, value in get_state(self._module).items() if is_dense_tensor(value)}
+            equal_names = {
+                name for name in names & state.keys() if are_identical(state[name], self.pending_tensors[name])
+            }
+            back_up_tensors({name: state[name] for name in (names - equal_names) & state.keys()})
             load_tensors(self._module, {name: self.pending_tensors[name] for name in names}, allow_resize=True)
         self._visited_paths |= paths
         self.discard_pending_tensors(names)

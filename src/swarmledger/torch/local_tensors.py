@@ -4,6 +4,7 @@ The shared tensors depend on the site's trained local ones, so a restarted train
 update. Its script's own checkpoint may be older, and cannot be told from a new initialization.
 """
 
+import itertools
 import logging
 import os
 from collections.abc import Collection, Sequence
@@ -17,6 +18,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
+from swarmledger.text import format_list
 from swarmledger.torch.added_submodules import AddedSubmodules
 from swarmledger.torch.extra_state import ExtraState
 from swarmledger.torch.frozen_tensors import (
@@ -81,6 +83,8 @@ class LocalTensorKeeper:
         )
         self._dry_run = dry_run
         self._extra_state = ExtraState(module, selection)
+        self._has_read_file = False
+        """True only on rank 0."""
         self._stored_metadata: dict[str, str] = {}
         self._stored_names: set[str] = set()
         self._stored_round = 0
@@ -114,7 +118,24 @@ class LocalTensorKeeper:
         return set(tensors)
 
     def restore_added_submodules(self) -> None:
-        self._stored_names |= self.added_submodules.load_pending_tensors()
+        self._stored_names |= self.added_submodules.load_pending_tensors(self._back_up_script_tensors)
+
+    def _back_up_script_tensors(self, tensors: Tensors) -> None:
+        """`tensors` may be a fit. A failed write does not raise, because the other ranks load the stored values."""
+        if not tensors or self._files is None or not self._has_read_file or self._dry_run:
+            return
+        paths = (self._files.path.with_suffix(f".overwritten-{index}") for index in itertools.count(1))
+        try:
+            path = next(path for path in paths if not path.exists())
+            if problem := self._files.describe_missing_space(sum(value.nbytes for value in tensors.values())):
+                raise SwarmLedgerError(problem)
+            write_tensor_file(path, tensors, {"format": "pt"})
+            result = f"are now in {path}"
+        except (OSError, SwarmLedgerError) as error:
+            result = f"have no backup: {error}"
+        logger.warning(
+            "stored tensors replace the script's values of %s, which %s", format_list(sorted(tensors)), result
+        )
 
     def watch_untrained_layers(self, local_state: LocalState, unfrozen_mean_names: set[str]) -> None:
         """Call after each load of a model. The layers of `unfrozen_mean_names` may change without a gradient."""
@@ -312,7 +333,7 @@ class LocalTensorKeeper:
                     f"{path.with_suffix(_ACCEPT_SUFFIX)} to continue from this one and lose the later local training"
                 )
             self._may_have_lost_tensors = True
-        self._stored_metadata = metadata
+        self._stored_metadata, self._has_read_file = metadata, True
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
         tensors = self.added_submodules.defer_absent_tensors(tensors, metadata)
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
