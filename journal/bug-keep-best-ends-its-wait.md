@@ -10,7 +10,7 @@
 - Every model is open for 20 merges, so corrections count. It stays open up to 100 while a member that lacks a score of it has recorded any score in the last 20. That state does not depend on the policy or on the order of the scores.
 - A model is pruned only if, for each retained model that descends from it, one of that model's ancestors outranks it. So a revert to any retained model finds its best ancestor retained. Keeping the best `count` for each target would be unbounded: in a rising series each model is among the best two of its successor.
 
-**What cannot be kept.** A score or a correction after the wait can make any model the best. Covering all of them means keeping all models, so every bounded disk has such a timeout. A score of a new `keep_best` metric is awaited by the model's age too: counting from the change would let no stalled study free its disk.
+**What cannot be kept.** A score or a correction after the wait can make any model the best. Covering all of them means keeping all models, so every bounded disk has such a timeout. A score of a new `keep_best` metric is awaited by the model's age too: counting from the change would let no stalled study free its disk. `test_correction_after_the_timeout_finds_the_best_model_retained` is expected to fail.
 
 **Cost.** `keep_best` holds at least 20 models (16 GB at 800 MB each), where a fully scored study held `keep_last`. A model that a reporting member skipped stays for 100 merges. With `keep_every`, more models stay for reverts: 0.1 per multiple with flat scores and 2 with rising ones, in 5,000 rounds of 10 sites that each miss 10%. Setting that policy on the rising ledger took 4.4 s once, and a later entry 1 ms.
 

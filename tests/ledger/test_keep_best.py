@@ -50,6 +50,17 @@ def test_correction_within_the_timeout_finds_the_best_model_retained(corrected_r
     assert commit_rounds(study, 5, 0.5, 0.5) == [0] == [find_best_round(study)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keeping every model covers every late score")
+def test_correction_after_the_timeout_finds_the_best_model_retained():
+    study = Study(2, retention={"keep_best": KEEP_BEST})
+    commit_round(study, 0.7, 0.7)
+    commit_round(study, 0.9, 0.9)
+    commit_rounds(study, SCORE_TIMEOUT_MERGES, 0.5, 0.5)
+    evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
+    commit_round(study, 0.5, 0.5, evaluations=evaluations)
+    assert find_best_round(study) in study.history.retained.model_hashes
+
+
 @pytest.mark.parametrize(
     "policy", [None, KeepBest("auc", "max", 2), KeepBest("loss", "min")], ids=["unchanged", "count", "metric"]
 )
