@@ -9,6 +9,6 @@
 | Two hooks that log one name ended the trainer. | Both ran under one hook name. | Each set of options has its own entry. |
 | DDP hung if only rank 0 evaluated. | `on_step` with `sync_dist` reduced in each `log`. | The function's entries are reduced when they are read. |
 
-**Cost.** An object that both the function and `on_validation_epoch_end` update, but no batch, again counts both.
+**Cost.** An object that both the function and `on_validation_epoch_end` update, but no batch, counted both until a [later fix](bug-validation-end-hook-counts-evaluate-model.md).
 
 **Tests.** `test_metric_that_evaluate_model_assigns_stays` and the three after it in `tests/client/test_lightning.py`.

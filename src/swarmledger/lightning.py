@@ -552,14 +552,37 @@ class _EvaluationLogs:
 
     @contextmanager
     def restore_metric_objects(self) -> Iterator[None]:
-        """The block ends a validation. An object that its batches have not updated belongs to `evaluate_model`."""
-        for metric, state in self._saved_states:
-            if not metric._update_count:
+        """The block ends a validation. An object that the validation has not updated belongs to `evaluate_model`."""
+        saved_states, self._saved_states = self._saved_states, []
+        with ExitStack() as stack:
+            for metric, state in saved_states:
+                if not metric._update_count:
+                    stack.enter_context(self._defer_metric_restore(metric, state))
+            yield
+
+    @contextmanager
+    def _defer_metric_restore(self, metric: Any, state: dict[str, Any]) -> Iterator[None]:
+        """Restore `state` at the first `compute` or after the block, unless a hook has updated `metric` by then."""
+        compute = metric.compute
+
+        def restore_state() -> None:
+            if state and not metric._update_count:
                 for name, value in state.items():
                     setattr(metric, name, value)
                 self._update_counts[id(metric)] = metric._update_count
-        self._saved_states = []
-        yield
+            state.clear()
+
+        def compute_after_restore(*arguments: Any, **options: Any) -> Any:
+            restore_state()
+            return compute(*arguments, **options)
+
+        # TorchMetrics keeps `compute` in the instance, and omits it from pickles and copies.
+        metric.compute = compute_after_restore
+        try:
+            yield
+        finally:
+            metric.compute = compute
+            restore_state()
 
     def _list_unused_metric_objects(self) -> list[Any]:
         """Return the TorchMetrics objects that nothing but `evaluate_model` has updated since their last reset."""

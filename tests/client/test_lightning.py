@@ -1089,3 +1089,24 @@ def test_score_is_weighted_if_validation_step_reassigns_its_batch(peer, create_t
 
     create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
     assert peer.evaluations[4]["metrics"] == {"score": 0.25}
+
+
+@pytest.mark.parametrize("method_name", ["update", "forward", None])
+def test_validation_end_hook_computes_either_its_samples_or_those_of_evaluate_model(create_trainer, method_name):
+    scores = []
+
+    class Module(CounterModule):
+        def on_validation_epoch_end(self):
+            if method_name:
+                getattr(self.mean, method_name)(1.0)
+            scores.append(self.mean.compute().item())
+            if method_name:
+                self.mean.reset()
+
+    def evaluate_model(module):
+        module.mean.update(9.0)
+        return {}
+
+    (model := Module()).mean = pytest.importorskip("torchmetrics").MeanMetric()
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER, LOADER)
+    assert set(scores) == {1 if method_name else 9}

@@ -63,3 +63,20 @@ def test_restored_model_is_recognized_despite_another_event(start_fake_peer, ser
         callback.on_batch_end()
     callback.on_train_end()
     assert [safetensors.torch.load(item)["weight"].item() for item in peer.models] == [0, 2, 4]
+
+
+def test_calibration_of_the_restored_last_model_is_kept(start_fake_peer, serialize_model):
+    (model := torch.nn.Linear(1, 1, bias=False)).weight.data.zero_()
+    peer = start_fake_peer(serialize_model(model), auto_commit=True, max_rounds=4)
+    peer.max_steps, peer.seconds_left = 2, 10**6
+    model.register_buffer("scale", torch.zeros(1))
+    (callback := SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors="scale")).on_train_begin()
+    for _ in range(5):
+        model.weight.data += 1
+        callback.on_batch_end()
+    model.load_state_dict(callback.get_committed_state_dict())
+    model.scale.fill_(7)
+    callback.on_train_end()
+    [path] = peer.site_directory.glob("local-tensors-*.safetensors")
+    assert model.scale == safetensors.torch.load_file(path)["scale"] == 7
+    assert len(peer.models) == 3

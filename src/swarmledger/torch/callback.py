@@ -258,17 +258,19 @@ class SwarmCallback:
         if self._has_ended:
             return
         self.restore_added_submodules()
+        has_restored_model = False
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
-                if has_trained and self._ranks.run_on_rank_zero(self._has_restored_model):
+                has_restored_model = has_trained and self._ranks.run_on_rank_zero(self._has_restored_model)
+                if has_restored_model:
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
                 elif has_trained:
                     self._synchronize_model()
                 if not self.should_stop:
                     self._stop_training()
         if not self._is_closed:
-            self._keep_final_local_changes()
+            self._keep_final_local_changes(has_restored_model)
             self._run_session(StudySession.end_training)
         elif self.is_terminated:
             # The loop may have trained on since the signal closed the callback.
@@ -606,11 +608,11 @@ class SwarmCallback:
             self._write_local_files(self._keeper.save, local_state.get_current_tensors() | local_state.snapshot, 0)
         local_state.is_modified = False
 
-    def _keep_final_local_changes(self) -> None:
+    def _keep_final_local_changes(self, has_restored_model: bool) -> None:
         """Without any training since the last model, a change is the script's own, such as a calibration."""
         with use_mode(self._model, is_training=True):
             has_no_steps = self._get_training().step_count == 0 and not self._needs_model
-            is_untrained = has_no_steps and self._replica.has_committed_model()
+            is_untrained = (has_no_steps or has_restored_model) and self._replica.has_committed_model()
             if self._ranks.run_on_rank_zero(lambda: is_untrained):
                 self._replica.local_state.compare_hashes()
                 self._adopt_local_changes()
