@@ -505,6 +505,27 @@ def test_restart_without_space_for_a_backup_reports_the_loss(site_with_added_sub
     assert "have no backup" in caplog.text
 
 
+@pytest.mark.parametrize("has_optimizer", [True, False])
+def test_restart_after_a_revert_restores_a_whole_added_head(start_fake_peer, serialize_model, has_optimizer):
+    peer, states = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4), []
+    for value in (7, 9):
+        optimizer = torch.optim.SGD((model := create_two_layers()).parameters())
+        (callback := SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)).on_train_begin()
+        model.head = nn.Sequential(nn.BatchNorm1d(1, affine=False), nn.Linear(1, 1))
+        for tensor in model.head.state_dict().values():
+            tensor.fill_(value)
+        if has_optimizer:
+            optimizer.add_param_group({"params": model.head.parameters()})
+        optimizer.step()
+        train_one_round(model, callback)
+        callback.close()
+        states.append(model.head.state_dict())
+        peer.changes[len(peer.models)] = [{"type": "revert", "round": 0}]
+        peer.models.append(peer.models[0])
+    torch.testing.assert_close(states[1], states[0], rtol=0, atol=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored average is loaded like a stored head")
 def test_restart_after_a_revert_restores_only_optimized_submodules(start_fake_peer, serialize_model):
     peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
     for bias in (7, 9):

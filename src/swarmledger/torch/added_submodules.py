@@ -10,7 +10,7 @@ import torch
 from swarmledger.text import format_list
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.local_files import write_tensor_file
-from swarmledger.torch.optimization import find_optimizers, list_optimized_parameters
+from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.roles import list_loss_constants
 from swarmledger.torch.state import (
     Tensors,
@@ -42,8 +42,6 @@ class AddedSubmodules:
         """The stored tensors that are not loaded. They stay in the site's file."""
         self.has_stepped = False
         """A submodule that appears after this process's first step may stem from its training, as a calibration."""
-        self.follows_revert = False
-        """Whether `pending_tensors` may have an average of undone rounds."""
 
     def create_metadata(self) -> dict[str, str]:
         self._added_paths |= map_modules_by_prefix(self._module).keys() - self._initial_paths
@@ -114,9 +112,6 @@ class AddedSubmodules:
 
     def _select_loadable_names(self, owners: dict[str, torch.nn.Module]) -> set[str]:
         state, names = get_state(self._module), set()
-        if self.follows_revert:
-            parameters = {value for item in find_optimizers(self._module) for value in list_optimized_parameters(item)}
-            owners = {path: owner for path, owner in owners.items() if not parameters.isdisjoint(owner.parameters())}
         for name, value in self.pending_tensors.items():
             path, _, attribute = name.rpartition(".")
             has_same_shape = is_dense_tensor(state.get(name)) and state[name].shape == value.shape

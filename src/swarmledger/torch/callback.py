@@ -642,7 +642,6 @@ class SwarmCallback:
         self._keeper.reverted_model_hash = self._wait_for_peer(
             lambda session: session.fetch_entry(self._revert_round or round_number)["model_hash"]
         )
-        self._keeper.added_submodules.follows_revert = True
         self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.update_optimizers())
         self._run_script_hook(self._on_revert, round_number)
