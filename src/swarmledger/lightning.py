@@ -724,10 +724,13 @@ def _infer_batch_size(trainer: Any) -> int | None:
         frame = frame.f_back
     if frame is None or frame.f_code.co_argcount < 2:
         return None
+    # Lightning's inference would consume a `dataloader_iter`.
+    if (batch := frame.f_locals.get(frame.f_code.co_varnames[1])) is None or isinstance(batch, Iterator):
+        return None
     package_name = type(trainer.fit_loop).__module__.rpartition(".loops")[0]
     extract_batch_size = importlib.import_module(f"{package_name}.utilities.data").extract_batch_size
     try:
-        return int(extract_batch_size(frame.f_locals[frame.f_code.co_varnames[1]]))
+        return int(extract_batch_size(batch))
     except Exception:
         # Lightning iterates over the script's objects, and raises if they contain no tensor.
         return None

@@ -1110,3 +1110,17 @@ def test_validation_end_hook_computes_either_its_samples_or_those_of_evaluate_mo
     (model := Module()).mean = pytest.importorskip("torchmetrics").MeanMetric()
     create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER, LOADER)
     assert set(scores) == {1 if method_name else 9}
+
+
+def test_log_in_evaluate_model_consumes_no_batch_of_an_iterator(peer, create_trainer):
+    class Module(CounterModule):
+        def validation_step(self, dataloader_iter):
+            self.log("score", next(dataloader_iter).mean())
+
+    def evaluate_model(module):
+        batches = iter([torch.zeros(2), torch.ones(2), torch.ones(2)])
+        module.validation_step(batches)
+        return {"remaining_count": len(list(batches))}
+
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert peer.evaluations[4]["metrics"] == {"remaining_count": 2}
