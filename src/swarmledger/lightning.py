@@ -5,13 +5,14 @@ describes the weights that are saved with it. After `fit`, the Trainer has the s
 """
 
 import copy
+import dataclasses
 import importlib
 import importlib.util
 import inspect
 import logging
 import math
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any, Unpack
 
@@ -724,16 +725,17 @@ def _infer_batch_size(trainer: Any) -> int | None:
         frame = frame.f_back
     if frame is None or frame.f_code.co_argcount < 2:
         return None
-    # Lightning's inference would consume a `dataloader_iter`.
-    if (batch := frame.f_locals.get(frame.f_code.co_varnames[1])) is None or isinstance(batch, Iterator):
-        return None
-    package_name = type(trainer.fit_loop).__module__.rpartition(".loops")[0]
-    extract_batch_size = importlib.import_module(f"{package_name}.utilities.data").extract_batch_size
-    try:
-        return int(extract_batch_size(batch))
-    except Exception:
-        # Lightning iterates over the script's objects, and raises if they contain no tensor.
-        return None
+    return _find_batch_size(frame.f_locals.get(frame.f_code.co_varnames[1]))
+
+
+def _find_batch_size(batch: Any) -> int | None:
+    """Return the first tensor's length. Lightning's search would also consume iterators and iterate over arrays."""
+    if isinstance(batch, torch.Tensor):
+        return len(batch) if batch.ndim else 1
+    if dataclasses.is_dataclass(batch):
+        batch = [getattr(batch, field.name, None) for field in dataclasses.fields(batch)]
+    items = batch.values() if isinstance(batch, Mapping) else batch if isinstance(batch, list | tuple) else ()
+    return next((size for size in map(_find_batch_size, items) if size is not None), None)
 
 
 def _list_optimization_objects(trainer: Any) -> list[object]:

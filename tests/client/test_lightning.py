@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 
+import numpy as np
 import pytest
 
 pytest.importorskip("lightning")
@@ -1124,3 +1125,21 @@ def test_log_in_evaluate_model_consumes_no_batch_of_an_iterator(peer, create_tra
 
     create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
     assert peer.evaluations[4]["metrics"] == {"remaining_count": 2}
+
+
+def test_log_in_evaluate_model_iterates_over_no_array_of_the_batch(peer, create_trainer):
+    class Array(np.ndarray):
+        def __iter__(self):
+            pytest.fail("log iterates over the array")
+
+    class Module(CounterModule):
+        def validation_step(self, batch, batch_index):
+            self.log("score", batch["labels"][0].mean())
+
+    def evaluate_model(module):
+        for index, labels in enumerate([torch.zeros(3), torch.ones(1)]):
+            module.validation_step({"images": np.zeros(4).view(Array), "labels": [labels]}, index)
+        return {"score": module.trainer.callback_metrics["score"].item()}
+
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert peer.evaluations[4]["metrics"] == {"score": 0.25}
