@@ -352,6 +352,30 @@ def test_plain_repeat_of_a_matrix_needs_no_consent_of_a_site_that_did_not_train_
     assert not is_refused_as_plain_update(cluster, peers, create_updates(create_steps(1, 2))[0])
 
 
+def is_refused_after_vector_step_of_removed_site(cluster, is_vector_repeated):
+    """The removed site changes `running_mean` and freezes `weight`, which the plain update repeats."""
+    steps = create_steps(4, 1)
+    for index, tensors in steps.items():
+        tensors["running_mean"] = create_step(index, 0)[0]
+    del steps[3]["weight"]
+    submit_steps(cluster, steps)
+    peers = remove_last_site_and_revert(cluster)
+    plain_steps = create_steps(1, 2)
+    plain_steps[0]["running_mean"] = create_step(0 if is_vector_repeated else 9, 0)[0]
+    return is_refused_as_plain_update(cluster, peers, create_updates(plain_steps)[0])
+
+
+@pytest.mark.slow
+def test_plain_repeat_of_a_matrix_needs_the_consent_of_a_site_that_changed_a_vector(cluster):
+    assert is_refused_after_vector_step_of_removed_site(cluster, is_vector_repeated=True)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vector has no digest, so it counts as repeated")
+def test_plain_repeat_of_a_matrix_with_new_vectors_needs_no_consent_of_a_site_that_froze_it(cluster):
+    assert not is_refused_after_vector_step_of_removed_site(cluster, is_vector_repeated=False)
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for a plain update crosses no merge")
 def test_plain_repeat_of_a_withheld_matrix_needs_the_consent_of_a_removed_site(cluster):

@@ -369,7 +369,10 @@ def list_earlier_sums(
 def list_repeated_matrix_contributors(
     entry: Entry, signer: Signer, header: UpdateHeader, layout: ModelLayout
 ) -> list[Key]:
-    """Return the sites that trained a matrix of the masked sum of `entry` which `signer`'s plain `header` repeats."""
+    """Return the sites that trained a matrix of the masked sum of `entry` which `signer`'s plain `header` repeats.
+
+    Vectors have no digests, and any of them may repeat with that matrix, so a site that changed one is included.
+    """
     masked_list = find_masked_list(entry.decisions)
     if masked_list is None or not header.matrix_digests:
         return []
@@ -380,7 +383,8 @@ def list_repeated_matrix_contributors(
     keys = []
     for update in masked_list.updates if indices else ():
         frozen_indices = _find_frozen_matrices(replace(masked_list, updates=(update,)), layout)
-        if indices.difference(frozen_indices, update.decayed_matrices):
+        trained_indices = indices.difference(frozen_indices, update.decayed_matrices)
+        if trained_indices or decode_summaries(get_ring_layout(layout), [update.amplitudes]).vector_peaks.any():
             keys.append(update.signer)
     return keys
 
