@@ -7,8 +7,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger import format_3_keep_best
-from swarmledger.ledger.format_3_keep_best import MAX_SCORE_TIMEOUT_MERGES, SCORE_TIMEOUT_MERGES
+from swarmledger.ledger.formats import format_3_keep_best
+from swarmledger.ledger.formats.format_3_keep_best import MAX_SCORE_TIMEOUT_MERGES, SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.ledger.history import History, Snapshot
 from tests.ledger import builders

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger import format_3_proposals
 from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.formats import format_3_proposals
 from swarmledger.ledger.governance import (
     AddMember,
     Proposal,

@@ -82,14 +82,14 @@ def test_directory_of_another_study_or_a_later_format_is_refused_and_kept(study,
     with pytest.raises(SwarmLedgerError, match="belongs to the study"):
         load_state(data_path, Study(name="other-study"))
     with contextlib.closing(sqlite3.connect(data_path / DATABASE_NAME)) as connection:
-        connection.executescript(f"PRAGMA user_version = 5; PRAGMA application_id = {APPLICATION_ID_BASE + 5}")
+        connection.executescript(f"PRAGMA user_version = 6; PRAGMA application_id = {APPLICATION_ID_BASE + 6}")
     content = (data_path / DATABASE_NAME).read_bytes()
-    with pytest.raises(SwarmLedgerError, match="format version 5"):
+    with pytest.raises(SwarmLedgerError, match="format version 6"):
         load_state(data_path, study)
     assert (data_path / DATABASE_NAME).read_bytes() == content
 
 
-@pytest.mark.parametrize(("read_only", "expected_version"), [(True, 1), (False, 4)])
+@pytest.mark.parametrize(("read_only", "expected_version"), [(True, 1), (False, 5)])
 def test_only_a_writer_raises_the_format_version(study, data_path, read_only, expected_version):
     with contextlib.closing(sqlite3.connect(data_path / DATABASE_NAME)) as connection:
         connection.execute("PRAGMA user_version = 1")

@@ -14,7 +14,7 @@ import msgspec
 
 from swarmledger.errors import SwarmLedgerError
 
-LEDGER_FORMAT_VERSION = 4
+LEDGER_FORMAT_VERSION = 5
 HASH_SIZE = 32
 
 DECODE_ERRORS = (msgspec.DecodeError, RecursionError, UnicodeDecodeError)

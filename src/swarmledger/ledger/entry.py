@@ -8,6 +8,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
+from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
@@ -170,6 +171,10 @@ class Entry(Record, frozen=True):
     @property
     def position(self) -> Position:
         return self.round, len(self.decisions)
+
+    @property
+    def rules(self) -> FormatRules:
+        return get_format_rules(self.format_version)
 
     @property
     def changes_members(self) -> bool:

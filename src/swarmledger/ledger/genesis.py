@@ -9,7 +9,8 @@ import msgspec
 
 from swarmledger.documents import DocumentError, convert_document
 from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, Record, check_format_version
-from swarmledger.ledger.format_1 import SETTING_NAMES
+from swarmledger.ledger.formats.format_1 import SETTING_NAMES
+from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, check_member
 from swarmledger.ledger.settings import StudySettings, parse_settings
 from swarmledger.ledger.signing import KEY_SIZE
@@ -42,11 +43,15 @@ class Genesis(Record, frozen=True):
     predecessor: Predecessor | None = None
     tensor_catalog: TensorCatalog = EMPTY_CATALOG
 
+    @property
+    def rules(self) -> FormatRules:
+        return get_format_rules(self.format_version)
+
     def get_encoded_fields(self) -> Sequence[object]:
         """The settings are a map in field order. Format 2 omits those that are None or False."""
         table = _format_settings(self)
         fields = list(super().get_encoded_fields())
-        if self.format_version == 1:
+        if not self.rules.has_optional_settings:
             fields = [*fields, None] if self.predecessor is None else fields
         else:
             table = {name: value for name, value in table.items() if value is not None and value is not False}
@@ -155,7 +160,7 @@ def parse_genesis(document: Any) -> Genesis:
 
 def _format_settings(genesis: Genesis) -> dict[str, Any]:
     table: dict[str, Any] = msgspec.to_builtins(genesis.settings, order="deterministic")
-    return {name: table[name] for name in SETTING_NAMES} if genesis.format_version == 1 else table
+    return table if genesis.rules.has_optional_settings else {name: table[name] for name in SETTING_NAMES}
 
 
 def _format_predecessor(predecessor: Predecessor | None) -> dict[str, Any] | None:

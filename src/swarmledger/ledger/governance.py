@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, Record, encode_value, hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.masked_sums import check_masking_members
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, Member, MemberSet, check_member
 from swarmledger.ledger.settings import StudySettings, update_settings
@@ -55,7 +56,7 @@ Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle |
 
 
 class Proposal(Record, frozen=True):
-    """`is_deliberate` marks a change that `ledger/format_3_proposals.py` could take for a leftover of format 3.
+    """`is_deliberate` marks a change that `ledger/formats/format_3_proposals.py` could take for a leftover of format 3.
 
     Such a change may admit a former member, or be in effect already and serve to end a contradicting proposal.
     """
@@ -102,7 +103,7 @@ class Configuration:
     """Everything that proposals change.
 
     `generations` has the counter of each subject, the last applied generation of each change plus 1, and the counters
-    of `ledger/format_3_proposals.py`. Its keys are hashes.
+    of `ledger/formats/format_3_proposals.py`. Its keys are hashes.
     """
 
     settings: StudySettings
@@ -254,7 +255,8 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
 def _has_values(settings: StudySettings, values: Mapping[str, Any], format_version: int) -> bool:
     """Before format 4, the values 1, 1.0 and true of a `training` key were equal."""
     updated = update_settings(settings, values, format_version)
-    return updated == settings and (format_version < 4 or encode_value(updated) == encode_value(settings))
+    compares_types = get_format_rules(format_version).compares_setting_types
+    return updated == settings and (not compares_types or encode_value(updated) == encode_value(settings))
 
 
 def create_member_set(members: Iterable[Member], settings: StudySettings) -> MemberSet:

@@ -244,7 +244,7 @@ class History:
     def _record_proposals(self, entry: Entry, previous: StudyState) -> None:
         for proposal in entry.proposals:
             self.applied_proposal_rounds[compute_proposal_id(self.state.study_id, proposal)] = entry.round
-            if entry.format_version < 4 and not isinstance(proposal.change, MembershipChange):
+            if not entry.rules.has_subject_generations and not isinstance(proposal.change, MembershipChange):
                 self.format_3_changes.append((entry.round, proposal.change))
         if previous.settings is not self.state.settings:
             self.rows.set_row(f"settings/{entry.round}", msgspec.msgpack.encode(previous.settings))

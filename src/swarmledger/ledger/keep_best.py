@@ -159,9 +159,9 @@ class BestModels:
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
         state, known_size_count = self.state, len(self._scoreboard.index.first_data_sizes)
         self._entry_round = entry.round
-        if entry.format_version <= 2:
+        if not entry.rules.waits_for_scores:
             state.last_format_2_round = entry.round
-        if entry.format_version <= 3:
+        if not entry.rules.reopens_best_models:
             state.last_format_3_round = entry.round
         if entry.updates:
             state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES - 1 :]

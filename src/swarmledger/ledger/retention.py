@@ -10,8 +10,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from swarmledger.ledger.entry import Entry
-from swarmledger.ledger.format_1_retention import Format1Retention
-from swarmledger.ledger.format_3_keep_best import Format3BestModels, Format3BestModelsSnapshot
+from swarmledger.ledger.formats.format_1_retention import Format1Retention
+from swarmledger.ledger.formats.format_3_keep_best import Format3BestModels, Format3BestModelsSnapshot
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.keep_best import BestModels, BestModelsState, Selection
 from swarmledger.ledger.members import MemberSet
@@ -85,13 +85,13 @@ class RetainedModels:
         rounds = self._rounds[entry.model_hash] = self._rounds.pop(entry.model_hash, [])
         rounds.append(entry.round)
         self.best.add_entry(entry, policy.keep_best)
-        if entry.format_version <= 3:
+        if not entry.rules.reopens_best_models:
             self._format_3.add_entry(entry, policy.keep_best)
         elif ranked_hashes := self._format_3.list_ranked_models():
             self.best.state.inherited_hashes = set(ranked_hashes)
             self._format_3 = Format3BestModels(self._scoreboard)
         dropped: Iterable[int]
-        if entry.format_version == 1:
+        if not entry.rules.retains_by_model:
             dropped = self._format_1.add_entry(entry, members, policy)
         else:
             self._format_1 = Format1Retention()
@@ -101,7 +101,7 @@ class RetainedModels:
 
     def _select_dropped_models(self, entry: Entry, members: MemberSet, policy: Retention) -> list[bytes]:
         # After a revert, a model that was kept permanently can be among the best again.
-        if policy != self._policy or (entry.format_version >= 4 and find_revert(entry.proposals)):
+        if policy != self._policy or (entry.rules.reopens_best_models and find_revert(entry.proposals)):
             self._policy, self._candidates = policy, dict.fromkeys(() if policy.keeps_everything else self._rounds)
         if policy.keeps_everything:
             return []
@@ -110,7 +110,7 @@ class RetainedModels:
         protected = {self._checkpoint_hash, *newest_hashes}
         protected.update(self.model_hashes[number] for number in entry.pinned_rounds if number in self.model_hashes)
         models = {model_hash: self._rounds[model_hash] for model_hash in self._candidates}
-        if policy.keep_best is not None and entry.format_version >= 4:
+        if policy.keep_best is not None and entry.rules.reopens_best_models:
             selection = self.best.create_selection(models, self.model_hashes, newest_hashes, members)
             return self._apply_selection(selection, protected | selection.open_hashes, policy)
         if policy.keep_best is not None:

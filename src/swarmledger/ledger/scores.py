@@ -18,6 +18,7 @@ import msgspec
 from swarmledger.ledger.checkpoint import Departure
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Entry, Evaluation, UpdateHeader
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.key_links import KeyLink, find_site_key, infer_links, list_former_keys, update_links
 from swarmledger.ledger.members import MemberSet
@@ -171,9 +172,9 @@ class Scoreboard:
         """
         keys, successors = list(self.index.site_indices), self.index.successor_keys
         reports = {keys[index]: items for index, items in self._get_row(self.origin_rounds[round_number]).items()}
-        if format_version <= 3:
+        if not (rules := get_format_rules(format_version)).links_site_keys:
             return {
-                key: index_reports(select_format_2_reports(items) if format_version <= 2 else items)
+                key: index_reports(items if rules.combines_evaluations else select_format_2_reports(items))
                 for key, items in reports.items()
             }
         for key, newest_key in reversed(successors.items()):
@@ -185,7 +186,7 @@ class Scoreboard:
         """Return the weight and the value of each site that reported `metric` for a round's model."""
         site_scores = self.get_site_scores(round_number, format_version)
         reports = {key: report for key, scores in site_scores.items() if (report := scores.get(metric))}
-        if format_version <= 3:
+        if not get_format_rules(format_version).links_site_keys:
             return {key: (report.signed_weight, report.metrics[metric]) for key, report in reports.items()}
         return self._weigh_reports(reports, metric, round_number)
 

@@ -9,7 +9,8 @@ from msgspec import Meta
 
 from swarmledger.documents import describe_validation_error
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, encode_value
-from swarmledger.ledger.format_1 import upgrade_settings
+from swarmledger.ledger.formats.format_1 import upgrade_settings
+from swarmledger.ledger.formats.rules import get_format_rules
 
 MAX_SETTINGS_BYTES = 64 * 1024
 DEFAULT_MAX_GROUP_SIZE = 64
@@ -102,7 +103,7 @@ _FLOAT_KEYS = frozenset({"round_interval_seconds", "clip_distance", "max_distanc
 
 def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT_VERSION) -> StudySettings:
     """Validate a parsed study.toml. Values pass through JSON, the form in which genesis.json and trainers get them."""
-    if format_version == 1:
+    if not get_format_rules(format_version).has_optional_settings:
         table = upgrade_settings(table)
     try:
         settings = msgspec.json.decode(msgspec.json.encode(table), type=StudySettings)
@@ -111,7 +112,7 @@ def parse_settings(table: Mapping[str, Any], format_version: int = LEDGER_FORMAT
         raise LedgerError(f"invalid study settings: {describe_validation_error(error, StudySettings)}") from None
     except LedgerError as error:
         raise LedgerError(f"invalid study settings: {error}") from None
-    if byte_count > MAX_SETTINGS_BYTES and format_version > 1:
+    if byte_count > MAX_SETTINGS_BYTES and get_format_rules(format_version).limits_settings_size:
         raise LedgerError(f"the study settings take {byte_count} bytes; the limit is {MAX_SETTINGS_BYTES}")
     if settings.merge == "clipped_mean" and settings.clip_distance is None:
         raise LedgerError('invalid study settings: merge = "clipped_mean" needs clip_distance')

@@ -7,7 +7,6 @@ from typing import Any
 
 import msgspec
 
-from swarmledger.ledger import format_2, format_3_proposals
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     DECODE_ERRORS,
@@ -34,6 +33,8 @@ from swarmledger.ledger.entry import (
     check_update_fields,
     find_masked_list,
 )
+from swarmledger.ledger.formats import format_2, format_3_proposals
+from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
     Configuration,
@@ -111,6 +112,11 @@ class StudyState:
     previous_masked_list: MaskedList | None = None
     """That of the last round which had one. It predicts the open round's scale."""
 
+    @property
+    def rules(self) -> FormatRules:
+        """Those of the last entry. After an upgrade, the open round's entry can have a later format."""
+        return get_format_rules(self.format_version)
+
     @functools.cached_property
     def position(self) -> Position:
         """The open Paxos instance."""
@@ -161,9 +167,9 @@ class StudyState:
         """Return the sites that the open round excludes, given all of its announced `updates`."""
         outliers = find_outliers(updates, self.settings.max_distance_ratio, self.median_distance)
         # The last entry's version decides, because a list that was decided before an upgrade must still be merged.
-        if self.format_version >= 3:
+        if self.rules.limits_sample_count_ratio:
             outliers |= find_dominant_sites(updates, self.settings.effective_sample_count_ratio)
-        if self.format_version >= 4:
+        if self.rules.has_matrix_distances:
             outliers |= find_matrix_outliers(updates, self.settings.max_distance_ratio)
             outliers |= find_dominant_unchanged_sites(updates, self.settings.effective_sample_count_ratio)
             admitted = [update for update in updates if update.signer not in outliers]
@@ -282,7 +288,7 @@ def apply_changes(
 ) -> Configuration:
     entry_base = configuration
     for proposal in proposals:
-        if format_version >= 4:
+        if get_format_rules(format_version).has_subject_generations:
             configuration = apply_proposal(configuration, proposal, entry_base)
         else:
             configuration = format_3_proposals.apply_proposal(configuration, proposal, format_version)
@@ -332,12 +338,12 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     _check_update_list(state, entry)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
-    if entry.format_version >= 3 and entry.updates and not state.masked_list:
+    if entry.rules.has_contribution_rule and entry.updates and not state.masked_list:
         state.contribution_rule.check_updates(f"entry {entry.round}", entry.updates)
     _check_model(state, entry)
     _check_approvals(state, entry)
     _check_evaluations(state, entry)
-    hashes = (state.checkpoint_hash, state.membership_hash) if entry.format_version > 1 else (b"", b"")
+    hashes = (state.checkpoint_hash, state.membership_hash) if entry.rules.has_checkpoints else (b"", b"")
     if (entry.checkpoint_hash, entry.membership_hash) != hashes:
         raise LedgerError(f"entry {entry.round} does not have the checkpoint and membership hashes of its state")
     return next_state
@@ -402,7 +408,7 @@ def _check_masked_list(state: StudyState, masked: MaskedList) -> None:
     if any(update.signer in outliers for update in masked.updates):
         raise LedgerError(f"{subject} includes an outlier")
     # A decision has no format version. Until the first entry of format 3, a list may precede the upgrade.
-    if state.format_version >= 3 or not format_2.is_summable(state.members, masked.updates):
+    if state.rules.has_contribution_rule or not format_2.is_summable(state.members, masked.updates):
         state.contribution_rule.check_updates(subject, masked.updates)
 
 

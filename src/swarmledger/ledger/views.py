@@ -8,6 +8,7 @@ import msgspec
 
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import CommittedEntry, Decision, UpdateHeader, find_masked_list
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -63,7 +64,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
     return {
         "round": entry.round,
         # An audit bundle holds these descriptions, so those of earlier formats must not change.
-        **({"format_version": entry.format_version} if entry.format_version >= 3 else {}),
+        **({"format_version": entry.format_version} if entry.rules.shows_format_version else {}),
         "entry_hash": hash_value(entry).hex(),
         "parent_hash": entry.parent_hash.hex(),
         "model_hash": entry.model_hash.hex(),
@@ -195,7 +196,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet, format_version: i
         **({"evaluation_sample_count": update.evaluation_sample_count} if update.evaluation_sample_count else {}),
         # JSON has no infinity.
         "distance": update.distance if math.isfinite(update.distance) else None,
-        **({"matrix_distance": matrix_distance} if format_version >= 4 else {}),
+        **({"matrix_distance": matrix_distance} if get_format_rules(format_version).has_matrix_distances else {}),
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }

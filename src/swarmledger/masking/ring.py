@@ -78,7 +78,7 @@ class RoundRing:
         self._was_extended = previous_scale is not None and previous_scale.needs_extended_codes
         code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
-        has_row_flags = state.format_version >= 4
+        has_row_flags = state.rules.has_row_flags
         self._fitter = ScaleFitter(code_bits, self._groups, known_counts, has_row_flags)
         self.codec = RingCodec(
             layout,

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
-from swarmledger.ledger.format_3_proposals import needs_entries
+from swarmledger.ledger.formats.format_3_proposals import needs_entries
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
@@ -131,7 +131,7 @@ def list_blocking_ids(history: History, pending: PendingProposals) -> list[bytes
     Format 3 would apply them now. An entry without them may prune models, open a plain round or finish the study.
     """
     state, blocking_ids = history.state, []
-    if state.format_version >= 4 and history.is_complete:
+    if state.rules.has_subject_generations and history.is_complete:
         return []
     for proposal_id, proposal in pending.approved.items():
         if proposal.is_deliberate or not needs_entries(history.genesis, proposal.change):

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Entry, Evaluation
-from swarmledger.ledger.format_3_proposals import is_leftover, may_precede_change, needs_entries
+from swarmledger.ledger.formats.format_3_proposals import is_leftover, may_precede_change, needs_entries
 from swarmledger.ledger.governance import (
     Change,
     JoinChange,

@@ -17,7 +17,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import DECODE_ERRORS, LEDGER_FORMAT_VERSION, encode_value
 from swarmledger.ledger.entry import Evaluation, UpdateHeader, find_masked_list
-from swarmledger.ledger.format_1 import ENTRY_VIEW_FIELDS
+from swarmledger.ledger.formats.format_1 import ENTRY_VIEW_FIELDS
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import Genesis, format_genesis, parse_genesis
 from swarmledger.ledger.governance import find_revert
 from swarmledger.ledger.history import History
@@ -110,17 +111,18 @@ def verify_bundle(
         _decode_records(bundle.evaluations, Evaluation, "an evaluation"),
         _decode_records(bundle.next_updates, UpdateHeader, "an update"),
     )
-    model_round = bundle.summary.get("round") if bundle.format_version >= 3 else outline.entry_count
+    rules = get_format_rules(bundle.format_version)
+    model_round = bundle.summary.get("round") if rules.audits_any_round else outline.entry_count
     if type(model_round) is not int or not 0 <= model_round <= outline.entry_count:
         raise SwarmLedgerError("the summary's field 'round' differs from the signed entries")
     contents = iterate_bundle_entries(path, {})
     summary, model = _summarize_entries(genesis, contents, outline, model_round, bundle.format_version, on_progress)
     summary["evaluations"] = summarize_scores(*model, scores, bundle.format_version)
-    if type(known_round := bundle.summary.get("unknown_after_round")) is int and bundle.format_version >= 4:
+    if type(known_round := bundle.summary.get("unknown_after_round")) is int and rules.audits_incomplete_ledgers:
         _mark_incomplete(summary, max(known_round, outline.entry_count))
-    if bundle.format_version <= 2:
+    if not rules.audits_any_round:
         del summary["last_round"], summary["reverted_by"]
-    if bundle.format_version == 1:
+    if not rules.has_checkpoints:
         del summary["evaluations"]
         summary["entry"] = {field: summary["entry"][field] for field in ENTRY_VIEW_FIELDS}
     for field in [*summary, *bundle.summary]:
@@ -158,6 +160,7 @@ def _summarize_entries(
     entry_view, later_names, entry_count = describe_genesis(history), dict[Key, str](), 0
     contributors: dict[Key, dict[str, Any]] = {}
     first_rounds, departures, scoreboard = {genesis.model_hash: 0}, dict[Key, Departure](), Scoreboard()
+    rules = get_format_rules(format_version)
     for state, committed in verify_entries(history.state, contents):
         entry, entry_count = committed.entry, entry_count + 1
         first_rounds.setdefault(entry.model_hash, entry.round)
@@ -174,7 +177,9 @@ def _summarize_entries(
         if revert := find_revert(entry.proposals):
             reverts[entry.round] = revert.round
         # A secure round that has withheld every changed tensor lists updates, but keeps the model.
-        is_withheld = format_version >= 4 and entry.model_hash == state.model_hash and find_masked_list(entry.decisions)
+        is_withheld = (
+            rules.withholds_tensors and entry.model_hash == state.model_hash and find_masked_list(entry.decisions)
+        )
         for update in () if is_withheld or any(entry.round in rounds for rounds in undone_ranges) else entry.updates:
             # A worker refuses the update of a non-member, but may not have yet.
             if update.signer not in contributors and update.signer in state.members:
@@ -186,7 +191,7 @@ def _summarize_entries(
                 }
             if contributor := contributors.get(update.signer):
                 contributor["update_count"] += 1
-                sample_count = get_data_size(update) if format_version >= 4 else update.sample_count
+                sample_count = get_data_size(update) if rules.has_reported_sample_counts else update.sample_count
                 contributor["last_round"], contributor["last_sample_count"] = entry.round, sample_count
         on_progress(1)
     if (entry_count, reverts) != outline:

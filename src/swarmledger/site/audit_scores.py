@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.entry import Evaluation, UpdateHeader
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.signing import Key, verify_record
@@ -83,7 +84,7 @@ def summarize_scores(
     descriptions = []
     for key, site_scores in scoreboard.get_site_scores(0, format_version).items():
         descriptions.append(describe_site_scores(names[key], site_scores))
-        if format_version <= 2:
+        if not get_format_rules(format_version).combines_evaluations:
             # That format stated one count for all metrics: the newest evaluation's, or else the training set's.
             descriptions[-1].pop("sample_counts", None)
             descriptions[-1]["sample_count"] = scoreboard.list_site_reports(key, 0)[-1].signed_weight

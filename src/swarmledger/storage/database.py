@@ -16,7 +16,7 @@ from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes, refill_reserve, retry_with_reserve
 
-DATA_FORMAT_VERSION = 4
+DATA_FORMAT_VERSION = 5
 _CHECKSUM_SIZE = 16
 _PAGE_ENTRY_COUNT = 8
 _TABLE_STATEMENTS = (

@@ -10,7 +10,7 @@ from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
 from swarmledger.ledger.signing import Key
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 # Learners and former members are neighbors too.
 _MAX_NEIGHBOR_COUNT = 4 * MAX_MEMBER_COUNT
 _MIN_COMPRESSED_BYTES = 16 * 1024

@@ -104,7 +104,7 @@ class Format3BestModels:
         self._ranking.candidates = {value: self._load_candidate(models[value]) for value in snapshot.defeat_counts}
 
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
-        is_format_2 = entry.format_version <= 2
+        is_format_2 = not entry.rules.waits_for_scores
         if (policy, is_format_2) != (self._policy, self._is_format_2):
             self._reset_ranking(policy, is_format_2)
         if is_format_2:

@@ -1,0 +1,1 @@
+"""The rules of each ledger format, and the code that only stored entries of earlier formats need."""

@@ -1,0 +1,42 @@
+"""Which rules apply in which ledger format. No other module compares ledger format versions.
+
+A released format never changes. To change a rule, add a flag with the first format that has it, and keep the earlier
+behavior for stored entries.
+"""
+
+import functools
+
+
+class FormatRules:
+    def __init__(self, version: int) -> None:
+        self.has_optional_settings = version >= 2
+        self.limits_settings_size = version >= 2
+        self.has_checkpoints = version >= 2
+        self.retains_by_model = version >= 2
+        """Format 1 counts rounds instead of models."""
+
+        self.has_contribution_rule = version >= 3
+        self.limits_sample_count_ratio = version >= 3
+        self.combines_evaluations = version >= 3
+        """Each metric has its own latest evaluation. Before, only a site's last evaluation counts."""
+        self.waits_for_scores = version >= 3
+        self.shows_format_version = version >= 3
+        self.audits_any_round = version >= 3
+
+        self.has_subject_generations = version >= 4
+        """An applied change ends all proposals about its subjects, and not only the identical one."""
+        self.compares_setting_types = version >= 4
+        self.has_matrix_distances = version >= 4
+        self.links_site_keys = version >= 4
+        """A site's scores continue under its next key. Before, each key is a site."""
+        self.reopens_best_models = version >= 4
+        """`ledger/keep_best.py` ranks the models, instead of `format_3_keep_best.py`."""
+        self.has_row_flags = version >= 4
+        self.withholds_tensors = version >= 4
+        self.has_reported_sample_counts = version >= 4
+        self.audits_incomplete_ledgers = version >= 4
+
+
+@functools.cache
+def get_format_rules(version: int) -> FormatRules:
+    return FormatRules(version)
