@@ -13,4 +13,4 @@ Several fixes change what entries mean: which proposals are still pending, which
 
 ## Check
 
-Before any rule changed, release 0.3.0 ran the study in `tests/storage/format-3-study`. It has a revert, an added, a replaced and a removed member, three encodings, secure rounds, an unrecorded score, a redundant approved proposal and a proposal with one approval. `tests/storage/test_format_3.py` verifies it, and continues it on the current code.
+Before any rule changed, release 0.3.0 ran the study in `tests/storage/format-3-study`. It has a revert, an added, a replaced and a removed member, three encodings, secure rounds, an unrecorded score, a redundant approved proposal and a proposal with one approval. `tests/storage/test_stored_studies.py` verifies it, and continues it on the current code.

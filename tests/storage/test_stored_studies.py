@@ -65,7 +65,7 @@ def test_old_bundle_verifies(name, fixture_path, recorded, last_round):
     assert summary["round"] == (2 if name == "bundle.json" else last_round) and summary["evaluations"]
 
 
-def test_study_continues_and_loses_no_score_model_or_approval(cluster, recorded, last_round, tmp_path):
+def test_study_continues_and_loses_no_score_model_or_approval(cluster, recorded, last_round, format_version, tmp_path):
     cluster.start()
     cluster.start_trainers()
     cluster.wait_for_round(last_round + 2)
@@ -76,7 +76,8 @@ def test_study_continues_and_loses_no_score_model_or_approval(cluster, recorded,
     assert "momentum" not in run_command("proposal", "list", cluster[0].path).stdout
     chain = cluster.assert_agreement()
     assert chain[last_round + 1]["parent_hash"] == recorded["verify"]["entry_hash"]
-    assert [chain[number]["compression"] for number in (10, 11, 15)] == ["lossless", "int8", "int2"]
+    for number, compression in COMPRESSIONS[format_version].items():
+        assert chain[number]["compression"] == compression
     assert chain[17]["secure_aggregation"] and chain[-1]["secure_aggregation"]
     for peer in cluster:
         metrics = read_metrics(peer.path, last_round)
