@@ -99,7 +99,12 @@ def open_atomically(path: Path, mode: int = PUBLIC_MODE, *, overwrite: bool = Fa
                 os.replace(temporary_path, real_path)
             finally:
                 temporary_path.unlink(missing_ok=True)
-        sync_directory(real_path.parent)
+        try:
+            sync_directory(real_path.parent)
+        except OSError as error:
+            # Some network shares have no fsync for directories. The file's content is durable already.
+            if error.errno != errno.EINVAL:
+                raise
     except OSError as error:
         raise SwarmLedgerError(f"cannot write {path}: {error.strerror}") from error
 
