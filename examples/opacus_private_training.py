@@ -3,11 +3,12 @@
 python examples/opacus_private_training.py --write-initial-model initial.safetensors
 python examples/opacus_private_training.py SITE_DIR [--epsilon 8] [--delta 1e-5] [--max-steps 200]
 
-The budget covers all updates of the study together, for one scan added or removed. The trainer ends when it is spent.
-It reports no metrics, because they would be computed from the scans without noise. Its sample count is public.
+The budget covers all updates of the study and its successors, for one scan added or removed. The trainer ends when it
+is spent. It reports no metrics, which would be computed from the scans without noise. Its sample count is public.
 """
 
 import argparse
+import os
 from pathlib import Path
 
 import torch
@@ -16,6 +17,7 @@ from opacus.accountants.utils import get_noise_multiplier
 from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
+from swarmledger import Client
 from swarmledger.demo.scans import create_site_profile, generate_dataset
 from swarmledger.torch import SwarmCallback, save_model
 
@@ -41,11 +43,28 @@ def load_dataset(site_name, split):
     return TensorDataset(torch.from_numpy(dataset.scans)[:, None], torch.from_numpy(dataset.labels))
 
 
+def read_step_count(step_log_path, arguments):
+    """The log has a line with the budget, and then one byte per step, so that no restart renews the budget."""
+    budget = f"--epsilon {arguments.epsilon} --delta {arguments.delta} --max-steps {arguments.max_steps}"
+    if not step_log_path.exists():
+        study = Client(arguments.site_directory).get_tensor_catalog()
+        if study["has_contributed"] or study["predecessor"]:
+            raise SystemExit(
+                f"earlier training may have spent this site's privacy budget; copy its log to {step_log_path}, "
+                "or create that file empty if these scans have never been trained on"
+            )
+    if not step_log_path.exists() or not step_log_path.stat().st_size:
+        step_log_path.write_text(f"{budget}\n")
+    logged_budget, _, steps = step_log_path.read_text().rpartition("\n")
+    # The noise of the earlier steps was calibrated for their own budget.
+    if logged_budget not in ("", budget):
+        raise SystemExit(f"{step_log_path} counts steps for the budget {logged_budget}, not {budget}")
+    return len(steps)
+
+
 def train_site(arguments):
-    # The file has one byte for each step that was ever taken, so that a restart does not renew the budget.
     step_log_path = arguments.site_directory / "private_steps.log"
-    step_log_path.touch()
-    step_count = step_log_path.stat().st_size
+    step_count = read_step_count(step_log_path, arguments)
     if step_count >= arguments.max_steps:
         raise SystemExit(f"the privacy budget of {arguments.max_steps} steps is spent; see {step_log_path}")
     dataset = load_dataset(arguments.site_directory.resolve().name, "train")
@@ -73,6 +92,7 @@ def train_site(arguments):
         while not callback.should_stop and step_count < arguments.max_steps:
             scans, labels = next(iter(loader))
             step_count += step_log.write(b".")
+            os.fsync(step_log)
             optimizer.zero_grad()
             nn.functional.binary_cross_entropy_with_logits(model(scans)[:, 0], labels).backward()
             optimizer.step()

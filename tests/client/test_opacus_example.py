@@ -1,5 +1,6 @@
 """The example of a site's own differential privacy, on real peers with secure aggregation."""
 
+import argparse
 import runpy
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -42,3 +43,21 @@ def test_model_learns_within_the_budget_and_a_restart_does_not_renew_it(create_c
     with pytest.raises(subprocess.CalledProcessError):
         run_example(NAME, cluster[0].path)
     assert not cluster[0].has_update(11)
+
+
+def test_successor_continues_the_budget_of_its_predecessor(start_fake_peer, serialize_model, tmp_path):
+    pytest.importorskip("opacus")
+    example = runpy.run_path(str(EXAMPLES_DIRECTORY / NAME))
+    peer = start_fake_peer(serialize_model(example["create_model"]()), auto_commit=True)
+    arguments = argparse.Namespace(site_directory=peer.site_directory, epsilon=8.0, delta=1e-5, max_steps=2)
+    example["train_site"](arguments)
+    backup_path = (peer.site_directory / "private_steps.log").rename(tmp_path / "private_steps.log")
+    peer.predecessor, peer.updates = {"study_id": "ab", "round": 1}, {}
+    with pytest.raises(SystemExit, match="copy its log"):
+        example["train_site"](arguments)
+    backup_path.rename(peer.site_directory / backup_path.name)
+    with pytest.raises(SystemExit, match="is spent"):
+        example["train_site"](arguments)
+    arguments.max_steps = 4
+    with pytest.raises(SystemExit, match="counts steps for the budget"):
+        example["train_site"](arguments)
