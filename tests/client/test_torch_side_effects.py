@@ -509,28 +509,21 @@ def test_repeated_round_accepts_a_copy_that_the_merged_model_hook_refreshes(star
     assert callback.round == 2
 
 
-@pytest.mark.parametrize("compression", ["lossless", "int2"])
-@pytest.mark.parametrize("value", [1.5, 1.001])
-def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path, compression, value):
-    def create_model(is_tied):
+def test_differing_values_of_tied_tensors_need_an_argument(found_study, tmp_path):
+    def create_model():
         model = nn.Sequential(nn.Linear(16, 16, bias=False), nn.Linear(16, 16, bias=False))
-        model[0].weight = nn.Parameter(torch.ones(16, 16))
-        model[1].weight = model[0].weight if is_tied else nn.Parameter(torch.full((16, 16), value))
+        model[1].weight = model[0].weight
         return model
 
-    save_model(create_model(False), tmp_path / "initial")
-    site, path = found_study(tmp_path / "initial", compression=compression)[0].path, tmp_path / "exported"
-    train_model(create_model(False), site, lambda module: 0.01 * module[0].weight.sum())
+    safetensors.torch.save_file({"0.weight": torch.eye(16), "1.weight": torch.eye(16)}, tmp_path / "initial")
+    site, path = found_study(tmp_path / "initial", compression="int2")[0].path, tmp_path / "exported"
+    model, loaded_model = create_model(), create_model()
+    train_model(model, site, lambda module: module(torch.randn(8, 16)).square().mean(), allow_differing_ties=True)
     run_command("export", site, "--output", path)
-    with pytest.raises(SwarmLedgerError, match="tied in the module but differ"):
-        load_model(create_model(True), path)
-    for load_tied_model in (
-        lambda: load_model(create_model(True), path, genesis_path=site / "genesis.json"),
-        SwarmCallback(create_model(True), site, sample_count=1).on_train_begin,
-    ):
-        refusal = pytest.raises(SwarmLedgerError, match="tied in the module but differ")
-        with refusal if compression == "lossless" else contextlib.nullcontext():
-            load_tied_model()
+    with pytest.raises(SwarmLedgerError, match="allow_differing_ties"):
+        load_model(loaded_model, path, genesis_path=site / "genesis.json")
+    load_model(loaded_model, path, allow_differing_ties=True)
+    assert torch.equal(loaded_model[1].weight, model[0].weight)
 
 
 @pytest.mark.parametrize(
@@ -539,14 +532,7 @@ def test_distant_values_of_tied_tensors_need_a_lossy_study(found_study, tmp_path
         ("int8", None, 0),
         ("lossless", {"study_id": "0" * 64, "round": 1}, 0),
         ("lossless", None, 1),
-        pytest.param(
-            "int8",
-            None,
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="rounding leaves the same values"
-            ),
-        ),
+        ("int8", None, 1),
     ],
 )
 def test_tied_module_refuses_close_values_that_were_trained_separately(

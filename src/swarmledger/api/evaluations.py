@@ -7,6 +7,8 @@ from swarmledger.api.handling import PEER, create_json_response, parse_query, re
 from swarmledger.api.rounds import ROUND_PATH
 from swarmledger.ledger.views import describe_evaluations
 from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, require_scores, submit_evaluation
+from swarmledger.peer.queries import require_known_end
+from swarmledger.preprocessing import check_preprocessing_fingerprint
 
 
 class _EvaluationQuery(msgspec.Struct):
@@ -16,11 +18,15 @@ class _EvaluationQuery(msgspec.Struct):
 class _EvaluationBody(msgspec.Struct, forbid_unknown_fields=True):
     metrics: dict[str, float]
     sample_count: int | None = None
+    preprocessing_fingerprint: str | None = None
 
 
 async def put_evaluation(request: web.Request) -> web.Response:
     peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
     body = await read_json_body(request, _EvaluationBody, "invalid_evaluation")
+    if body.preprocessing_fingerprint != (study_fingerprint := peer.history.state.settings.preprocessing_fingerprint):
+        require_known_end(peer)
+        check_preprocessing_fingerprint(body.preprocessing_fingerprint, study_fingerprint)
     result = await submit_evaluation(peer, round_number, body.sample_count, body.metrics)
     await peer.trainer.record_evaluation()
     return create_json_response(result)

@@ -37,6 +37,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "round_interval_seconds": state.settings.round_interval_seconds,
         "max_rounds": state.settings.max_rounds,
         "max_steps_per_round": state.settings.max_steps_per_round,
+        "preprocessing_fingerprint": state.settings.preprocessing_fingerprint,
         "initial_max_rounds": view.history.genesis.settings.max_rounds,
         "initial_max_steps_per_round": view.history.genesis.settings.max_steps_per_round,
         "min_updates": state.min_updates,

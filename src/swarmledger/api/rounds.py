@@ -41,6 +41,7 @@ class _UpdateQuery(msgspec.Struct):
     round: int
     base_model_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
     sample_count: int
+    preprocessing_fingerprint: str | None = None
     step_count: int | None = None
     metrics: str = "{}"
     base_model_metrics: str = "{}"
@@ -122,6 +123,7 @@ async def _submit_update(request: web.Request, content_length: int | None, body:
         round=query.round,
         base_model_hash=bytes.fromhex(query.base_model_hash),
         sample_count=query.sample_count,
+        preprocessing_fingerprint=query.preprocessing_fingerprint,
         step_count=query.step_count,
         metrics=_parse_metrics("metrics", query.metrics),
         base_model_metrics=_parse_metrics("base_model_metrics", query.base_model_metrics),

@@ -18,6 +18,7 @@ from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.preprocessing import check_preprocessing_fingerprint
 
 TERMINAL_STATES = frozenset({"finished", "leaving", "removed"})
 _LONG_POLL_SECONDS = 5.0
@@ -32,9 +33,22 @@ class Client:
     """Connects to the peer of `site_directory`, or without it to SWARMLEDGER_URL with SWARMLEDGER_TOKEN_FILE.
 
     With `dry_run`, `Task.submit` and `submit_evaluation` check their arguments as the peer would and send nothing.
+    Unless `preprocessing_fingerprint` equals the study's setting, the client gets no task and reports no score.
     """
 
-    def __init__(self, site_directory: str | os.PathLike[str] | None = None, *, dry_run: bool = False) -> None:
+    def __init__(
+        self,
+        site_directory: str | os.PathLike[str] | None = None,
+        *,
+        dry_run: bool = False,
+        preprocessing_fingerprint: str | None = None,
+    ) -> None:
+        if not isinstance(preprocessing_fingerprint, str | None):
+            raise TypeError(
+                f"preprocessing_fingerprint must be a str, got {type(preprocessing_fingerprint).__name__}; "
+                "convert it with swarmledger.preprocessing.hash_preprocessing"
+            )
+        self._preprocessing_fingerprint = preprocessing_fingerprint
         if site_directory is None:
             self._connection = ApiConnection.from_environment()
         else:
@@ -118,6 +132,8 @@ class Client:
         last merged update, and no output states a count.
         """
         evaluation, backoff = create_evaluation(metrics, sample_count), Backoff(timeout_seconds)
+        if self._preprocessing_fingerprint is not None:
+            evaluation["preprocessing_fingerprint"] = self._preprocessing_fingerprint
         while not self.dry_run:
             try:
                 connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
@@ -135,13 +151,13 @@ class Client:
 
         The client keeps no reference to the task: if the peer loses the update, the next call returns a new task.
         """
-        status = self.get_status()
+        status = self._fetch_trainer_status()
         if not self._can_train(status) or self.get_outcome(status["committed_round"] + 1) is not None:
             return None
         if not self.dry_run:
             announce_training(self._connection)
         model = self._download_base_model(status, wait_seconds=0)
-        return self._create_task(model, self.get_status())
+        return self._create_task(model, self._fetch_trainer_status())
 
     def iter_tasks(self) -> Generator[Task, None, None]:
         """Yield one task per open round until the study finishes or this site leaves it. Waits through outages.
@@ -193,13 +209,20 @@ class Client:
             "has no max_rounds" if task.max_rounds is None else f"runs until round {task.max_rounds}",
         )
 
+    def _fetch_trainer_status(self) -> Status:
+        """Refuse another preprocessing before any training. A peer that is behind may have an outdated setting."""
+        status = self.get_status()
+        if status["state"] in ("ready", "paused", "finished") or self._can_train(status):
+            check_preprocessing_fingerprint(self._preprocessing_fingerprint, status.get("preprocessing_fingerprint"))
+        return status
+
     def _wait_for_task(self, previous_task: Task | None, lease: TrainerLease) -> Task | None:
         backoff = Backoff()
         model = None
         is_first_task = previous_task is None
         while not self._is_closed:
             try:
-                status = self.get_status()
+                status = self._fetch_trainer_status()
                 if status["state"] in TERMINAL_STATES:
                     break
                 # A new lease would undo `end_training`.

@@ -54,6 +54,8 @@ class Task:
         self.config: dict[str, Any] = status["training"]
         self.max_rounds: int | None = status.get("max_rounds")
         self.max_steps: int | None = status.get("max_steps_per_round")
+        # The client has compared it with the trainer's.
+        self._preprocessing_fingerprint: str | None = status.get("preprocessing_fingerprint")
         self._connection = connection
         self._base_model = base_model
         self._dry_run = dry_run
@@ -148,7 +150,7 @@ class Task:
 
     def _upload_once(self, update: Update, connection: ApiConnection) -> Outcome:
         try:
-            return Outcome("pending", update_hash=update.upload(connection))
+            return Outcome("pending", update_hash=update.upload(connection, self._preprocessing_fingerprint))
         except HttpStatusError as error:
             if error.code in _EXCLUSION_CODES:
                 return Outcome("excluded", error.code)

@@ -71,9 +71,11 @@ class Update:
             if layout.header != self._layout.header:
                 self._layout.map_header(layout.header[HEADER_PREFIX_BYTES:])
 
-    def upload(self, connection: ApiConnection) -> str:
+    def upload(self, connection: ApiConnection, preprocessing_fingerprint: str | None = None) -> str:
         """Make one attempt, and return the update hash."""
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
+        if preprocessing_fingerprint is not None:
+            path += "&" + urlencode({"preprocessing_fingerprint": preprocessing_fingerprint})
         file_size = str(self._layout.file_size)
         with connection.use_channel() as channel:
             if channel is None:

@@ -21,7 +21,6 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmledger.client.task import Outcome
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.merge.schema import SchemaError
 from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import (
     preserve_random_state,
@@ -94,6 +93,8 @@ class CallbackOptions(TypedDict, total=False):
     on_revert: ModelHook | None
     proximal_mu: float
     dry_run: bool
+    preprocessing_fingerprint: str | None
+    allow_differing_ties: bool
 
 
 @dataclass
@@ -134,6 +135,8 @@ class SwarmCallback:
         optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer] | None = None,
         proximal_mu: float = 0.0,
         dry_run: bool = False,
+        preprocessing_fingerprint: str | None = None,
+        allow_differing_ties: bool = False,
     ) -> None:
         if sync_frequency is not None and convert_count("sync_frequency", sync_frequency) < 1:
             raise ValueError(f"sync_frequency must be at least 1, got {sync_frequency}")
@@ -169,6 +172,8 @@ class SwarmCallback:
         self._load_hooks = ExitStack()
         self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._dry_run = dry_run
+        self._preprocessing_fingerprint = preprocessing_fingerprint
+        self._allow_differing_ties = allow_differing_ties
         self._schedules: list[StudySchedule] = []
         self._are_schedulers_checked = False
         self._metric_names: set[str] = set()
@@ -225,6 +230,7 @@ class SwarmCallback:
         self._ranks.collective_functions = self.framework.collective_functions
         self._replica = Replica(self._model, self._local_tensors, find_state_directory(self._site_directory))
         self._continuity = ContinuityCheck(self._model, self._optimizers)
+        self._replica.selection.allow_differing_ties = self._allow_differing_ties
         self._check_schedulers()
         # The script may construct further schedulers from the study's settings.
         self._are_schedulers_checked = False
@@ -356,7 +362,7 @@ class SwarmCallback:
             self._proximal_term.release()
 
     def _create_session(self) -> None:
-        self._session = StudySession(self._site_directory, self._dry_run)
+        self._session = StudySession(self._site_directory, self._dry_run, self._preprocessing_fingerprint)
 
     def _run_session(self, function: Callable[[StudySession], Any]) -> Any:
         """Return the result of `function` for rank 0's session on every rank."""
@@ -533,8 +539,6 @@ class SwarmCallback:
             self._replica.load_committed_model(tensors, restored_names)
             if self._session is not None:
                 self._keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
-        if (names := self._replica.distant_tied_names) and not self._wait_for_peer(StudySession.has_lossy_round):
-            raise SchemaError(f"tensors {names} are tied in the module but differ in the study's model; untie them")
         if plan.model_round == self._loaded_round:
             # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
             self._continuity.release()

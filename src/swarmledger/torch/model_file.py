@@ -19,7 +19,7 @@ from swarmledger.files import attribute_errors, open_atomically
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.tensor_catalog import TensorCatalog, encode_catalog
-from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, SchemaError, check_header_length
+from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, check_header_length
 from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files, read_catalog
 from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
 from swarmledger.site.model_file import ModelFile
@@ -105,12 +105,14 @@ def load_model(
     *,
     genesis_path: str | os.PathLike[str] | None = None,
     keep_local_tensors: bool = False,
+    allow_differing_ties: bool = False,
 ) -> None:
     """Load a checkpoint into `model` in place, casting to its dtypes. A mismatch raises and changes nothing.
 
     The frozen local tensors must be those of `genesis_path`, or else those that `save_model` recorded in the file.
     The trained ones come from the checkpoint, or else are those with which the site scored that model, from the
     directory of `genesis_path` or SWARMLEDGER_STATE_DIRECTORY. `keep_local_tensors` leaves them unchanged instead.
+    With `allow_differing_ties`, a tied tensor whose names have close values in the file gets its first name's.
     """
     checkpoint_path, module = find_checkpoint(Path(path)), unwrap_model(model)
     sources = {
@@ -120,17 +122,12 @@ def load_model(
     catalog = read_catalog(checkpoint_path) if genesis is None else genesis.tensor_catalog
     with use_mode(module, is_training=True):
         selection = TensorSelection(module, local_tensors)
+        selection.allow_differing_ties = allow_differing_ties
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
         if not selection.trainable_names or (genesis and genesis.format_version >= FIRST_SHARED_LOSS_FORMAT_VERSION):
             # In a module that is frozen for inference, a loss's frozen parameter may be one that the study has trained.
             selection.share_loss_parameters(sources)
         match = selection.match_file(sources, allow_cast=True)
-        if match.distant_tied_names and (genesis is None or genesis.settings.merged_encoding == "lossless"):
-            raise SchemaError(
-                f"tensors {match.distant_tied_names} are tied in the module but differ in the model file; untie them. "
-                "If a lossy encoding has rounded them separately, pass the genesis_path of a study that was founded "
-                "with it, or keep only the first of these names in the file"
-            )
         selection.check_local_tensors(trained_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
         # A script may have frozen the module for inference.
         missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()

@@ -1,7 +1,7 @@
 """The site's copy of the study's model: the module that trains, and the committed state that it started from."""
 
 import logging
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -75,10 +75,6 @@ class Replica:
         self._match = match
         unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
         self._freeze_normalization_layers(self.selection.parameter_names - unfrozen_names)
-
-    @property
-    def distant_tied_names(self) -> Sequence[str]:
-        return self._match.distant_tied_names
 
     def release_layers(self) -> None:
         """Let the script's `train()` control the frozen normalization layers again."""

@@ -11,9 +11,8 @@
 """
 
 import functools
-import logging
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -36,8 +35,6 @@ from swarmledger.torch.state import (
 
 __all__ = ["FIRST_SHARED_LOSS_FORMAT_VERSION", "FileMatch", "Patterns", "TensorSelection"]
 
-logger = logging.getLogger("swarmledger.torch")
-
 # In a study that was founded with this format, the model's loss parameters are shared even where they are frozen.
 FIRST_SHARED_LOSS_FORMAT_VERSION = 4
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
@@ -57,8 +54,6 @@ class FileMatch(NamedTuple):
     """The file's other tensors, which the site never changes in the study."""
     backbone_values: Tensors = {}  # noqa: RUF012
     """The constants that are loaded, under their names in the module."""
-    distant_tied_names: Sequence[str] = ()
-    """Tied tensors whose values differ, so that only a study with a lossy encoding can have trained them as one."""
 
 
 class TensorSelection:
@@ -80,7 +75,7 @@ class TensorSelection:
         """The buffers and frozen parameters of losses."""
         self.has_file_record = _FILE_RECORD_ATTRIBUTE in vars(module)
         self._observer_names: set[str] = set()
-        self._has_reported_ties = False
+        self.allow_differing_ties = False
         self._recorded_names: dict[str, str]
         self._recorded_constants: Tensors
         self._recorded_names, self._recorded_constants, omitted_names = vars(module).get(
@@ -175,10 +170,9 @@ class TensorSelection:
                     _check_source(file_name, sources[file_name], self._get_dense_tensor(name), allow_cast)
                 match.shared_names[file_name] = name
                 match.values[name] = sources[file_name]
-        distant_names: list[str] = []
         for aliases in self.groups:
             if present := [name for name in aliases if name in match.values]:
-                distant_names += self._check_tied_values(present, match.values)
+                self._check_tied_values(present, match.values)
                 match.values.update(dict.fromkeys(aliases, match.values[present[0]]))
             elif aliases[0] in self._observer_names:
                 self._omitted_names.update(aliases)
@@ -187,7 +181,7 @@ class TensorSelection:
                     f"{describe_tensor(aliases[0])} of the module is missing from the model file; "
                     "list it in local_tensors if it belongs to this site"
                 )
-        return match._replace(distant_tied_names=distant_names)
+        return match
 
     def check_local_tensors(self, tensors: Tensors, shared_names: Collection[str], path: Path, advice: str) -> None:
         """Raise SchemaError unless the stored `tensors` fit the module. The training may create and resize buffers."""
@@ -223,29 +217,20 @@ class TensorSelection:
             names[file_name] = matches[0]
         return names
 
-    def _check_tied_values(self, names: list[str], values: Tensors) -> list[str]:
-        """A lossy encoding rounds each name of a tied tensor separately. All sites then use the first name's value.
-
-        Returns `names` if their values are not equal.
-        """
-        first, is_distant = values[names[0]], False
+    def _check_tied_values(self, names: list[str], values: Tensors) -> None:
+        """Separate rounding by a lossy encoding and separate training give the same values, so the script decides."""
+        first = values[names[0]]
         for other in [values[name] for name in names[1:] if not torch.equal(first, values[name])]:
+            problem = f"tensors {names} are tied in the module but differ in the model file"
             # Unrelated tensors are further from each other than from zero.
             norm = min(float(value.float().norm()) for value in (first, other))
-            distance = float((first.float() - other.float()).norm())
-            if not first.is_floating_point() or not distance < norm:
-                raise SchemaError(f"tensors {names} are tied in the module but differ in the model file")
-            is_distant = True
-            if not self._has_reported_ties:
-                self._has_reported_ties = True
-                logger.warning(
-                    "tensors %s are tied in the module but differ by %.2g%% in the model file; as after a lossy "
-                    "encoding, all get the value of %r. If they are trained separately, untie them",
-                    names,
-                    100 * distance / norm,
-                    names[0],
+            if not first.is_floating_point() or not float((first.float() - other.float()).norm()) < norm:
+                raise SchemaError(f"{problem}; untie them")
+            if not self.allow_differing_ties:
+                raise SchemaError(
+                    f"{problem}. If any site trains them separately, untie them. If all sites tie them, and a lossy "
+                    f"encoding has rounded them separately, pass allow_differing_ties=True to use {names[0]!r} for all"
                 )
-        return names if is_distant else []
 
     def _get_buffer_names(self, path: str, submodule: torch.nn.Module) -> set[str]:
         names = {normalize_name(name) for name, _ in submodule.named_buffers(path, remove_duplicate=False)}

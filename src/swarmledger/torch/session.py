@@ -51,13 +51,15 @@ def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[i
 class StudySession:
     """`tensors` is the committed model of `model_round`. `task` is None once the study has ended for this site."""
 
-    def __init__(self, site_directory: str | os.PathLike[str] | None, dry_run: bool) -> None:
+    def __init__(
+        self, site_directory: str | os.PathLike[str] | None, dry_run: bool, preprocessing_fingerprint: str | None = None
+    ) -> None:
         self.task: Task | None = None
         self.tensors: Tensors = {}
         self.model_round = 0
         self._has_study_ended = False
         self._score_history = ScoreHistory()
-        self._client = Client(site_directory, dry_run=dry_run)
+        self._client = Client(site_directory, dry_run=dry_run, preprocessing_fingerprint=preprocessing_fingerprint)
         self._tasks = self._client.iter_tasks()
 
     def wait_for_round(self, loaded_round: int | None, is_retry: bool) -> RoundPlan:
@@ -99,17 +101,6 @@ class StudySession:
         while history.last_round < self.model_round:
             history.add_entry(self.fetch_entry(history.last_round + 1))
         return history.list_scores()
-
-    def has_lossy_round(self) -> bool:
-        """Return whether a round up to the committed model's had a lossy encoding.
-
-        The peer lacks the rounds of a predecessor, so the successor's initial encoding counts for them.
-        """
-        study = self.fetch_site_history()
-        if study["predecessor"] and study["initial_encoding"] != "lossless":
-            return True
-        entries = map(self.fetch_entry, range(self.model_round, 0, -1))
-        return any(entry["compression"] != "lossless" or entry["secure_aggregation"] for entry in entries)
 
     def report_evaluation(self, metrics: dict[str, float], sample_count: int | None) -> None:
         """Report the score of a model that no update of this site follows."""
