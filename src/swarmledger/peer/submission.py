@@ -27,6 +27,7 @@ from swarmledger.masking.earlier_sums import (
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, MAX_HEADER_BYTES, Buffer, SchemaError
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
+from swarmledger.preprocessing import check_preprocessing_fingerprint
 from swarmledger.round.blocks import BlockSource
 from swarmledger.round.submit import Submission, hash_body, hash_digests
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
@@ -113,6 +114,7 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
     if request.base_model_hash != state.model_hash:
         expected, actual = state.model_hash.hex(), request.base_model_hash.hex()
         raise RequestError("wrong_base_model", f"round {request.round} starts from model {expected}, not {actual}")
+    check_preprocessing_fingerprint(request.preprocessing_fingerprint, state.settings.preprocessing_fingerprint)
     if state.configuration.is_paused:
         raise RequestError("paused", "the study is paused")
     if cause := peer.find_unmet_requirement():

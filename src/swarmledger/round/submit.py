@@ -45,6 +45,7 @@ class UpdateRequest:
     base_model_metrics: dict[str, float] = dataclasses.field(default_factory=dict)
     content_length: int | None = None
     evaluation_sample_count: int | None = None
+    preprocessing_fingerprint: str | None = None
 
 
 class Submission:
