@@ -406,8 +406,7 @@ def test_tied_tensors_that_were_rounded_separately_get_one_value(start_fake_peer
     model = nn.Sequential(nn.Linear(4, 4, bias=False), nn.Linear(4, 4, bias=False))
     model[1].weight, weight = model[0].weight, torch.ones(4, 4)
     peer = start_fake_peer(safetensors.torch.save({"0.weight": weight, "1.weight": weight + 0.01}), auto_commit=True)
-    peer.predecessor, peer.encoding = {"study_id": "0" * 64, "round": 1}, "int8"
-    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)
+    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, allow_differing_ties=True)
     callback.on_train_begin()
     callback.on_batch_end()
     assert [value.equal(weight) for value in safetensors.torch.load(peer.updates[1]).values()] == [True, True]
