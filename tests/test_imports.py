@@ -11,7 +11,7 @@ import pytest
 
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src" / "swarmledger"
 ARCHITECTURE_PATH = Path(__file__).parents[1] / "docs" / "architecture.md"
-SHARED_MODULES = {"channels", "documents", "errors", "files", "processes", "text", "tuning"}
+SHARED_MODULES = {"channels", "documents", "errors", "files", "preprocessing", "processes", "text", "tuning"}
 IO_MODULES = {"asyncio", "os", "pathlib", "random", "secrets", "socket", "sqlite3", "ssl", "threading", "time"}
 IO_MODULES |= {"files", "processes"}
 
