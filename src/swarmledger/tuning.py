@@ -86,6 +86,10 @@ MAX_MEMBER_COUNT_FOR_OWNING_LEADER = 128
 UPLOAD_ESTIMATE_DISCOUNT = 0.8
 # A round without progress for this many failure timeouts needs other owners or another leader. Calls fail earlier.
 ROUND_STALL_TIMEOUTS = 4
+# A healthy leader has reassigned the chunks after one such stall, and has resigned after the second.
+OVERDUE_ROUND_TIMEOUTS = 2 * ROUND_STALL_TIMEOUTS + 1
+# The leader of an overdue round skips about this many turns, and twice as many after each further one.
+SUSPENDED_LEADER_TURNS = 4
 # A decided masked sum waits for its offline holders for one round interval, which is the cost of discarding it, but
 # no longer than a reboot takes.
 MAX_SUM_WAIT_SECONDS = 300.0

@@ -109,8 +109,7 @@ class DataPath:
 
     @property
     def processed_chunk_count(self) -> int:
-        """Changes while this peer fetches or hashes chunks for a round."""
-        return self._services.scheduler.fetched_chunk_count + self.session.gather.hashed_chunk_count
+        return self.session.count_processed_chunks(self.catch_up.download)
 
     def advance(self, directive: Directive | None, *, is_far_behind: bool, has_quorum: bool) -> None:
         """Start the transfers that the leader's `directive` and the other peers' statuses call for."""
@@ -119,6 +118,9 @@ class DataPath:
         self.catch_up.update_download(is_far_behind or self._is_awaiting_approval())
         is_catching_up = is_far_behind or self.catch_up.is_progressing
         self._services.scheduler.is_backfill_suspended = is_catching_up or self.catch_up.is_rejoining
+        if directive is not None and directive.model is None:
+            others = (seen for key, seen in self._detector.online.items() if key != self._links.key)
+            self.session.gather.repeat_if_disputed(seen.status.merge_result for seen in others)
         self.session.advance_round(directive, self._list_announcements(), is_catching_up)
         if self.probe.is_pending and has_quorum and self._probe_job.is_idle:
             self._start_probe()

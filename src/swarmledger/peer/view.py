@@ -15,6 +15,7 @@ from swarmledger.protocol.deadlines import compute_lead_seconds, is_upload_defer
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import DataStatus, Directive
 from swarmledger.protocol.proposals import PendingProposals
+from swarmledger.replica.overdue import Suspension
 from swarmledger.replica.round_clock import RoundTimes
 from swarmledger.transport.dialer import DialState
 from swarmledger.transport.links import Link
@@ -51,6 +52,7 @@ class PeerView:
     list_possible_originals: Callable[[], list[Key]]
     thin_quorum_since: float | None
     leader: Key | None
+    leader_suspensions: Mapping[Key, Suspension]
     directive: Directive | None
     submitters: Collection[Key]
     deadline: float
@@ -136,6 +138,7 @@ def create_view(peer: Peer) -> PeerView:
         list_possible_originals=replica.table.counter.list_possible_originals,
         thin_quorum_since=quorum.thin_since,
         leader=replica.election.expected_leader if has_leader else None,
+        leader_suspensions=replica.election.overdue.list_suspensions(),
         directive=replica.election.directive,
         submitters=replica.table.submitters,
         deadline=replica.clock.deadline,

@@ -7,6 +7,7 @@
 | `ListPredictor` | Which list the members merge before the seal |
 | `SlowMemberHandler` | The owners, and which slow sites to drop |
 | `StallMonitor` | New owners or another leader when nothing progresses |
+| `ResultTally` | The model on which the members agree |
 | `ListPolicy` | What differs between plain and masked updates |
 """
 
@@ -25,13 +26,12 @@ from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.owners import Owners
 from swarmledger.planning.plan import Phase, PlanDraft, RoundPlan
 from swarmledger.planning.prediction import ListPredictor
+from swarmledger.planning.results import ResultTally
 from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
 from swarmledger.protocol.failure_detector import FailureDetector
-from swarmledger.protocol.messages import Directive, ModelId, TrainerState
+from swarmledger.protocol.messages import Directive, TrainerState
 
-# The only holder of a result may be too slow to serve it, and the commit needs a majority's results anyway.
-_MIN_RESULT_COUNT = 2
 _REASON_BY_TRAINER_STATE = {
     TrainerState.TRAINING: ExclusionReason.DEADLINE_MISSED,
     TrainerState.ENDED: ExclusionReason.TRAINING_ENDED,
@@ -63,6 +63,7 @@ class Planner:
         )
         self._predictor = ListPredictor(self._draft, self._table)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
+        self._results = ResultTally(self._state.members.majority)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
         self._frozen_until = -math.inf
@@ -87,6 +88,10 @@ class Planner:
     @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
         return self._collector.excluded_updates
+
+    @property
+    def dissenting_keys(self) -> Set[Key]:
+        return self._results.dissenting_keys
 
     def adopt_directive(self, directive: Directive, deadline: float, now: float) -> None:
         """Continue the previous leader's plan, so that the members keep the work that they have done for it."""
@@ -119,7 +124,7 @@ class Planner:
             self._next_review_at = now
         if draft.decided_list is None and (decided_list := self._history.state.masked_list):
             self._collector.adopt_decision(decided_list)
-        draft.propose_merged_model(self._find_merged_model())
+        draft.propose_merged_model(self._results.find_agreed_model(draft.merge_id, self._table.results))
         is_frozen = self._is_awaiting_confirmations() or self._is_list_frozen()
         if self.plan.model is None and now >= self._next_review_at and not is_frozen:
             self._next_review_at = now + self._detector.tick_seconds
@@ -169,10 +174,6 @@ class Planner:
     def compute_next_weights(self, next_members: MemberSet) -> bytes:
         return self._slow_members.compute_next_weights(next_members)
 
-    def _find_merged_model(self) -> ModelId | None:
-        models = [result.model for result in self._table.results.values() if result.merge_id == self._draft.merge_id]
-        return models[0] if len(models) >= min(_MIN_RESULT_COUNT, self._state.members.majority) else None
-
     def _is_awaiting_confirmations(self) -> bool:
         """After a failure, wait up to a heartbeat interval for other reported ones, so that one plan covers all."""
         now = self._draft.now
@@ -203,7 +204,7 @@ class Planner:
         if self.plan.updates != sealed:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
             self._frozen_until = self._draft.now + min(self._detector.heartbeat_seconds, tuning.MAX_HEARTBEAT_SECONDS)
-        self._stalls.check_merge(sum(progress.processed_chunk_count for progress in progresses.values()))
+        self._stalls.check_merge()
 
     def _report_stall(self) -> None:
         """Renew the report once per heartbeat interval at most, because each one is sent to every member."""

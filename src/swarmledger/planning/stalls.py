@@ -9,6 +9,8 @@ from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.owners import assign_single_owners
 from swarmledger.planning.plan import PlanDraft
 from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.progress_marks import ProgressMarks
+from swarmledger.text import format_list
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +22,7 @@ class StallMonitor:
         self._table = table
         self._detector = detector
         self._last_undelayed_at = math.inf
-        self._processed_chunk_count = 0
+        self._marks = ProgressMarks()
         self._has_reassigned_chunks = False
 
     def check_own_link(self) -> None:
@@ -37,12 +39,11 @@ class StallMonitor:
         if now - self._last_undelayed_at > tuning.DELAYED_LEADER_TIMEOUTS * detector.timeout_seconds:
             self._draft.request_resignation("its heartbeats reach the members late")
 
-    def check_merge(self, processed_chunk_count: int) -> None:
+    def check_merge(self) -> None:
         """If no chunk moves, the owners probably cannot reach each other: reassign the chunks, and then resign."""
         draft = self._draft
         round_number = draft.state.round + 1
-        has_progressed = processed_chunk_count != self._processed_chunk_count
-        self._processed_chunk_count = processed_chunk_count
+        has_progressed = self._marks.record_reports(self._detector.online, draft.state.round)
         recovery = self._policy.assess_recovery(draft, self._table, has_progressed=has_progressed)
         if recovery is Recovery.IMPOSSIBLE:
             logger.warning("the masked sum of round %d is unrecoverable", round_number)
@@ -56,9 +57,23 @@ class StallMonitor:
                 logger.warning("the masked sum of round %d makes no progress, and is abandoned", round_number)
                 draft.abandon_list()
                 return
-            logger.warning("the merge of round %d makes no progress; reassigning its chunks", round_number)
+            waits = self._describe_waits()
+            logger.warning("the merge of round %d makes no progress; reassigning its chunks; %s", round_number, waits)
             draft.set_owners(assign_single_owners(draft.state.members, self._table.candidates, self._detector.key))
             if self._has_reassigned_chunks:
                 draft.request_resignation("the merge makes no progress")
             draft.progressed_at = draft.now
             self._has_reassigned_chunks = True
+
+    def _describe_waits(self) -> str:
+        members, plan_id, waits = self._draft.state.members, self._draft.plan_id, []
+        for member in members:
+            if (seen := self._detector.online.get(member.key)) is None or member.key in self._table.results:
+                continue
+            if (report := seen.progress.merge) is None or report.plan_id != plan_id:
+                waits.append(f"{member.name} (the plan)")
+                continue
+            stages = {"update": report.inputs, "partial sums": report.partial_sums, "chunks": report.merged_chunks}
+            missing = [f"{name} of {members[i].name}" for name, stage in stages.items() for i in stage if stage[i]]
+            waits.append(f"{member.name} ({format_list(missing) if missing else 'its own computation or disk'})")
+        return f"pending waits: {format_list(waits) if waits else 'none'}"

@@ -242,6 +242,8 @@ class Heartbeat(Record, frozen=True, tag=0):
     progress: Progress | None = None
     extension: DeadlineExtension | None = None
     """That of the open round, for a leader that has restarted since it began."""
+    progress_count: int = 0
+    """See `Leader.progress_count`."""
 
 
 class ReportRequest(Record, frozen=True, tag=4):

@@ -19,6 +19,7 @@ from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.directives import expand_directive
 from swarmledger.replica.leader import Leader
+from swarmledger.replica.overdue import OverdueMonitor
 from swarmledger.replica.quorum import Quorum
 from swarmledger.replica.voter import Voter
 
@@ -38,6 +39,7 @@ class Election:
         create_leader: Callable[[Prepare, float], Leader],
     ) -> None:
         self.is_candidate = False
+        self.overdue = OverdueMonitor(history, table.detector)
         self._key = table.detector.key
         self._history = history
         self._table = table
@@ -63,10 +65,11 @@ class Election:
         return has_failed or self._detector.is_own_disk_suspect(self._history.state.members)
 
     def get_deadline(self) -> float:
-        """A follower of a live leader has no timer. Turns and a leader's plan depend on the time throughout."""
-        return math.inf if self.leader is not None and self.leadership is None else -math.inf
+        """A follower of a live leader has one timer. Turns and a leader's plan depend on the time throughout."""
+        return self.overdue.next_review_at if self.leader is not None and self.leadership is None else -math.inf
 
     def open_round(self, now: float) -> None:
+        self.overdue.open_round()
         self.directive: Directive | None = None
         self.leader: Key | None = None
         self.leadership: Leader | None = None
@@ -104,6 +107,12 @@ class Election:
         candidate_ballot = max(filter(None, ballots), default=None)
         if self.leadership is not None and (reason := self._check_leadership(self.leadership, candidate_ballot)):
             self._resign(reason, now)
+        ballot = self.led_ballot or candidate_ballot
+        if ballot is not None and self.overdue.review_ballot(ballot, self.directive, deadline, now):
+            candidate_ballot = None
+            if self.leadership is not None:
+                self._resign("the round is overdue", now)
+                self.delay_campaign(now)
         if self.leadership is None:
             if candidate_ballot is None and self.leader is not None:
                 self._pass_turn(self.leader, now)

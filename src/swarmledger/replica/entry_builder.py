@@ -1,6 +1,7 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
-from collections.abc import Iterable, Set
+import math
+from collections.abc import Container, Iterable, Set
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
@@ -40,9 +41,12 @@ class EntryBuilder:
         table: StatusTable,
         planner: Planner,
         environment: Environment,
+        suspended_leaders: Container[Key],
         now: float,
     ) -> None:
         self.planner = planner
+        self.waited_at = -math.inf
+        """When the round was last found to need an update or an operator, and not another leader."""
         self.is_all_member = False
         """Whether the ballot's open instance includes the untrusted members."""
         self.required_model: ModelId | None = None
@@ -59,6 +63,7 @@ class EntryBuilder:
         self._table = table
         self._detector = table.detector
         self._environment = environment
+        self._suspended_leaders = suspended_leaders
         self._started_at = now
         self._unseen_keys = list(history.state.members.keys)
         self._reachability = ReachabilityMonitor(self._detector, environment.has_route)
@@ -77,6 +82,7 @@ class EntryBuilder:
         if self._is_comparing:
             self._compare_approvals()
         if list_blocking_ids(self._history, self._environment.get_pending()):
+            self.waited_at = now
             return self._build_decision(now)
         # No entry follows the last round's, so a revert replaces that round's merge.
         is_last_round = state.settings.max_rounds == state.round + 1
@@ -90,6 +96,8 @@ class EntryBuilder:
             entry = self._run_merge(deadline, now)
             if self.planner.plan.masked_list and not state.masked_list:
                 return Decision(*state.position, state.head_hash, masked_list=self.planner.plan.masked_list)
+        if entry is None and (self.planner.plan.stall or not state.is_training):
+            self.waited_at = now
         self._entry_ready_at = None if entry is None else self._entry_ready_at or now
         is_ready = entry and self._have_leavers_reported(entry) and self._has_live_storing_majority(entry)
         return entry if is_ready else self._build_decision(now)
@@ -109,7 +117,8 @@ class EntryBuilder:
         pending = self._environment.get_pending()
 
         def is_dialable_voter(key: Key) -> bool:
-            return key != own_key and key in self._table.counter.trusted_keys and pending.has_address(key)
+            is_voter = key != own_key and key in self._table.counter.trusted_keys
+            return is_voter and pending.has_address(key) and key not in self._suspended_leaders
 
         def get_host(key: Key) -> str:
             return (pending.get_address(key) or "").rpartition(":")[0]
@@ -292,7 +301,7 @@ class EntryBuilder:
             return key in online and online[key].status.voter.incarnation == next_members.get_member(key).incarnation
 
         def is_dialable_voter(key: Key) -> bool:
-            return is_voting(key) and pending.has_address(key)
+            return is_voting(key) and pending.has_address(key) and key not in self._suspended_leaders
 
         def is_dialable_owner(key: Key) -> bool:
             return weights[next_members.indices[key]] > 0 and is_dialable_voter(key)

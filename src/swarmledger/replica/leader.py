@@ -3,6 +3,7 @@
 The ballot and the merge's plan continue through the round's decisions. Each instance has its own phase 1.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, Commit, Directive
 from swarmledger.protocol.phases import log_phase
+from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.replica.actions import Action, Call, Send
 from swarmledger.replica.directives import abbreviate_directive
 from swarmledger.replica.entry_builder import EntryBuilder
@@ -49,6 +51,9 @@ class Leader:
         self.directive = Directive(prepare, 0, b"", ())
         self.builder = builder
         self.resignation_reason: str | None = None
+        self._marks = ProgressMarks()
+        self._step_count = 0
+        self._waited_at = -math.inf
         self._history = history
         self._detector = detector
         self._is_participant = is_participant
@@ -58,6 +63,14 @@ class Leader:
         self._list_sequence = 0
         """That of the first directive with the current sealed list."""
         self.open_instance(prepare)
+
+    @property
+    def progress_count(self) -> int:
+        """Rises with each instance, its first list, its proposal and the members' chunks. See `replica/overdue.py`.
+
+        It also rises while the builder finds that no leader could propose anything.
+        """
+        return self._marks.total + self._step_count
 
     @property
     def is_first_ballot(self) -> bool:
@@ -75,6 +88,7 @@ class Leader:
 
     def open_instance(self, prepare: Prepare) -> None:
         self.prepare = prepare
+        self._step_count += 1
         self.builder.is_all_member = bool(prepare.named_incarnations)
         self.is_first_ballot_required = False
         """Makes a ballot that is not the first end its instance with an empty decision. It is the first in the next."""
@@ -93,12 +107,14 @@ class Leader:
         changed_keys, self._version = self._detector.list_changed_keys(self._version), self._detector.version
         if is_review := now >= self._next_review_at:
             self._next_review_at = now + self._detector.tick_seconds
+            self._marks.record_reports(self._detector.online, self._history.state.round)
         reports, record = self._record_promises(changed_keys), None
         if self._proposer.value is None and self.resignation_reason is None:
             self._choose_value(voter, deadline, now)
         if self._proposer.value is not None and not self._is_decided:
             record = self._collect_votes(self._proposer.value, reports, is_review, now)
         self._update_directive(is_review or self.directive.successor in changed_keys)
+        self._record_steps()
         if voter.promised == self.prepare.ballot and self.resignation_reason is None:
             is_broadcast = is_review or self._sent_sequence != self.directive.sequence
             self._send_directive(self._detector.online if is_broadcast else changed_keys, now)
@@ -109,6 +125,13 @@ class Leader:
         if isinstance(value, Entry | Decision) and self._constraint and self._proposer.value is None:
             if hash_value(value) == self._constraint.value_hash:
                 self._proposer.propose_value(value)
+
+    def _record_steps(self) -> None:
+        stage = 2 if self.directive.value else int(bool(self.directive.updates))
+        self._marks.record_counts([(self.prepare.position, stage)])
+        if self.builder.waited_at > self._waited_at:
+            self._waited_at = self.builder.waited_at
+            self._step_count += 1
 
     def _record_promises(self, keys: list[Key]) -> dict[Key, VoterReport]:
         """Return the reports of those of `keys` that have promised this ballot in this instance."""
@@ -154,8 +177,7 @@ class Leader:
             return create_record(value, certificate)
         if is_review:
             current = [seen for seen in self._detector.online.values() if seen.status.voter.position == value.position]
-            chunk_count = sum(seen.progress.processed_chunk_count for seen in current)
-            self._check_progress("the proposal does not reach a majority", chunk_count, now)
+            self._check_progress("the proposal does not reach a majority", self._marks.total, now)
             merged_hashes = [result.model.model_hash for seen in current if (result := seen.status.merge_result)]
             if isinstance(value, Entry) and value.needs_stored_model and value.model_hash not in merged_hashes:
                 if not self.builder.is_model_available(value.model_hash):

@@ -278,6 +278,7 @@ class Replica:
             link_delay_seconds=self.detector.link_delay_seconds,
             was_deadline_postponed=self.clock.was_postponed,
             extension=self.clock.describe_extension(now),
+            progress_count=election.leadership.progress_count if election.leadership else 0,
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
@@ -377,7 +378,7 @@ class Replica:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
         self.clock.copy_extension()
         planner.adopt_extension(self.clock.awaited_keys, self.clock.extended_at)
-        builder = EntryBuilder(history, self.table, planner, environment, now)
+        builder = EntryBuilder(history, self.table, planner, environment, self.election.overdue.list_suspensions(), now)
         return Leader(prepare, history, self.detector, builder, self.is_participant, self._actions)
 
     def _has_quorum(self, members: Mapping[Key, Observation]) -> bool:

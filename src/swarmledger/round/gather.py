@@ -10,8 +10,9 @@ A download that fails, or whose stored model is later found corrupt, returns the
 result as soon as the bytes are hashed, so that the leader's proposal overlaps the sync of the difference or the file.
 """
 
+import collections
 import contextlib
-from collections.abc import Container, Mapping
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from swarmledger import tuning
@@ -27,6 +28,9 @@ from swarmledger.runtime.tasks import RETRY_SECONDS, Job
 from swarmledger.storage.models import CorruptModelError
 from swarmledger.transfer.decoding import ChunkBatch
 from swarmledger.transport.rpc import RpcError
+
+# A list may return, or a result be disputed. Further downloads of the same content are no progress.
+_MAX_COUNTED_ATTEMPT_COUNT = 2
 
 
 class Idle(NamedTuple):
@@ -108,6 +112,8 @@ class Gather:
         self._get_time = services.context.get_time
         self._state: Idle | Merging | Fetching = Idle()
         self._sources: Mapping[int, Key] = {}
+        self._attempt_counts = collections.Counter[Hashable]()
+        self._disputed_results: set[MergeResult] = set()
 
     @property
     def merge_result(self) -> MergeResult | None:
@@ -124,9 +130,13 @@ class Gather:
         """Whether the disk space for the model is allocated."""
         return not isinstance(self._state, Idle) and self._state.download.has_file
 
-    @property
-    def hashed_chunk_count(self) -> int:
-        return 0 if isinstance(self._state, Idle) else self._state.download.hashed_chunk_count
+    def list_chunk_counts(self) -> Iterator[tuple[Hashable, int]]:
+        """Yield the download's counter of `ProgressMarks`."""
+        if not isinstance(self._state, Idle):
+            download = self._state.download
+            content_id = download.merge_id or download.target
+            attempt_count = min(self._attempt_counts[content_id], _MAX_COUNTED_ATTEMPT_COUNT)
+            yield (content_id, attempt_count), download.received_chunk_count + download.hashed_chunk_count
 
     def get_gathered_indices(self, difference: Difference) -> Container[int] | None:
         """Return the chunks of `difference` that are written, or None if this peer is not gathering it."""
@@ -145,6 +155,15 @@ class Gather:
             model = download.result or download.target
             if model is None or model.model_hash not in self._store.held:
                 self._enter_state(Idle(self._get_time() + RETRY_SECONDS))
+
+    def repeat_if_disputed(self, other_results: Iterable[MergeResult | None]) -> None:
+        """Gather again if no neighbor's result equals this one. With two voters left, no third result can decide."""
+        if (result := self.merge_result) is None or self.is_running or result in self._disputed_results:
+            return
+        models = {other.model for other in other_results if other and other.merge_id == result.merge_id}
+        if models and result.model not in models:
+            self._disputed_results.add(result)
+            self._enter_state(Idle())
 
     def start_merge(self, merge: Merge) -> None:
         """Gather the difference of `merge`, unless that has begun. A peer without the base model catches up first."""
@@ -192,3 +211,5 @@ class Gather:
         if not isinstance(self._state, Idle):
             self._state.download.cancel()
         self._state = state
+        if not isinstance(state, Idle):
+            self._attempt_counts[state.download.merge_id or state.download.target] += 1

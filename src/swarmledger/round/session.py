@@ -22,6 +22,7 @@ from swarmledger.protocol.messages import (
     RoundChunkRequest,
     SeedRequest,
 )
+from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.round.aggregation import Aggregation, Announcements
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.differences import Difference
@@ -65,6 +66,7 @@ class RoundSession:
         self._reduce_job = services.context.create_job()
         self._prepare_job = services.context.create_job()
         self._is_prepared = False
+        self._marks = ProgressMarks()
 
     @property
     def update_bytes(self) -> int:
@@ -103,6 +105,14 @@ class RoundSession:
 
     async def serve_seeds(self, source: Key, request: SeedRequest, timeout_seconds: float) -> object:
         return await self._aggregation.serve_seeds(source, request, timeout_seconds)
+
+    def count_processed_chunks(self, catch_up: Download | None) -> int:
+        """Return the high-water mark of the chunks that this peer has fetched or hashed in this round."""
+        self._marks.record_counts((key, spec.chunks.chunk_count) for key, spec in self._inputs.fetch_specs.items())
+        self._marks.record_counts(self.gather.list_chunk_counts())
+        if catch_up is not None:
+            self._marks.record_counts([(catch_up.target, catch_up.received_chunk_count + catch_up.hashed_chunk_count)])
+        return self._marks.total
 
     def describe_progress(self) -> MergeProgress | None:
         if self._reducer is None or self._assignment is None:

@@ -75,6 +75,10 @@ class ChunkSet:
     def __contains__(self, index: object) -> bool:
         return index in self._entries
 
+    @property
+    def chunk_count(self) -> int:
+        return len(self._entries)
+
     def has_chunks(self, indices: Collection[int]) -> bool:
         return all(map(self._entries.__contains__, indices)) and not self._scratch.is_released
 

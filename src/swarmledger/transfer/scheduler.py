@@ -161,8 +161,6 @@ class TransferScheduler:
         bandwidth: BandwidthEstimator,
         context: TaskContext,
     ) -> None:
-        self.fetched_chunk_count = 0
-        """Leaves out the backfill, so that it shows the progress of rounds."""
         self.is_backfill_suspended = False
         """Set while a catch-up needs the link, also between its requests."""
         self._backfill_window = BackfillWindow(tuning.MIN_REQUEST_BYTES)
@@ -344,8 +342,6 @@ class TransferScheduler:
         if transfer.priority is Priority.BACKFILL:
             queue_seconds = latency_seconds - self._router.links.round_trip_seconds
             self._backfill_window.record_reply(request.byte_count, queue_seconds, self._get_window_bytes())
-        else:
-            self.fetched_chunk_count += len(request.indices)
         for duplicate in transfer.requests[request.indices[0]]:
             if duplicate is not request and transfer.missing.keys().isdisjoint(duplicate.indices):
                 self._requests[duplicate].cancel()

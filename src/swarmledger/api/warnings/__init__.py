@@ -8,7 +8,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from swarmledger.api.warnings import exclusions, ledger, members, models, no_merge, scores, site, training
+from swarmledger.api.warnings import exclusions, ledger, liveness, members, models, no_merge, scores, site, training
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.peer.view import PeerView
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
@@ -32,6 +32,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *members.check_stalled_disks(view),
         *ledger.check_unconfirmed_disks(view),
         *ledger.check_undecidable_round(view),
+        *liveness.check_overdue_rounds(view),
         *no_merge.check_merges(view),
         # The members that hold the models may be missing from this peer's ledger.
         *(() if view.has_lost_majority else models.check_replicas(view)),
