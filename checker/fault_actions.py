@@ -145,10 +145,17 @@ class FaultActions:
 
     @contextlib.asynccontextmanager
     async def block_links(
-        self, kind: str, sites: list[Site], is_blocked: Callable[[Site, Site], bool], groups: list[list[Site]]
+        self,
+        kind: str,
+        sites: list[Site],
+        is_blocked: Callable[[Site, Site], bool],
+        groups: list[list[Site]],
+        max_passed_bytes: int = -1,
     ) -> AsyncIterator[None]:
         all_sites = self.machine.sites
-        self.machine.proxy.block_links(lambda sender, receiver: is_blocked(all_sites[sender], all_sites[receiver]))
+        self.machine.proxy.block_links(
+            lambda sender, receiver: is_blocked(all_sites[sender], all_sites[receiver]), max_passed_bytes
+        )
         async with self.record_fault(kind, sites, groups):
             yield
         if self.random.random() < 0.5:

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import signal
+import sys
 from collections.abc import Callable
 from http.client import HTTPException
 
@@ -26,14 +27,15 @@ PROCESS_SCENARIOS = (
     *("delete_models", "delete_log"),
 )
 # These need all members on this machine.
-STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint")
+STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint", "wrong_hash", "idle_leader", "non_serving")
 # These also need the proxies.
 LINK_SCENARIOS = (
     *("partition", "partition_leader", "split"),
     *("one_way", "pairwise", "wipe_voter", "isolate_reporter", "flap"),
-    *("rollback", "rollback_reboot"),
+    *("rollback", "rollback_reboot", "black_hole"),
 )
 MAX_ATTEMPT_COUNT = 3
+BLACK_HOLE_MTU_BYTES = 1400
 MODEL_REPAIR_ROUND_COUNT = 30
 # A wiped peer starts from a checkpoint if it lacks more rounds than this.
 CHECKPOINT_ROUND_COUNT = 100
@@ -314,6 +316,40 @@ class FaultInjector(FaultActions):
         }
         async with self.block_links("pairwise", sites, lambda *pair: frozenset(pair) in pairs, []):
             await self.machine.wait_for_rounds(self.random.randint(3, 8))
+
+    async def inject_black_hole(self) -> None:
+        """Drop the large packets on some or all links of one site."""
+        sites, probability = self.choose_minority()[:1], self.random.choice((0.5, 1))
+        others = [other for other in self.machine.sites if self.random.random() < probability]
+        pairs = {frozenset(pair) for pair in itertools.product(sites, others)}
+        async with self.block_links(
+            "black_hole", sites, lambda *pair: frozenset(pair) in pairs, [], BLACK_HOLE_MTU_BYTES
+        ):
+            await self.machine.wait_for_rounds(4)
+
+    async def inject_wrong_hash(self) -> None:
+        await self.run_faulty_peer("wrong_hash", 4)
+
+    async def inject_non_serving(self) -> None:
+        await self.run_faulty_peer("non_serving", 4)
+
+    async def inject_idle_leader(self) -> None:
+        await self.run_faulty_peer("idle_leader", 6)
+
+    async def run_faulty_peer(self, kind: str, round_count: int) -> None:
+        """Restart a peer that leads soon with a fault of `harness/stalling_faults.py`, and later without it."""
+        members = self.get_idle_members()
+        leader_index = next((index for index, site in enumerate(members) if site.status.get("leader") == site.name), 0)
+        if not self.choose_minority():
+            return
+        site = members[(leader_index + min(round_count, len(members) - 1)) % len(members)]
+        async with self.record_fault(kind, [site], []):
+            async with self.stop_peers("kill", [site]):
+                site.faulty_command = [sys.executable, "-m", "harness.stalling_faults", kind]
+            await self.wait_for_ledger([site])
+            await self.machine.wait_for_rounds(round_count)
+            async with self.stop_peers("kill", [site]):
+                site.faulty_command = None
 
     async def inject_flap(self) -> None:
         """Block random directions among all members, changing faster than rounds close."""

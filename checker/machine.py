@@ -160,7 +160,9 @@ class Machine:
         if site.has_lost_disk:
             self.update_seeds(site)
         self.prepare_start(site)
-        site.start(*options, wait=False, command=self.peer_command, preexec_fn=set_parent_death_signal)
+        site.start(
+            *options, wait=False, command=site.faulty_command or self.peer_command, preexec_fn=set_parent_death_signal
+        )
 
     def prepare_start(self, site: Site) -> None:
         settings, index = self.settings, site.index

@@ -46,6 +46,8 @@ class Site(harness.site.Site):
         self.private_key = directory.Site(path).read_private_key()
         self.start_count = 0
         self.has_lost_disk = False
+        # Replaces the peer's command while the site has a software fault.
+        self.faulty_command: list[str] | None = None
         # The rounds that were open while this site was ready and voting.
         self.voting_rounds: set[int] = set()
         # The kind of the fault that controls this site's process, if any.

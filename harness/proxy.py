@@ -44,6 +44,7 @@ class Proxy:
         self._servers: list[asyncio.Server] = []
         self._connections: dict[asyncio.Task[None], Link] = {}
         self._is_blocked: LinkFilter = lambda *link: False
+        self._max_passed_bytes = -1
         self._filter_changed = asyncio.Event()
         self._rates: dict[Link | int, float | None] = {}
         self._busy_until: dict[Link | int, float] = {}
@@ -55,9 +56,12 @@ class Proxy:
             listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, self._block_bytes)
             asyncio.run_coroutine_threadsafe(self._serve_site(index, listener, listen_address), self._loop)
 
-    def block_links(self, is_blocked: LinkFilter) -> None:
-        """`is_blocked(sender, receiver)` selects the directions, and replaces the previous filter."""
-        self._is_blocked = is_blocked
+    def block_links(self, is_blocked: LinkFilter, max_passed_bytes: int = -1) -> None:
+        """`is_blocked(sender, receiver)` selects the directions, and replaces the previous filter.
+
+        As in an MTU black hole, a connection is blocked only from its first write of more than `max_passed_bytes`.
+        """
+        self._is_blocked, self._max_passed_bytes = is_blocked, max_passed_bytes
         self._loop.call_soon_threadsafe(self._filter_changed.set)
 
     def partition(self, first_side: Iterable[int], second_side: Iterable[int], *, is_one_way: bool = False) -> None:
@@ -133,7 +137,7 @@ class Proxy:
             while data := await reader.read(self._block_bytes):
                 if self.delay_seconds:
                     await asyncio.sleep(self.delay_seconds)
-                await self._wait_until_unblocked(link)
+                await self._wait_until_unblocked(link, len(data))
                 for bottleneck in (link, link[1]):
                     await self._wait_for_transmission(bottleneck, len(data))
                 if writer.is_closing():
@@ -144,8 +148,8 @@ class Proxy:
         await self._wait_until_unblocked(link)
         writer.close()
 
-    async def _wait_until_unblocked(self, link: Link) -> None:
-        while self._is_blocked(*link):
+    async def _wait_until_unblocked(self, link: Link, byte_count: int = 0) -> None:
+        while self._is_blocked(*link) and byte_count > self._max_passed_bytes:
             self._filter_changed.clear()
             await self._filter_changed.wait()
 

@@ -16,6 +16,7 @@ from simulator.disk import SimulatedDisk
 from simulator.network import Host
 from simulator.schedule import Fault
 from simulator.site import Site
+from simulator.stalling_faults import inject_stalling_fault
 from simulator.study import Study
 from swarmledger.storage.votes import read_marker
 
@@ -75,7 +76,7 @@ class FaultInjector:
         logger.info("lasting %s of %s", self._fault.kind, site.name)
         self._study.checker.counters["lasting faults"] += 1
         steps: Iterator[None] = getattr(self, f"inject_{self._fault.kind}")(site)
-        next(steps)
+        next(steps, None)
         return steps
 
     async def _choose_target(self) -> Site:
@@ -210,6 +211,29 @@ class FaultInjector:
         sites = [site, *self._shuffle_others(site)]
         pairs = itertools.combinations(range(len(sites)), 2)
         return self._block_paths([(sites[low], sites[high]) for low, high in pairs if 1 < high - low < len(sites) - 1])
+
+    def inject_black_hole(self, site: Site) -> Iterator[None]:
+        others = self._shuffle_others(site)[: self._generator.choice((1, 2, None))]
+        steps = self._generator.choice(((1,), (-1,), (1, -1)))
+        paths = [(site.host, other.host) if step > 0 else (other.host, site.host) for other in others for step in steps]
+        self._study.fabric.add_black_holes(paths)
+        yield
+        self._study.fabric.remove_black_holes(paths)
+
+    def inject_wrong_hash(self, site: Site) -> Iterator[None]:
+        """A study that has, or may shrink to, one member has no second result."""
+        schedule = self._study.schedule
+        if schedule.founder_count - sum(change.kind in ("remove", "leave") for change in schedule.changes) > 1:
+            with inject_stalling_fault("wrong_hash", site):
+                yield
+
+    def inject_idle_leader(self, site: Site) -> Iterator[None]:
+        with inject_stalling_fault("idle_leader", site):
+            yield
+
+    def inject_non_serving(self, site: Site) -> Iterator[None]:
+        with inject_stalling_fault("non_serving", site):
+            yield
 
     def inject_reset(self, site: Site) -> Iterator[None]:
         for connection in list(self._study.fabric.connections):

@@ -25,6 +25,7 @@ from swarmledger.transport.network import (
 
 _DIAL_TIMEOUT_SECONDS = 10
 _FRAGMENT_SECONDS = 0.05
+_BLACK_HOLE_MTU_BYTES = 1300
 
 
 @dataclasses.dataclass(eq=False)
@@ -48,6 +49,8 @@ class Fabric:
         self.hosts: dict[str, Host] = {}
         self.connections: dict[SimulatedConnection, None] = {}
         self.blocked: collections.Counter[tuple[Host, Host]] = collections.Counter()
+        self.black_holes: collections.Counter[tuple[Host, Host]] = collections.Counter()
+        """The paths that drop large packets. TCP then holds back the first large frame, and all frames after it."""
         self.checksum = 0
 
     def block_paths(self, paths: list[tuple[Host, Host]]) -> None:
@@ -55,6 +58,16 @@ class Fabric:
 
     def unblock_paths(self, paths: list[tuple[Host, Host]]) -> None:
         self.blocked -= collections.Counter(paths)
+        self._resume_deliveries()
+
+    def add_black_holes(self, paths: list[tuple[Host, Host]]) -> None:
+        self.black_holes += collections.Counter(paths)
+
+    def remove_black_holes(self, paths: list[tuple[Host, Host]]) -> None:
+        self.black_holes -= collections.Counter(paths)
+        self._resume_deliveries()
+
+    def _resume_deliveries(self) -> None:
         for connection in self.connections:
             if connection.inbox:
                 connection.schedule_delivery(self.loop.now + 0.3 * self.generator.random())
@@ -99,7 +112,7 @@ class SimulatedConnection:
 
     def count_unacknowledged_bytes(self) -> int:
         """A frame without payload is acknowledged at once, unless a partition holds it back."""
-        is_blocked = (self.host, self.remote.host) in self._fabric.blocked
+        is_blocked = (self.host, self.remote.host) in self._fabric.blocked or self.remote._is_next_frame_dropped()
         return sum(len(payload) + is_blocked * len(header or b"") for _, header, payload in self.remote.inbox)
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
@@ -155,14 +168,20 @@ class SimulatedConnection:
         for index in range(int(transfer_seconds / _FRAGMENT_SECONDS) + 1):
             remote.schedule_delivery(arrives_at - index * _FRAGMENT_SECONDS)
 
+    def _is_next_frame_dropped(self) -> bool:
+        if not self.inbox or (self.remote.host, self.host) not in self._fabric.black_holes:
+            return False
+        _, header, payload = self.inbox[0]
+        return len(header or b"") + len(payload) > _BLACK_HOLE_MTU_BYTES
+
     def _deliver_frames(self) -> None:
         inbox, now, traffic = self.inbox, self._loop.now, self._network.traffic
         if self._on_frame is None or not inbox or self._is_closed:
             return
-        if (self.remote.host, self.host) in self._fabric.blocked:
+        if (self.remote.host, self.host) in self._fabric.blocked or self._is_next_frame_dropped():
             return
         self.last_received_at, self.is_receiving_frame = now, inbox[0][0] > now
-        while inbox and inbox[0][0] <= now and not self._is_closed:
+        while inbox and inbox[0][0] <= now and not self._is_closed and not self._is_next_frame_dropped():
             _, header, payload = inbox.popleft()
             if header is None or len(header) + len(payload) > self.max_frame_bytes:
                 self.close()

@@ -18,6 +18,8 @@ FAULT_KINDS = (
     *("fail_disk_writes", "shut_down", "restart_trainer", "move_address"),
 )
 LASTING_FAULT_KINDS = ("power_loss", "kill", "pause", "isolate", "one_way", "pairwise", "ring", "throttle", "fill_disk")
+STALLING_FAULT_KINDS = ("wrong_hash", "idle_leader", "non_serving", "black_hole")
+STALLING_FAULT_SEEDS = range(400_000, 500_000)
 PHASES = ("promised", "sealed", "proposed", "voted", "chosen", "committed")
 
 _MEMBER_COUNT_WEIGHTS = {1: 3, 2: 9, 3: 50, 4: 17, 5: 13, 6: 3, 7: 2.5, 8: 1, 9: 0.7, 10: 0.3, 12: 0.5}
@@ -158,7 +160,16 @@ def create_schedule(seed: int) -> Schedule:
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )
-    return _add_weak_contributions(_add_evaluators(_add_saturated_link(schedule)))
+    return _add_stalling_faults(_add_weak_contributions(_add_evaluators(_add_saturated_link(schedule))), window_seconds)
+
+
+def _add_stalling_faults(schedule: Schedule, window_seconds: float) -> Schedule:
+    if schedule.seed not in STALLING_FAULT_SEEDS:
+        return schedule
+    generator = random.Random(f"{schedule.seed}/stalling")
+    faults = [_draw_fault(generator, STALLING_FAULT_KINDS, window_seconds) for _ in range(generator.randint(1, 3))]
+    lasting_fault = schedule.lasting_fault and _draw_fault(generator, STALLING_FAULT_KINDS, 1)
+    return dataclasses.replace(schedule, faults=(*schedule.faults, *faults), lasting_fault=lasting_fault)
 
 
 def _add_evaluators(schedule: Schedule) -> Schedule:

@@ -6,6 +6,7 @@ import random
 
 import safetensors
 
+from harness.stalling_faults import WRONG_HASH_PREFIX
 from simulator.disk import Inode, SimulatedDisk, SimulatedFile
 from simulator.loop import Violation
 from simulator.site import Site
@@ -37,6 +38,7 @@ class DifferenceChecker:
                 self._counters["stored differences"] += 1
         for model_hash, damage_count in list(watched.items()):
             is_intact = damage_count == site.damage_count and not is_damaged
+            is_intact &= not model_hash.startswith(WRONG_HASH_PREFIX)
             if is_intact and model_hash in peer.store.held and not holds_model(site.disk, model_hash):
                 raise Violation("stored_difference", f"a power loss at {site.name} may lose {model_hash.hex()}")
             if get_difference_name(model_hash) not in site.disk.files:

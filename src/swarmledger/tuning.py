@@ -86,8 +86,8 @@ MAX_MEMBER_COUNT_FOR_OWNING_LEADER = 128
 UPLOAD_ESTIMATE_DISCOUNT = 0.8
 # A round without progress for this many failure timeouts needs other owners or another leader. Calls fail earlier.
 ROUND_STALL_TIMEOUTS = 4
-# A healthy leader has reassigned the chunks after one such stall, and has resigned after the second.
-OVERDUE_ROUND_TIMEOUTS = 2 * ROUND_STALL_TIMEOUTS + 1
+# A healthy leader waits one failure timeout for the members' reports, and acts after one such stall.
+OVERDUE_ROUND_TIMEOUTS = ROUND_STALL_TIMEOUTS + 1.5
 # The leader of an overdue round skips about this many turns, and twice as many after each further one.
 SUSPENDED_LEADER_TURNS = 4
 # A decided masked sum waits for its offline holders for one round interval, which is the cost of discarding it, but
@@ -120,6 +120,12 @@ MAX_PENDING_CONNECTIONS = 256
 MAX_REQUESTS_PER_SOURCE = 2048
 # The unit of encryption: it bounds a link's buffers and the wait of a control frame. See journal/scale.md.
 SLICE_BYTES = 64 * KIB
+# A source is probed after this many failure timeouts without a chunk, and the probe's chunk gets as long.
+PROBE_REPLY_TIMEOUTS = 1 / 2
+# Fills a packet even with jumbo frames.
+PROBE_CHUNK_BYTES = 9 * KIB
+# Bounds the time from the repair of a degraded link to its use. A lost probe costs the link a new connection.
+MAX_PROBE_DELAY_TIMEOUTS = 12
 # Half of the limit of a link's TLS keys, which leaves time to replace the link.
 RENEWAL_BYTES = 128 * 1024 * MIB
 

@@ -106,6 +106,31 @@ def test_members_that_cannot_connect_are_both_merged_through_a_relay(cluster, cr
     assert "relay" in members["right"]["message"]
 
 
+@pytest.mark.parametrize("has_relay", [True, False])
+def test_mtu_black_hole_is_named_and_bypassed(cluster, create_site, has_relay):
+    tunneled, far, near = (create_site(name) for name in ("tunneled", "far", "near"))
+    cluster.found_study(weights=create_weights(300_000), retention={"keep_last": 20})
+    cluster.start()
+    cluster.start_trainers()
+    wait_for_complete_merge(far)
+    others = [far] if has_relay else [far, near]
+    for sender, receiver in [pair for other in others for pair in ((tunneled, other), (other, tunneled))]:
+        receiver.namespace.filter_input(f"ip saddr {sender.host} meta length > 1400 counter drop")
+    wait_for_warning(far, "link_degraded", "from tunneled to far", "MTU")
+    command = [*far.namespace.prefix, *COMMAND, "doctor", far.path, "--timeout-seconds", "3", "--json"]
+    result = subprocess.run(command, capture_output=True)
+    members = parse_doctor_output(result.returncode, result.stdout)[1]
+    assert members["tunneled"]["outcome"] == "failed" and "MTU black hole" in members["tunneled"]["message"]
+    assert members["near"]["outcome"] == "ok"
+    expected_names = {"far", "near"} | ({"tunneled"} if has_relay else set())
+    for _ in range(3):
+        wait_for_entry(far, lambda entry: {item["member"] for item in entry["updates"]} == expected_names, "a merge")
+    for site in cluster:
+        site.namespace.run_tool("nft", "flush", "ruleset")
+    wait_for_complete_merge(far)
+    wait_until_healthy(cluster)
+
+
 def test_keepalives_hold_a_link_through_a_firewall_that_cuts_idle_connections(cluster, create_site):
     hub, inner = create_site("hub"), create_site("inner", outbound_only=True)
     # A packet of a connection that the firewall has forgotten is invalid.

@@ -22,6 +22,7 @@ STATUS = {
     "silent_members": (),
     "disconnected_members": (),
     "leader_failure": None,
+    "non_serving_members": (),
     "announcement": None,
     "model_round": 0,
     "can_store_model": True,

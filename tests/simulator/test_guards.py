@@ -33,12 +33,14 @@ async def check_corrupt_reply_is_fetched_again(study, request_type):
     client = study.sites[0].peer.data.client
     fetch_chunks = client.fetch_chunks
     requested_chunks = []
+    gathers = []
 
     async def fetch_and_corrupt(source, request):
         chunks = await fetch_chunks(source, request)
         if isinstance(request, request_type):
             requested_chunks.append((request.indices[0], chunks[0].digest))
             if len(requested_chunks) == 1:
+                gathers.append(study.sites[0].peer.data.session.gather)
                 data = bytearray(chunks[0].data)
                 data[len(data) // 2] ^= 1
                 return [chunks[0]._replace(data=bytes(data)), *chunks[1:]]
@@ -48,6 +50,7 @@ async def check_corrupt_reply_is_fetched_again(study, request_type):
     await wait_until(study, lambda: requested_chunks, "a corrupt reply")
     await asyncio.sleep(0.5)
     check_guard(requested_chunks[0] in requested_chunks[1:], "the corrupt chunk was accepted")
+    check_guard(not gathers[0]._disputed_results, "the corrupt chunk gave a wrong result")
     await wait_for_more_rounds(study, 1)
     assert not get_latest_entry(study).excluded
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from simulator.runner import run_seeds
+from simulator.schedule import STALLING_FAULT_KINDS, STALLING_FAULT_SEEDS
 
 
 def assert_seeds_pass(seeds):
@@ -33,6 +34,12 @@ def test_many_schedules_pass(first_seed):
     assert counters["int8 merges with several groups"] + counters["int4 merges with several groups"] > 0
     assert counters["quantized merges after a change of compression"] > 0
     assert counters["lasting links of 1 kB/s"] > 0
+
+
+@pytest.mark.slow
+def test_schedules_with_stalling_members_pass():
+    counters = assert_seeds_pass(STALLING_FAULT_SEEDS[:40])
+    assert all(counters[f"fault {kind}"] > 0 for kind in STALLING_FAULT_KINDS)
 
 
 def replay_seeds(hash_seed, job_count):

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import errno
 import socket
+import threading
 
 import pytest
 import uvloop
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.transport.sockets import Endpoint, bind_setting, bind_sockets, race_connections
+from swarmledger.site.config import parse_config
+from swarmledger.transport.sockets import Endpoint, bind_setting, bind_sockets, race_connections, resolve_host
 from swarmledger.transport.tls import TlsNetwork
 from tests.transport.endpoints import Listener, generate_keys
 
@@ -93,6 +95,52 @@ def test_listening_skips_an_address_that_this_machine_lacks(listener, monkeypatc
     with pytest.raises(OSError) as raised:
         bind_sockets(f"site.test:{listener.port}")
     assert raised.value.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+
+
+def test_unanswered_host_names_delay_no_other_and_take_one_thread_each(monkeypatch):
+    is_released, queried_hosts = threading.Event(), []
+
+    def get_address_infos(host, port, flags=0, **options):
+        if not flags and host == "online.test":
+            return create_address_infos(["127.0.0.1"], port)
+        if not flags:
+            queried_hosts.append(host)
+            is_released.wait()
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    async def resolve_hosts():
+        hosts = [f"offline-{index}.test" for index in range(50)]
+        cancelled, pending = ([asyncio.create_task(resolve_host(host, 1)) for host in hosts] for _ in range(2))
+        try:
+            assert await asyncio.wait_for(resolve_host("online.test", 1), 30) == [(socket.AF_INET, ("127.0.0.1", 1))]
+            for task in cancelled:
+                task.cancel()
+            await asyncio.wait(cancelled)
+        finally:
+            is_released.set()
+        errors = await asyncio.gather(*pending, return_exceptions=True)
+        assert {type(error) for error in errors} == {socket.gaierror} and sorted(queried_hosts) == sorted(hosts)
+
+    monkeypatch.setattr(socket, "getaddrinfo", get_address_infos)
+    asyncio.run(resolve_hosts())
+
+
+@pytest.mark.parametrize(
+    ("address", "listen", "local_hosts", "expected"),
+    [
+        ("site.test:7400", None, ["127.0.1.1"], "[::]:7400"),
+        ("site.test:7400", None, ["192.0.2.1"], "site.test:7400"),
+        ("site.test:7400", "tunnel.test:7400", ["127.0.1.1"], "tunnel.test:7400"),
+        ("localhost:7400", None, ["127.0.0.1", "::1"], "localhost:7400"),
+        ("127.0.1.1:7400", None, ["127.0.1.1"], "127.0.1.1:7400"),
+    ],
+)
+def test_public_name_that_maps_to_loopback_listens_on_all_interfaces(
+    monkeypatch, address, listen, local_hosts, expected
+):
+    monkeypatch.setattr(socket, "getaddrinfo", lambda host, port, **options: create_address_infos(local_hosts, port))
+    config = parse_config({"name": "site", "address": address, "listen": listen, "api_listen": "127.0.0.1:7401"})
+    assert config.resolve_listen_address() == expected
 
 
 @pytest.mark.parametrize("answered_index", [0, 5])

@@ -78,7 +78,7 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
         site.config.require_min_updates or 1,
     )
     genesis, runtime = site.read_genesis(), ThreadRuntime()
-    network = TlsNetwork(config.private_key, site.config.listen, site.config.get_proxy())
+    network = TlsNetwork(config.private_key, site.config.resolve_listen_address(), site.config.get_proxy())
     disk = LocalDisk(site.data_path, local_peer_count=local_peer_count)
     peer = Peer(config, genesis, runtime, disk, network)
     inodes = disk.read_inodes()

@@ -33,6 +33,7 @@ _FAILURE_CODES = {
     "min_updates",
     "not_approved",
     "incompatible",
+    "link_degraded",
     *_CHECK_BY_WARNING_CODE,
 }
 

@@ -1,8 +1,8 @@
 """Connection tests between sites, over the peers' own TLS and framing.
 
 A probe authenticates with a temporary key, because a connection with the site's key would replace the running peer's
-link. It reads the other end's hello, and answers only if that end is a listening doctor. The answer names the probing
-site without proof, which is enough for a diagnosis: a listening doctor serves nothing.
+link. After the hellos, it sends a ping that needs several packets in each direction. Its hello to a listening doctor
+names the probing site without proof, which is enough for a diagnosis: a listening doctor serves nothing.
 """
 
 import asyncio
@@ -11,13 +11,15 @@ import dataclasses
 import secrets
 from collections.abc import AsyncIterator, Collection
 
+import msgspec
+
 from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key
-from swarmledger.transport.frames import PROTOCOL_VERSION, Hello, decode_hello, encode_frame
+from swarmledger.transport.frames import PROTOCOL_VERSION, Hello, Ping, decode_frame, decode_hello, encode_frame
 from swarmledger.transport.network import Buffer, Connection, RefusalError, describe_error
 from swarmledger.transport.proxy import Proxy
 from swarmledger.transport.tls import TlsNetwork
-from swarmledger.tuning import MAX_PENDING_CONNECTIONS
+from swarmledger.tuning import MAX_PENDING_CONNECTIONS, PROBE_CHUNK_BYTES
 
 _DOCTOR_PROCESS_ID = b"doctor"
 
@@ -31,6 +33,7 @@ class ProbeResult:
     error: str = ""
     is_refused: bool = False
     """Whether `error` describes a `RefusalError`, and so names its own remedy."""
+    drops_large_packets: bool = False
 
     @property
     def is_doctor(self) -> bool:
@@ -52,7 +55,10 @@ class Prober:
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 await network.dial(address, None)
-                return await self._exchange_hellos(exchanges[0])
+                hello = await exchanges[0].read_hello()
+            if hello is None:
+                return ProbeResult(error="the other end completed TLS, but sent no swarmledger hello")
+            return await self._send_large_ping(exchanges[0], hello)
         except TimeoutError:
             route = f" through the proxy {self._proxy.address}" if self._proxy else ""
             return ProbeResult(error=f"no answer{route} within {self._timeout_seconds:g} s")
@@ -62,21 +68,23 @@ class Prober:
             for exchange in exchanges:
                 exchange.connection.close()
 
-    async def _exchange_hellos(self, exchange: "_Exchange") -> ProbeResult:
-        if (hello := await exchange.read_hello()) is None:
-            return ProbeResult(error="the other end completed TLS, but sent no swarmledger hello")
+    async def _send_large_ping(self, exchange: "_Exchange", hello: Hello) -> ProbeResult:
+        """Another release closes the connection instead of replying, which is no sign of lost packets."""
         result = ProbeResult(exchange.connection.remote_key, hello)
-        if result.is_doctor:
-            exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, handshake_payload=self._site_key)))
-            # The listener closes once it has read the answer. Closing first could discard it.
-            await exchange.read_hello()
+        payload = self._site_key if result.is_doctor else msgspec.msgpack.encode(None)
+        exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, hello.study_id, handshake_payload=payload)))
+        exchange.connection.send_frame(encode_frame(Ping(0.0, padding=bytes(PROBE_CHUNK_BYTES))))
+        try:
+            await asyncio.wait_for(exchange.read_large_ping(), self._timeout_seconds)
+        except TimeoutError:
+            return dataclasses.replace(result, drops_large_packets=True)
         return result
 
 
 class _Exchange:
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
-        self._headers: asyncio.Queue[bytes] = asyncio.Queue(maxsize=2)
+        self._headers: asyncio.Queue[bytes] = asyncio.Queue(maxsize=8)
         connection.start(self._handle_frame, lambda: self._handle_frame(b"", b""))
 
     async def read_hello(self) -> Hello | None:
@@ -85,6 +93,14 @@ class _Exchange:
             return decode_hello(await self._headers.get())
         except DECODE_ERRORS:
             return None
+
+    async def read_large_ping(self) -> Ping | None:
+        """Skip other frames. Return None if the connection closes."""
+        with contextlib.suppress(*DECODE_ERRORS):
+            while True:
+                if isinstance(frame := decode_frame(await self._headers.get()), Ping) and frame.padding:
+                    return frame
+        return None
 
     def _handle_frame(self, header: bytes, payload: Buffer) -> None:
         with contextlib.suppress(asyncio.QueueFull):
@@ -103,8 +119,14 @@ async def answer_probes(
         with contextlib.closing(exchange.connection), contextlib.suppress(TimeoutError):
             exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, study_id, _DOCTOR_PROCESS_ID)))
             hello = await asyncio.wait_for(exchange.read_hello(), timeout_seconds)
-            if hello is not None and hello.handshake_payload in member_keys:
+            if hello is None:
+                return
+            if hello.handshake_payload in member_keys:
                 callers.add(hello.handshake_payload)
+            if ping := await asyncio.wait_for(exchange.read_large_ping(), timeout_seconds):
+                exchange.connection.send_frame(encode_frame(Ping(ping.sent_at, is_reply=True, padding=ping.padding)))
+                # The prober closes once it has read the reply. Closing first could discard it.
+                await asyncio.wait_for(exchange.read_large_ping(), timeout_seconds)
 
     def handle_connection(connection: Connection) -> None:
         # A member's running peer gets no hello, so that it never takes this process for the site's peer.

@@ -39,7 +39,7 @@ async def check_members(
     elif inspection.is_running:
         raise SwarmLedgerError("the running peer already answers probes; omit --listen")
     else:
-        network = TlsNetwork(site.read_private_key(), site.config.listen)
+        network = TlsNetwork(site.read_private_key(), site.config.resolve_listen_address())
         keys = {member.key for member in inspection.members}
         async with answer_probes(network, inspection.study_id, keys, timeout_seconds) as test.callers:
             await test.run(listen_seconds)
@@ -115,6 +115,11 @@ class _ConnectionTest:
         study_id = self._inspection.study_id if self._inspection.study_id and result.hello.study_id else None
         if mismatch := find_mismatch(result.hello, study_id or result.hello.study_id):
             return "failed", mismatch
+        if result.drops_large_packets:
+            return "failed", (
+                "small packets pass, but large ones are lost (an MTU black hole); lower the MTU of the interface or "
+                "the VPN, clamp the TCP MSS, or let the firewalls pass ICMP"
+            )
         if self.callers is not None and not has_inbound:
             return "warning", "reachable, but it has not connected to this site; check the inbound firewall here"
         route = f" through the proxy {self._proxy.address}" if self._proxy else ""

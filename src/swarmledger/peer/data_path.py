@@ -14,6 +14,7 @@ from swarmledger.masking.earlier_sums import RoundSummary
 from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import (
+    ChunkProbeRequest,
     DataRequest,
     Directive,
     ModelChunkRequest,
@@ -37,6 +38,7 @@ from swarmledger.storage.masked_sums import MaskedSumFiles
 from swarmledger.transfer.bandwidth import BandwidthEstimator
 from swarmledger.transfer.client import DataClient
 from swarmledger.transfer.decoding import ChunkDecoder
+from swarmledger.transfer.health import LinkHealth, create_probe_reply
 from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer, compute_rank
 from swarmledger.transfer.probe import LinkProbe
 from swarmledger.transfer.scheduler import TransferScheduler
@@ -70,7 +72,8 @@ class DataPath:
         self._probe_job = context.create_job()
         self.bandwidth = bandwidth = BandwidthEstimator(layout.data_size)
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
-        self.client = client = DataClient(rpc, router, context.get_timeout_seconds)
+        self.health = LinkHealth(history, rpc, router, context)
+        self.client = client = DataClient(rpc, router, self.health, context.get_timeout_seconds)
         scheduler = TransferScheduler(layout, router, traffic, bandwidth, context)
         download_services = DownloadServices(store, scheduler, ChunkDecoder(layout), context)
         self.downloader = Downloader(download_services, client, self._find_holders)
@@ -115,6 +118,7 @@ class DataPath:
         """Start the transfers that the leader's `directive` and the other peers' statuses call for."""
         self.client.leader = directive.prepare.ballot.proposer if directive else None
         self._avoid_busy_relays(directive)
+        self.health.start_probes()
         self.catch_up.update_download(is_far_behind or self._is_awaiting_approval())
         is_catching_up = is_far_behind or self.catch_up.is_progressing
         self._services.scheduler.is_backfill_suspended = is_catching_up or self.catch_up.is_rejoining
@@ -172,6 +176,8 @@ class DataPath:
                 return await self._serve_model_chunks(source, request)
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
+            case ChunkProbeRequest():
+                return create_probe_reply()
             case ProbeRequest():
                 return self.probe.serve_request(request)
 

@@ -464,6 +464,8 @@ class Peer:
                 replica.quorum.gained_at if replica.quorum.is_recovered else None
             ),
             ready_removal_prefixes=self.removal_readiness.list_ready_prefixes(),
+            degraded_links=self.data.health.list_degraded_members(),
+            non_serving_members=self.data.health.list_degraded_members(is_unserved=True),
         )
 
     def _create_progress(self) -> DataProgress:

@@ -7,6 +7,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, check_update_header
+from swarmledger.planning.degraded_members import find_degraded_members
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Announcement, MergeResult, Status, TrainerState
@@ -37,6 +38,9 @@ class MemberTable:
         """Increases when `streaming` changes."""
         self.recovering: set[Key] = set()
         """The members and learners that are downloading a committed model."""
+        self.degraded: set[Key] = set()
+        """The members that exchange no chunks. Of the other sets, only `storing` has them."""
+        self._serving_reports: dict[int, tuple[int, ...]] = {}
         self._state = state
         self._detector = detector
         self._departures = departures
@@ -46,6 +50,7 @@ class MemberTable:
     def record_changes(self, now: float) -> bool:
         """Return whether an update or a candidate has appeared or disappeared."""
         keys, self._version = self._detector.list_changed_keys(self._version), self._detector.version
+        keys += sorted(self._update_degraded_members(keys).difference(keys))
         key_sets = self.candidates, self.storing, self.expected, self.training, self.submitting, self.recovering
         is_changed = False
         for key in keys:
@@ -64,7 +69,23 @@ class MemberTable:
             is_changed |= previous != (self.announced.get(key), key in self.candidates)
         return is_changed
 
+    def _update_degraded_members(self, changed_keys: list[Key]) -> set[Key]:
+        """Return the members that have joined or left `degraded`."""
+        members, previous_reports, previous_keys = self._state.members, self._serving_reports.copy(), self.degraded
+        for key in filter(members.indices.__contains__, changed_keys):
+            self._serving_reports.pop(members.indices[key], None)
+            if (seen := self._detector.online.get(key)) and seen.status.non_serving_members:
+                self._serving_reports[members.indices[key]] = seen.status.non_serving_members
+        if self._serving_reports != previous_reports:
+            indices = find_degraded_members(self._serving_reports)
+            self.degraded = {members.keys[index] for index in indices if index < len(members)}
+        return self.degraded ^ previous_keys
+
     def _record_status(self, key: Key, status: Status) -> None:
+        if key in self.degraded:
+            if status.can_store_model:
+                self.storing.add(key)
+            return
         if status.is_catching_up and key not in self._departures:
             self.recovering.add(key)
         if key not in self._state.members:

@@ -67,6 +67,7 @@ class PlanDraft:
         """Identifies `plan.updates` and `plan.scale`. Empty in the phase COLLECTING."""
         self.decided_list: MaskedList | None = None
         """Set exactly in the phases DECIDED and ABANDONED."""
+        self.list_count = 0
         self.now = -math.inf
         self.deadline = -math.inf
         self.planned_at = -math.inf
@@ -177,6 +178,7 @@ class PlanDraft:
 
     def _set_list(self, phase: Phase, updates: tuple[UpdateHeader, ...], scale: bytes) -> None:
         self.phase = phase
+        self.list_count += bool(updates)
         self.plan = self.plan._replace(
             updates=updates, scale=scale, stall=None, predicted_updates=(), max_predicted_distance=0.0
         )

@@ -93,6 +93,11 @@ class Planner:
     def dissenting_keys(self) -> Set[Key]:
         return self._results.dissenting_keys
 
+    @property
+    def step_count(self) -> int:
+        """Counts the sealed lists and the reassignment of a stalled merge. Each member can cause one more list."""
+        return min(self._draft.list_count, len(self._state.members)) + self._stalls.has_reassigned_chunks
+
     def adopt_directive(self, directive: Directive, deadline: float, now: float) -> None:
         """Continue the previous leader's plan, so that the members keep the work that they have done for it."""
         draft = self._draft
@@ -163,6 +168,8 @@ class Planner:
             return ExclusionReason.OFFLINE
         if not observation.status.can_store_model:
             return ExclusionReason.DISK_FULL
+        if key in self._table.degraded:
+            return ExclusionReason.UPLOAD_TOO_SLOW
         if not observation.status.is_recovered or observation.status.model_round < self._state.round:
             return ExclusionReason.CATCHING_UP
         if (self.plan.updates or self.plan.commits_base_model) and (reason := collector.get_shortfall_reason(key)):
@@ -204,7 +211,8 @@ class Planner:
         if self.plan.updates != sealed:
             # A mass failure is noticed member by member, and every new list restarts the reduce and the gather.
             self._frozen_until = self._draft.now + min(self._detector.heartbeat_seconds, tuning.MAX_HEARTBEAT_SECONDS)
-        self._stalls.check_merge()
+        if self.plan.masked_list is None:
+            self._stalls.check_merge()
 
     def _report_stall(self) -> None:
         """Renew the report once per heartbeat interval at most, because each one is sent to every member."""

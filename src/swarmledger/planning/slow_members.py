@@ -70,7 +70,7 @@ class SlowMemberHandler:
         online = self._detector.online
         plan = self._draft.plan
         slow_keys = {self._members.keys[index] for index in (*dict(plan.drop_reasons), *plan.excluded_owners)}
-        slow_keys |= find_slow_machines(self._state, online, self._update_bytes)
+        slow_keys |= find_slow_machines(self._state, online, self._update_bytes) | self._table.degraded
         keys = {key for key, observation in online.items() if can_own_chunks(observation.status, self._state.round + 1)}
         return compute_owner_weights(next_members, keys - slow_keys, online, self._has_address)
 

@@ -23,7 +23,7 @@ class StallMonitor:
         self._detector = detector
         self._last_undelayed_at = math.inf
         self._marks = ProgressMarks()
-        self._has_reassigned_chunks = False
+        self.has_reassigned_chunks = False
 
     def check_own_link(self) -> None:
         """Resign if the directives queue up, which delays the round although a majority may still follow them."""
@@ -52,7 +52,7 @@ class StallMonitor:
             draft.progressed_at = draft.now
         elif draft.now - draft.progressed_at > tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds:
             is_overdue = draft.now > draft.deadline + draft.state.settings.round_interval_seconds
-            if self._has_reassigned_chunks and draft.decided_list is not None and is_overdue:
+            if self.has_reassigned_chunks and draft.decided_list is not None and is_overdue:
                 # No leader can replace a decided list, as it would have to if the masks do not cancel.
                 logger.warning("the masked sum of round %d makes no progress, and is abandoned", round_number)
                 draft.abandon_list()
@@ -60,10 +60,10 @@ class StallMonitor:
             waits = self._describe_waits()
             logger.warning("the merge of round %d makes no progress; reassigning its chunks; %s", round_number, waits)
             draft.set_owners(assign_single_owners(draft.state.members, self._table.candidates, self._detector.key))
-            if self._has_reassigned_chunks:
+            if self.has_reassigned_chunks:
                 draft.request_resignation("the merge makes no progress")
             draft.progressed_at = draft.now
-            self._has_reassigned_chunks = True
+            self.has_reassigned_chunks = True
 
     def _describe_waits(self) -> str:
         members, plan_id, waits = self._draft.state.members, self._draft.plan_id, []

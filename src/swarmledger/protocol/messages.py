@@ -93,6 +93,10 @@ class DataStatus(Record, frozen=True):
     """Whether the stalled disk refuses its writes. Unlike a slow one, it cannot store a vote that the quorum needs."""
     ready_removal_prefixes: tuple[bytes, ...] = ()
     """The approved removals and replacements that may rely on this peer. See `archive/removal_readiness.py`."""
+    degraded_links: tuple[int, ...] = ()
+    """The indices of the members whose direct links to this peer carry no chunks. See `transfer/health.py`."""
+    non_serving_members: tuple[int, ...] = ()
+    """Those of `degraded_links` from which no chunk has arrived on any route since an earlier round."""
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
@@ -493,6 +497,10 @@ class ProbeRequest(Record, frozen=True, tag=26):
     padding: bytes
 
 
+class ChunkProbeRequest(Record, frozen=True, tag=51):
+    """The reply is one chunk of padding."""
+
+
 class ChunkReply(Record, frozen=True):
     """The header of a payload of concatenated chunks: the size, the digest and the encoding of each."""
 
@@ -509,7 +517,7 @@ Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNo
 ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest | DeferralRequest | EvaluationTransferRequest
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
-DataRequest = RoundChunkRequest | SeedRequest | ModelManifestRequest | ModelChunkRequest | ProbeRequest
+DataRequest = ChunkRequest | SeedRequest | ModelManifestRequest | ProbeRequest | ChunkProbeRequest
 
 
 class ForwardedRequest(Record, frozen=True, tag=27):

@@ -66,7 +66,7 @@ class Leader:
 
     @property
     def progress_count(self) -> int:
-        """Rises with each instance, its first list, its proposal and the members' chunks. See `replica/overdue.py`.
+        """Rises with each instance, proposal and step of the plan, and the members' chunks. See `replica/overdue.py`.
 
         It also rises while the builder finds that no leader could propose anything.
         """
@@ -127,8 +127,8 @@ class Leader:
                 self._proposer.propose_value(value)
 
     def _record_steps(self) -> None:
-        stage = 2 if self.directive.value else int(bool(self.directive.updates))
-        self._marks.record_counts([(self.prepare.position, stage)])
+        proposal_count = int(self.directive.value is not None)
+        self._marks.record_counts([(self.prepare.position, proposal_count), ("plan", self.builder.planner.step_count)])
         if self.builder.waited_at > self._waited_at:
             self._waited_at = self.builder.waited_at
             self._step_count += 1

@@ -80,7 +80,7 @@ class OverdueMonitor:
             timer.progress_count, timer.progressed_at = heartbeat.progress_count, now
         overdue_at = self._compute_start(timer, directive, deadline) + tuning.OVERDUE_ROUND_TIMEOUTS * timeout_seconds
         # Every member finds the round overdue before the first ones depose its leader.
-        expires_at = overdue_at + timeout_seconds
+        expires_at = overdue_at + timeout_seconds / 2
         if now >= overdue_at and not timer.is_overdue:
             timer.is_overdue = True
             self._suspend_leader(ballot.proposer, heartbeat.process_id)

@@ -1,5 +1,6 @@
 """peer.toml: the local settings of one site. The ledger records none of them."""
 
+import logging
 import zlib
 from collections.abc import Callable
 from typing import Annotated, Any
@@ -10,10 +11,12 @@ from swarmledger.documents import convert_document
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import PUBLIC_MODE, SECRET_MODE
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, normalize_name, split_address
-from swarmledger.site.addresses import join_address
+from swarmledger.site.addresses import join_address, parse_ip_address
 from swarmledger.transport.network import describe_error
 from swarmledger.transport.proxy import Proxy, parse_proxy
-from swarmledger.transport.sockets import bind_sockets
+from swarmledger.transport.sockets import bind_sockets, is_loopback_name
+
+logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral ports of Linux and macOS, which outgoing connections could occupy.
@@ -47,6 +50,20 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def get_proxy(self) -> Proxy | None:
         return None if self.proxy is None else parse_proxy(self.proxy)
+
+    def resolve_listen_address(self) -> str | None:
+        """Return `listen`, or all interfaces if it is the site's public name and this machine maps that to loopback.
+
+        Debian and Ubuntu write the line `127.0.1.1 HOST_NAME` to /etc/hosts.
+        """
+        if self.listen is None or self.listen != self.address:
+            return self.listen
+        host, port = split_address(self.listen)
+        is_local = host.lower().rstrip(".").rpartition(".")[2] == "localhost"
+        if is_local or parse_ip_address(host) is not None or not is_loopback_name(host):
+            return self.listen
+        logger.warning("%s is a loopback address on this machine, so port %d is opened on all interfaces", host, port)
+        return join_address("::", port)
 
     def get_file_mode(self) -> int:
         proxy = self.get_proxy()

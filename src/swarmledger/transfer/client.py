@@ -14,6 +14,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply, ChunkRequest, DataRequest, ForwardedRequest
 from swarmledger.transfer.chunks import EncodedChunk, unpack_chunks
+from swarmledger.transfer.health import LinkHealth
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
 
@@ -23,16 +24,19 @@ ReplyT = TypeVar("ReplyT")
 class DataClient:
     """`leader` is the proposer of the directive that this peer follows."""
 
-    def __init__(self, rpc: Rpc, router: Router, get_timeout_seconds: Callable[[], float]) -> None:
+    def __init__(self, rpc: Rpc, router: Router, health: LinkHealth, get_timeout_seconds: Callable[[], float]) -> None:
         self.leader: Key | None = None
         self._rpc = rpc
         self._router = router
+        self._health = health
         self._get_timeout_seconds = get_timeout_seconds
         self._unroutable_since: dict[Key, float] = {}
 
     async def fetch_chunks(self, source: Key, request: ChunkRequest) -> list[EncodedChunk]:
         """Return one unverified chunk for each index of `request`."""
-        chunks = unpack_chunks(*await self.send_request(source, request, ChunkReply))
+        chunks = unpack_chunks(
+            *await self._health.track_request(source, self.send_request(source, request, ChunkReply))
+        )
         if len(chunks) != len(request.indices):
             raise RpcError(f"the reply has {len(chunks)} chunks, expected those at {request.indices}")
         return chunks

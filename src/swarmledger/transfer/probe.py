@@ -37,7 +37,7 @@ class LinkProbe:
         self._served_byte_count = 0
 
     def serve_request(self, request: ProbeRequest) -> bytes:
-        if self._served_byte_count > _MAX_SERVED_MODELS_PER_ROUND * self._model_bytes:
+        if request.padding and self._served_byte_count > _MAX_SERVED_MODELS_PER_ROUND * self._model_bytes:
             raise RpcError(f"this peer has answered probes of {self._served_byte_count} bytes in this round")
         self._served_byte_count += len(request.padding)
         return request.padding

@@ -9,6 +9,7 @@ import msgspec
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
 from swarmledger.ledger.signing import Key
+from swarmledger.tuning import PROBE_CHUNK_BYTES
 
 PROTOCOL_VERSION = 7
 # Learners and former members are neighbors too.
@@ -30,6 +31,8 @@ class Hello(msgspec.Struct):
 class Ping(Record, frozen=True, tag=0):
     sent_at: float
     is_reply: bool = False
+    padding: Annotated[bytes, msgspec.Meta(max_length=PROBE_CHUNK_BYTES)] = b""
+    """The reply repeats it, so that `doctor` can test large packets in both directions."""
 
 
 class Neighbors(Record, frozen=True, tag=1):

@@ -108,6 +108,8 @@ class Links:
         self.by_key: dict[Key, Link] = {}
         self.mismatches: dict[Key, str] = {}
         """Why the last connection with a key was refused."""
+        self.avoided_keys: set[Key] = set()
+        """The peers whose links lose large frames, even after a reconnection. Routes bypass those links if they can."""
         self.version = 0
         """Increases whenever a route may have changed."""
         self.round_trip_seconds = 0.0
@@ -175,6 +177,11 @@ class Links:
         self._record_change()
         for link in self._all_links:
             self._authorize_link(link)
+
+    def set_avoided(self, key: Key, *, is_avoided: bool) -> None:
+        if is_avoided != (key in self.avoided_keys):
+            self.avoided_keys ^= {key}
+            self._record_change()
 
     def set_late_keys(
         self, suspected_keys: Container[Key], unreachable_keys: Container[Key], delayed_keys: Set[Key]
@@ -246,7 +253,7 @@ class Links:
         else:
             self._announced_version = self.version
         live_keys = (key for key, link in self.by_key.items() if link.is_authorized and link.is_live)
-        keys = frozenset(live_keys) - self._recently_closed
+        keys = frozenset(live_keys) - self._recently_closed - self.avoided_keys
         headers: dict[frozenset[Key] | None, bytes] = {}
         self._recently_closed.clear()
         for link in self.by_key.values():
@@ -287,7 +294,7 @@ class Links:
                 if not previous_keys <= link.neighbors:
                     self.on_neighbors_lost(link)
             elif not frame.is_reply:
-                link.connection.send_frame(encode_frame(Ping(frame.sent_at, is_reply=True)))
+                link.connection.send_frame(encode_frame(Ping(frame.sent_at, is_reply=True, padding=frame.padding)))
             elif frame.sent_at == link.pinged_at and link.is_authorized:
                 link.round_trips.append(self._get_time() - frame.sent_at)
                 self._sampled_version = None

@@ -37,7 +37,7 @@ class Router:
         """Return the first link on the way to `key`."""
         link = self.links.by_key.get(key)
         direct_link = link if link is not None and link.is_live else None
-        if direct_link is not None and self._is_delivering(direct_link):
+        if direct_link is not None and self._is_delivering(direct_link) and key not in self.links.avoided_keys:
             return direct_link
         if self._routes_version != self.links.version:
             self._routes_version, self._routes = self.links.version, {}
@@ -52,8 +52,8 @@ class Router:
             self._routes[key] = next((relay for relay in self._relays if key in relay.neighbors), None)
         return self._routes[key] or direct_link
 
-    def send_packet(self, destinations: Iterable[Key], kind: PacketKind, call_id: int, body: object) -> None:
-        packet, direct_header = create_packet(kind, call_id, body), b""
+    def send_message(self, destinations: Iterable[Key], body: object) -> None:
+        packet, direct_header = create_packet(PacketKind.MESSAGE, 0, body), b""
         relayed: dict[Link, list[Key]] = {}
         for key in destinations:
             if key == self.links.key:
@@ -61,7 +61,7 @@ class Router:
             # A silent link still gets packets, so that it recovers at once when the other end resumes.
             link = self.find_route(key) or self.links.by_key.get(key)
             if link is None:
-                self.request_link(key, kind is not PacketKind.MESSAGE)
+                self.request_link(key, False)
             elif link.connection.remote_key == key:
                 direct_header = direct_header or encode_frame(packet)
                 link.connection.send_frame(direct_header)
@@ -73,18 +73,21 @@ class Router:
         for relay, keys in relayed.items():
             relay.connection.send_frame(encode_frame(replace(packet, destinations=tuple(keys))))
 
+    def send_request(self, link: Link, destination: Key, call_id: int, body: object) -> None:
+        if link.is_late and link.connection.remote_key != destination:
+            self.request_link(destination, False)
+        _send_on_link(link, destination, create_packet(PacketKind.REQUEST, call_id, body), b"")
+
     def send_reply(
         self, link: Link, caller: Key, kind: PacketKind, call_id: int, body: object, payload: Payload = b""
     ) -> None:
         """Send along `link`, on which the request arrived. The caller notices if that route fails, but no other."""
-        destinations = () if link.connection.remote_key == caller else (caller,)
-        packet = replace(create_packet(kind, call_id, body), destinations=destinations)
-        link.connection.send_frame(encode_frame(packet), payload)
+        _send_on_link(link, caller, create_packet(kind, call_id, body), payload)
 
     def _rank_relay(self, link: Link) -> tuple[bool, ...]:
         """A peer with far more links than this one has a route to most members, and would relay for all of them."""
         is_busy = link.connection.remote_key in self._busy_keys or len(link.neighbors) > 2 * len(self.links.by_key)
-        return link.is_late, link.was_late, is_busy
+        return link.connection.remote_key in self.links.avoided_keys, link.is_late, link.was_late, is_busy
 
     def _is_delivering(self, link: Link) -> bool:
         """TCP can stall in one direction. The other end then leaves this peer out of its neighbors."""
@@ -104,3 +107,8 @@ class Router:
         for key in packet.destinations:
             if (link := self.links.by_key.get(key)) and link.is_authorized:
                 link.connection.send_frame(header, payload)
+
+
+def _send_on_link(link: Link, destination: Key, packet: Packet, payload: Payload) -> None:
+    destinations = () if link.connection.remote_key == destination else (destination,)
+    link.connection.send_frame(encode_frame(replace(packet, destinations=destinations)), payload)

@@ -83,18 +83,24 @@ class Rpc:
         router.links.on_neighbors_lost = self._fail_relayed_calls
 
     def send_message(self, destinations: Iterable[Key], message: object) -> None:
-        self._router.send_packet(destinations, PacketKind.MESSAGE, 0, message)
+        self._router.send_message(destinations, message)
 
     async def call(self, destination: Key, request: object, reply_type: type[ReplyT]) -> tuple[ReplyT, Buffer]:
-        link, call_id = self._router.find_route(destination), next(self._call_ids)
-        if link is None:
+        if (link := self._router.find_route(destination)) is None:
             self._router.request_link(destination, True)
             raise RpcError(f"no route to peer {format_fingerprint(destination)}")
+        return await self.call_on_link(link, destination, request, reply_type)
+
+    async def call_on_link(
+        self, link: Link, destination: Key, request: object, reply_type: type[ReplyT]
+    ) -> tuple[ReplyT, Buffer]:
+        """`link` leads to `destination`, or to a relay."""
+        call_id = next(self._call_ids)
         link.call_count += 1
         link.update_frame_limit()
         call = self._calls[call_id] = _Call(destination, link, self._loop.time(), self._loop.create_future())
         try:
-            self._router.send_packet((destination,), PacketKind.REQUEST, call_id, request)
+            self._router.send_request(link, destination, call_id, request)
             packet, payload = await call.future
             if packet.kind is PacketKind.ERROR:
                 raise RpcError(msgspec.msgpack.decode(packet.body, type=str))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import ipaddress
 import itertools
 import socket
 from collections.abc import Awaitable, Callable, Sequence
@@ -12,6 +13,7 @@ from swarmledger import tuning
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import split_address
 from swarmledger.transport.network import describe_error
+from swarmledger.transport.resolver import look_up_host
 
 # RFC 6298, section 2.1. After this time the kernel retransmits a SYN, with exponential backoff.
 _INITIAL_RETRANSMISSION_SECONDS = 1.0
@@ -54,6 +56,15 @@ def bind_setting(setting_name: str, address: str) -> list[socket.socket]:
         ) from error
 
 
+def is_loopback_name(host: str) -> bool:
+    """A name that does not resolve gives False, so that the error of binding it is reported."""
+    try:
+        address_infos = socket.getaddrinfo(encode_host(host), 0, type=socket.SOCK_STREAM)
+    except OSError:
+        return False
+    return all(ipaddress.ip_address(info[4][0]).is_loopback for info in address_infos)
+
+
 def encode_host(host: str) -> str:
     """Return the ASCII form of `host` that DNS, TLS and HTTP carry."""
     try:
@@ -63,8 +74,7 @@ def encode_host(host: str) -> str:
 
 
 async def resolve_host(host: str, port: int) -> list[Endpoint]:
-    loop = asyncio.get_running_loop()
-    return _list_endpoints(await loop.getaddrinfo(encode_host(host), port, type=socket.SOCK_STREAM))
+    return _list_endpoints(await look_up_host(encode_host(host), port))
 
 
 async def connect_endpoint(endpoint: Endpoint) -> socket.socket:

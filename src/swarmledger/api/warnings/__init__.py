@@ -46,6 +46,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *site.check_trainer(view),
         *site.check_disk(view),
         *site.check_link_rate(view),
+        *liveness.check_degraded_links(view),
         *members.check_connections(view, unreachable),
         *members.check_reports(view),
         *exclusions.check_exclusions(view, unreachable),

@@ -1,0 +1,196 @@
+"""Which members cannot deliver chunks to this peer, although small messages pass. This state outlives the round.
+
+A source may hold a request until the chunk exists, so a missing reply proves nothing, and only starts probes. A probe
+is a small request, and then one for a chunk of padding that needs several packets and no work.
+
+| Probes of the direct link | State | Effect |
+|---|---|---|
+| One has failed | Avoided | A relay carries the traffic, if there is one |
+| A later one has lost only its chunk | Degraded | The peers warn with `link_degraded` |
+| No chunk has arrived on any route since an earlier round | Not serving | See `planning/degraded_members.py` |
+
+The probes continue with exponential backoff, and the first one that succeeds restores the link.
+"""
+
+import asyncio
+import dataclasses
+import logging
+import math
+from collections.abc import Awaitable
+from typing import TypeVar
+
+from swarmledger import tuning
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import ChunkProbeRequest, ChunkReply, ProbeRequest
+from swarmledger.runtime.context import TaskContext
+from swarmledger.transfer.chunks import EncodedChunk, pack_chunks
+from swarmledger.transport.links import Link
+from swarmledger.transport.network import Payload
+from swarmledger.transport.router import Router
+from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
+
+logger = logging.getLogger(__name__)
+
+ReplyT = TypeVar("ReplyT")
+
+
+@dataclasses.dataclass
+class _Source:
+    request_count: int = 0
+    waiting_since: float = math.inf
+    """Since when requests have been pending or failing without a chunk."""
+    refused_at: float = -math.inf
+    has_timer: bool = False
+
+
+@dataclasses.dataclass
+class _Suspicion:
+    unserved_round: float
+    """The committed round since which no chunk has arrived on any route, or inf."""
+    process_id: bytes | None
+    failure_count: int = 0
+    is_degraded: bool = False
+    next_probe_at: float = -math.inf
+    is_probing: bool = False
+
+
+def create_probe_reply() -> BulkReply:
+    async def produce_chunk() -> tuple[object, Payload]:
+        return pack_chunks([EncodedChunk(bytes(tuning.PROBE_CHUNK_BYTES), b"", "")], 0.0)
+
+    return BulkReply(produce_chunk)
+
+
+class LinkHealth:
+    """Sends nothing while every source delivers."""
+
+    def __init__(self, history: History, rpc: Rpc, router: Router, context: TaskContext) -> None:
+        self._history = history
+        self._rpc = rpc
+        self._router = router
+        self._links = router.links
+        self._context = context
+        self._sources: dict[Key, _Source] = {}
+        self._suspicions: dict[Key, _Suspicion] = {}
+
+    @property
+    def _reply_seconds(self) -> float:
+        return tuning.PROBE_REPLY_TIMEOUTS * self._context.get_timeout_seconds()
+
+    def list_degraded_members(self, *, is_unserved: bool = False) -> tuple[int, ...]:
+        """Return the member indices of the degraded links. With `is_unserved`, only those that no relay replaces."""
+        state = self._history.state
+        return tuple(
+            state.members.indices[key]
+            for key, item in self._suspicions.items()
+            if item.is_degraded and key in state.members and (not is_unserved or item.unserved_round < state.round)
+        )
+
+    async def track_request(self, key: Key, request: Awaitable[ReplyT]) -> ReplyT:
+        """Await a `request` for chunks of the peer `key`."""
+        source = self._sources.get(key) or self._sources.setdefault(key, _Source())
+        now = self._context.get_time()
+        if not self._is_waiting(source):
+            source.waiting_since = now
+        source.request_count += 1
+        if not source.has_timer:
+            self._review_source(key, source)
+        try:
+            reply = await request
+        except RpcError:
+            source.refused_at = self._context.get_time()
+            raise
+        finally:
+            source.request_count -= 1
+        source.waiting_since, source.refused_at = self._context.get_time(), -math.inf
+        if suspicion := self._suspicions.get(key):
+            self._record_delivery(suspicion)
+        return reply
+
+    def start_probes(self) -> None:
+        """Call in each step. A new process is probed at once."""
+        for key, suspicion in list(self._suspicions.items()):
+            link = self._links.by_key.get(key)
+            if suspicion.is_probing:
+                continue
+            if not self._is_between_members(key):
+                self._restore_link(key)
+            elif link is not None and link.is_live:
+                if link.process_id != suspicion.process_id or self._context.get_time() >= suspicion.next_probe_at:
+                    suspicion.is_probing, suspicion.process_id = True, link.process_id
+                    self._context.tasks.start_task(self._probe_link(key, link, suspicion))
+
+    def _is_between_members(self, key: Key) -> bool:
+        members = self._history.state.members
+        return key in members and self._links.key in members
+
+    def _is_waiting(self, source: _Source) -> bool:
+        is_retrying = self._context.get_time() < source.refused_at + 2 * tuning.RETRY_SECONDS_RANGE[1]
+        return source.request_count > 0 or is_retrying
+
+    def _review_source(self, key: Key, source: _Source) -> None:
+        """A slow or silent link is left to the failure detector, because a probe would only add to its queue."""
+        source.has_timer = self._is_waiting(source)
+        if not source.has_timer:
+            return
+        self._context.tasks.loop.call_later(self._reply_seconds / 4, self._review_source, key, source)
+        if self._context.get_time() < source.waiting_since + self._reply_seconds or key in self._suspicions:
+            return
+        link = self._links.by_key.get(key)
+        if link is None or not link.is_live or self._links.is_receiving_from(key, self._reply_seconds):
+            return
+        if self._is_between_members(key):
+            source.waiting_since = self._context.get_time() + self._context.get_timeout_seconds()
+            self._suspicions[key] = _Suspicion(self._history.state.round, link.process_id)
+            self._context.on_change()
+
+    async def _probe_link(self, key: Key, link: Link, suspicion: _Suspicion) -> None:
+        route = self._router.find_route(key)
+        relays = [route] if route is not None and route is not link else []
+        is_delivered, *relayed = await asyncio.gather(*(self._probe_route(key, item) for item in (link, *relays)))
+        suspicion.is_probing = False
+        is_refused = is_delivered is None and link.is_live and self._links.by_key.get(key) is link
+        if is_delivered or (is_refused and not link.is_suspected and not suspicion.failure_count):
+            self._restore_link(key)
+            return
+        if any(relayed):
+            self._record_delivery(suspicion)
+        elif suspicion.failure_count:
+            suspicion.unserved_round = min(suspicion.unserved_round, self._history.state.round)
+        # With many members, a new connection's first frames are large, so that the small request stalls too.
+        suspicion.is_degraded |= suspicion.failure_count > (0 if is_delivered is False else 2)
+        suspicion.failure_count += 1
+        self._links.set_avoided(key, is_avoided=True)
+        # The second probe follows at once, or on the next connection.
+        delay_timeouts = min(2 ** min(suspicion.failure_count - 1, 16) - 1, tuning.MAX_PROBE_DELAY_TIMEOUTS)
+        suspicion.next_probe_at = self._context.get_time() + delay_timeouts * self._context.get_timeout_seconds()
+        self._context.tasks.loop.call_at(suspicion.next_probe_at, self._context.on_change)
+        self._context.on_change()
+
+    async def _probe_route(self, key: Key, link: Link) -> bool | None:
+        """Return whether the chunk arrives over `link`, or None if already the small request fails."""
+        try:
+            await self._rpc.call_on_link(link, key, ProbeRequest(b""), bytes)
+        except RpcError:
+            return None
+        call = self._context.tasks.start_task(self._rpc.call_on_link(link, key, ChunkProbeRequest(), ChunkReply))
+        try:
+            while not (await asyncio.wait([call], timeout=self._reply_seconds))[0]:
+                if not self._links.is_receiving_from(link.connection.remote_key, self._reply_seconds):
+                    return False
+            return call.exception() is None
+        finally:
+            call.cancel()
+
+    def _record_delivery(self, suspicion: _Suspicion) -> None:
+        if suspicion.unserved_round < math.inf:
+            suspicion.unserved_round = math.inf
+            self._context.on_change()
+
+    def _restore_link(self, key: Key) -> None:
+        members = self._history.state.members
+        if self._suspicions.pop(key).is_degraded and key in members:
+            logger.info("chunks arrive from %s again", members.get_member(key).name)
+        self._links.set_avoided(key, is_avoided=False)
+        self._context.on_change()

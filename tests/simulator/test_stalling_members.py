@@ -1,0 +1,178 @@
+"""A member that is online, but hashes wrongly, leads idly or exchanges no chunks, holds no round."""
+
+import asyncio
+import math
+
+import pytest
+
+from simulator.stalling_faults import inject_stalling_fault
+from swarmledger.api.warnings import find_warnings
+from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.peer.view import create_view
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_next_leader,
+    wait_until,
+)
+
+EARLY_SETTINGS = {"close_early": True, "round_interval_seconds": 30.0, "parameter_count": 12_000}
+TOPOLOGIES = [
+    pytest.param(5, {}, id="plain"),
+    pytest.param(5, {"secure_aggregation": True}, id="secure", marks=pytest.mark.slow),
+    pytest.param(12, {"max_group_size": 8}, id="groups", marks=pytest.mark.slow),
+]
+
+
+def list_subjects(site, code):
+    return [name for alert in find_warnings(create_view(site.peer)) if alert.code == code for name in alert.subjects]
+
+
+async def measure_longest_round(study, round_count):
+    durations = []
+    for _ in range(round_count):
+        started_at = study.loop.now
+        await wait_for_more_rounds(study, 1, 200)
+        durations.append(study.loop.now - started_at)
+    return max(durations)
+
+
+@pytest.mark.parametrize(("member_count", "settings"), TOPOLOGIES)
+def test_wrong_hashes_delay_no_round_and_their_member_recovers(member_count, settings):
+    async def run_scenario(study):
+        site = await wait_for_next_leader(study)
+        site.hardware.job_seconds = 1e-5
+        with inject_stalling_fault("wrong_hash", site):
+            assert await measure_longest_round(study, 3) < 6
+        await wait_for_full_round(study)
+
+    assert_scenario_passes(run_scenario, member_count, **settings)
+
+
+@pytest.mark.parametrize("member_count", [2, 3])
+def test_two_voters_settle_a_disputed_hash(member_count):
+    async def run_scenario(study):
+        for site in study.sites[2:]:
+            site.stop_process(loses_power=False)
+        await wait_for_more_rounds(study, 2)
+        await asyncio.sleep(0.2)
+        site, gather = study.sites[0], study.sites[0].peer.data.session.gather
+        assert gather.merge_result is None
+        with inject_stalling_fault("wrong_hash", site):
+            while gather.merge_result is None:
+                await asyncio.sleep(0.0001)
+        await wait_for_more_rounds(study, 1, timeout_seconds=5)
+        assert len(get_latest_entry(study).updates) == 2
+
+    assert_scenario_passes(run_scenario, member_count)
+
+
+@pytest.mark.parametrize("is_timer_broken", [False, True])
+@pytest.mark.parametrize(("member_count", "settings"), TOPOLOGIES)
+def test_idle_leader_is_deposed_and_skips_its_next_turn(member_count, settings, is_timer_broken):
+    async def run_scenario(study):
+        leader = await wait_for_next_leader(study)
+        others = [site for site in study.sites if site is not leader]
+        if is_timer_broken:
+            leader.peer.replica.election.overdue.review_ballot = lambda *arguments: False
+        with inject_stalling_fault("idle_leader", leader):
+            await wait_for_more_rounds(study, 1, timeout_seconds=40)
+            assert len(get_latest_entry(study).updates) == member_count
+            assert all(list_subjects(site, "round_overdue") == [leader.name] for site in others)
+            assert await measure_longest_round(study, member_count + 1) < 6
+        leader.stop_process(loses_power=False)
+        study.start_site(leader)
+        await wait_for_full_round(study)
+        assert not list_subjects(others[0], "round_overdue")
+
+    assert_scenario_passes(run_scenario, member_count, **settings)
+
+
+def test_leader_that_seals_no_list_is_deposed():
+    async def run_scenario(study):
+        leader = await wait_for_next_leader(study)
+        await asyncio.sleep(0.1)
+        leader.peer.replica.election.leadership.advance_ballot = lambda *arguments: None
+        await wait_for_more_rounds(study, 1, timeout_seconds=45)
+        assert get_latest_entry(study).leader != leader.key
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_leader_of_a_round_without_updates_stays():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        for site in study.sites:
+            site.trainer_task.cancel()
+        await asyncio.sleep(10)
+        ballot = study.sites[0].peer.replica.election.directive.prepare.ballot
+        await asyncio.sleep(150)
+        assert study.sites[0].peer.replica.election.directive.prepare.ballot == ballot
+        assert not any(list_subjects(site, "round_overdue") for site in study.sites)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_leader_of_a_long_transfer_stays(is_secure):
+    """The transfers take several times the time after which a round without progress is overdue."""
+
+    async def run_scenario(study):
+        leader = await wait_for_next_leader(study)
+        for site in study.sites:
+            study.fabric.set_bandwidth(site.host, 15_000)
+        assert await measure_longest_round(study, 1) > 100
+        assert get_latest_entry(study).leader == leader.key and not get_latest_entry(study).excluded
+        for site in study.sites:
+            study.fabric.set_bandwidth(site.host, math.inf)
+            assert not list_subjects(site, "round_overdue") + list_subjects(site, "link_degraded")
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=1_000_000, secure_aggregation=is_secure)
+
+
+async def assert_site_is_bypassed(study, site, baseline_seconds):
+    await wait_for_more_rounds(study, 1, 100)
+    assert await measure_longest_round(study, 12) < baseline_seconds + 1
+    assert dict(get_latest_entry(study).excluded).keys() == {study.sites.index(site)}
+
+
+@pytest.mark.parametrize(("member_count", "settings"), TOPOLOGIES)
+def test_member_that_serves_nothing_delays_one_round(member_count, settings):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        site, baseline_seconds = study.sites[4], await measure_longest_round(study, 2)
+        with inject_stalling_fault("non_serving", site):
+            await assert_site_is_bypassed(study, site, baseline_seconds)
+            assert get_latest_entry(study).excluded == ((4, ExclusionReason.UPLOAD_TOO_SLOW),)
+            assert list_subjects(study.sites[0], "link_degraded")[0] == site.name
+        await wait_for_full_round(study, 80)
+        await wait_until(study, lambda: not list_subjects(study.sites[0], "link_degraded"), "no warning", 80)
+
+    assert_scenario_passes(run_scenario, member_count, **EARLY_SETTINGS, **settings)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("directions", [(1,), (-1,), (1, -1)], ids=["outgoing", "incoming", "both"])
+@pytest.mark.parametrize("path_count", [1, 4])
+def test_black_hole_delays_one_round(path_count, directions):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        site, *others = study.sites
+        paths = [(site.host, other.host)[::step] for other in others[:path_count] for step in directions]
+        study.fabric.add_black_holes(paths)
+        await wait_for_more_rounds(study, 1, 100)
+        first_round = study.checker.state.round + 1
+        await wait_for_more_rounds(study, 8, 400)
+        times = [item for item in others[0].peer.replica.clock.recent_rounds if item.round >= first_round]
+        assert max(item.commit_seconds for item in times) < 1
+        for round_number in range(first_round, first_round + 8):
+            assert len(study.checker.entries[round_number].updates) == (4 if path_count == len(others) else 5)
+        assert site.name in list_subjects(others[0], "link_degraded")
+        study.fabric.remove_black_holes(paths)
+        await wait_for_full_round(study, 150)
+        await wait_until(study, lambda: not list_subjects(others[0], "link_degraded"), "no warning", 80)
+
+    assert_scenario_passes(run_scenario, 5, round_interval_seconds=30.0, parameter_count=12_000)
