@@ -12,7 +12,7 @@ from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Evaluation, ExclusionReason, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Change, MembershipChange, compute_proposal_id, find_revert
+from swarmledger.ledger.governance import Change, MembershipChange, ReplaceMember, compute_proposal_id, find_revert
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import Divergence, find_divergences
 from swarmledger.ledger.reports import get_data_size
@@ -58,6 +58,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     # The other fields equal the attributes of the same names.
     model_hashes: list[bytes]
     departures: dict[Key, Departure]
+    replaced_keys: dict[Key, Key]
     last_merged_rounds: dict[Key, int]
     absences: dict[Key, Absence]
     applied_proposal_rounds: dict[bytes, int]
@@ -98,7 +99,8 @@ class History:
         self.retained = RetainedModels(state.round, state.model_hash, self.scoreboard)
         self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
         self.departures = dict(departures)
-        self.scoreboard.link_keys(self.departures, self.state.members)
+        self.replaced_keys: dict[Key, Key] = {}
+        """For each key that was first admitted as a replacement, the key that it replaced."""
         self.last_merged_rounds: dict[Key, int] = {}
         self.absences: dict[Key, Absence] = {}
         """For each member that the last merge excluded, its consecutive exclusions."""
@@ -142,8 +144,6 @@ class History:
 
     def restore_snapshot(self, snapshot: Snapshot, entry: Entry) -> None:
         """Advance an empty history to `entry`, the last one that `snapshot` includes."""
-        if snapshot.scores.key_links.keys() != snapshot.scores.successor_keys.keys():
-            raise LedgerError("the snapshot has `successor_keys` without `key_links`")
         self.previous_state = restore_state(snapshot.checkpoint, entry.decisions)
         self.state = apply_entry(self.previous_state, entry)
         self.last_entry = entry
@@ -252,6 +252,9 @@ class History:
         if entry.changes_members:
             self.rows.set_row(f"checkpoint/{entry.round}", encode_value(create_checkpoint(previous)))
             self.membership_rounds.append(entry.round)
+            for change in (proposal.change for proposal in entry.proposals):
+                if isinstance(change, ReplaceMember) and change.member.key not in self.departures:
+                    self.replaced_keys[change.member.key] = change.key
             record_departures(self.departures, entry, previous.members, self.state.members)
             self.scoreboard.link_keys(self.departures, self.state.members, entry)
 

@@ -12,6 +12,7 @@ from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
+    JoinChange,
     RemoveMember,
     ReplaceMember,
     Revert,
@@ -107,14 +108,15 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
 
 
 def describe_change(change: Change) -> dict[str, Any]:
+    site = {"site_id": format_fingerprint(change.site_id)} if isinstance(change, JoinChange) and change.site_id else {}
     match change:
         case AddMember(member):
-            return {"type": "add", "member": member.name, "fingerprint": format_fingerprint(member.key)}
+            return {"type": "add", "member": member.name, "fingerprint": format_fingerprint(member.key), **site}
         case RemoveMember(name, key):
             return {"type": "remove", "member": name, "fingerprint": format_fingerprint(key)}
         case ReplaceMember(name, _, member):
             fingerprint = format_fingerprint(member.key)
-            return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint}
+            return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint, **site}
         case SetSettings(values):
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):

@@ -6,6 +6,8 @@
 | Learner (an approved joiner) | all | all | reads proposals |
 | Former member | up to its last round | that of its last round | none |
 | Any other | none | none | none |
+
+Only members and learners may use relays and send large frames.
 """
 
 import functools
@@ -25,7 +27,6 @@ from swarmledger.protocol.messages import (
     ModelChunkRequest,
     ModelManifestRequest,
     ModelSurveyRequest,
-    ProposalRecords,
     ProposalSyncRequest,
     Request,
     RoundRequest,
@@ -61,10 +62,7 @@ class Gateway:
 
     def is_authorized(self, key: Key) -> bool:
         """The votes for a proposed entry may need a link to its joiner, even if an approval was withdrawn since."""
-        return self._is_known(key) or self._is_next_member(key)
-
-    def _is_known(self, key: Key) -> bool:
-        return self._replica.is_participant(key) or key in self._history.departures
+        return self._replica.is_participant(key) or self._is_next_member(key)
 
     def may_relay(self, key: Key) -> bool:
         return key in self._history.state.members
@@ -111,7 +109,7 @@ class Gateway:
         if source in members:
             return not isinstance(request, ForwardedRequest) or request.caller in members
         if isinstance(request, ModelSurveyRequest):
-            return self._is_known(source)
+            return self._replica.is_participant(source)
         if self._may_read_all(source):
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:
@@ -119,9 +117,6 @@ class Gateway:
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
             model_hash = departure.model_hash
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)
-        if isinstance(request, ProposalRecords):
-            is_handover = all(item.round <= departure.round for item in request.evaluations)
-            return is_handover and bool(request.evaluations) and not (request.approval_records or request.proposals)
         return isinstance(request, EntriesRequest)
 
     async def _refuse_on_error(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:

@@ -21,6 +21,7 @@ AlertCode = Literal[
     "unequal_steps",
     "best_metric_missing",
     "not_approved",
+    "members_unknown",
     "trainer_stopped",
     "requirement_unmet",
     "disk_stalled",
