@@ -2,22 +2,31 @@ PYTHON ?= $(firstword $(shell command -v python3.11) python3)
 VENV ?= .venv
 BIN := $(VENV)/bin
 
-# A test runs several peer processes, and a slow test more of them, so each worker gets two or three cores.
+# The tests start thousands of processes, and without cached bytecode each would compile the package again.
+unexport PYTHONDONTWRITEBYTECODE
+
+# A slow test runs many peer processes, so each of its workers gets two cores.
 CORE_COUNT := $(shell nproc 2>/dev/null || echo 2)
 PYTEST := $(BIN)/pytest --dist worksteal
 
-.PHONY: demo test test-slow test-all lint spec check
+.PHONY: demo test test-slow test-all test-simulated install-all lint spec check
 
 demo: $(VENV)/.installed
 	$(BIN)/swarmledger demo
 
 test: $(VENV)/.installed-dev
-	$(PYTEST) -n $$(($(CORE_COUNT) / 2 + 1)) -m "not slow"
+	$(PYTEST) -n $(CORE_COUNT) -m "not slow" $(PYTEST_ARGUMENTS)
 
-test-slow: $(VENV)/.installed-dev $(VENV)/.installed-examples
-	$(PYTEST) -n $$(($(CORE_COUNT) / 3 + 1)) -m slow
+test-slow: install-all
+	$(PYTEST) -n $$(($(CORE_COUNT) / 2 + 1)) -m slow $(PYTEST_ARGUMENTS)
 
 test-all: test test-slow
+
+# The short and long tests that need neither real time nor PyTorch.
+test-simulated: $(VENV)/.installed-dev
+	$(PYTEST) -n $(CORE_COUNT) tests/simulator tests/merge $(PYTEST_ARGUMENTS)
+
+install-all: $(VENV)/.installed-examples
 
 # mypy reads PyTorch's annotations to check the adapter.
 lint: $(VENV)/.installed-dev $(VENV)/.installed-torch
@@ -25,8 +34,8 @@ lint: $(VENV)/.installed-dev $(VENV)/.installed-torch
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 
-spec: $(VENV)/.installed
-	$(BIN)/python spec/check.py
+spec:
+	$(PYTHON) spec/check.py
 
 check: $(VENV)/.installed
 	$(BIN)/python -m checker run
@@ -49,5 +58,5 @@ $(VENV)/.installed-torch: | $(BIN)/pip
 
 # PyTorch comes first, so that the frameworks do not select another build of it.
 $(VENV)/.installed-examples: pyproject.toml | $(VENV)/.installed-torch
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[examples]'
-	touch $@
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev,examples]'
+	touch $(VENV)/.installed $(VENV)/.installed-dev $@

@@ -1,3 +1,4 @@
+import itertools
 import os
 
 import pytest
@@ -7,6 +8,20 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from swarmledger.storage.marker import remove_markers
 from tests.support.cluster import Cluster
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """`--dist worksteal` gives each worker one contiguous range of `items`. Start the ranges with the longest tests."""
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long_items = [item for item in items if item.get_closest_marker("long_running")]
+    other_items = (item for item in items if not item.get_closest_marker("long_running"))
+    ordered_items = []
+    for index in range(worker_count):
+        range_size = (len(items) - len(ordered_items)) // (worker_count - index)
+        first_items = long_items[index::worker_count]
+        ordered_items += [*first_items, *itertools.islice(other_items, max(0, range_size - len(first_items)))]
+    items[:] = ordered_items
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -318,6 +318,7 @@ def test_robust_rule_bounds_a_site_that_scales_its_update_by_1000(create_cluster
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_model_file_over_2_gb(create_cluster):
     element_count, block = 2**29 + 2**22, np.arange(2**22, dtype=np.float32)
     block_count = element_count // len(block)

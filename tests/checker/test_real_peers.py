@@ -33,6 +33,7 @@ def test_short_run_passes(tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_every_scenario_passes(tmp_path):
     assert run_checker("run", "--directory", tmp_path, "--seconds", 60, "--study", "max_group_size=3") == 0
 
@@ -63,6 +64,7 @@ def test_differences_are_durable_at_the_first_report(tmp_path, capfd):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_planted_chain_of_differences_fails(tmp_path, capfd):
     command = f"{sys.executable} -m simulator.planted_bugs difference_chain --"
     assert run_checker("run", "--directory", tmp_path, *DIFFERENCE_OPTIONS, "--peer-command", command) == 1
@@ -80,6 +82,7 @@ KEEP_BEST_DURATION = ["--seconds", 120]
 
 @pytest.mark.slow
 @pytest.mark.parametrize("count", [3, 20])
+@pytest.mark.long_running
 def test_keep_best_passes(tmp_path, count):
     options = [
         "--peers",
@@ -98,6 +101,7 @@ def test_keep_best_passes(tmp_path, count):
     ("bug_name", "check", "count"),
     [("evaluation_replaces_metrics", "lost_evaluation", 3), ("worst_model_kept", "final_copies", 20)],
 )
+@pytest.mark.long_running
 def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check, count):
     command = f"{sys.executable} -m simulator.planted_bugs {bug_name} --"
     options = ["--peers", 3, *KEEP_BEST_DURATION, "--faults", "", "--peer-command", command]
@@ -106,12 +110,14 @@ def test_planted_score_bug_fails(tmp_path, capfd, bug_name, check, count):
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_study_from_one_founder_replaces_every_disk_and_key(tmp_path):
     options = ["--lifecycle", "--scores", "--peers", 5, "--parameters", 5000, "--study", "max_group_size=3"]
     assert run_checker("run", "--directory", tmp_path, *options) == 0
 
 
 @pytest.mark.slow
+@pytest.mark.long_running
 def test_planted_copy_bug_forks_a_grown_study(tmp_path, capfd):
     command = f"{sys.executable} -m simulator.planted_bugs copy_counted_as_reboot --"
     options = ["--lifecycle", "--peers", 3, "--interval", 0.5, "--peer-command", command]

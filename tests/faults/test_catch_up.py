@@ -128,6 +128,7 @@ def test_joiner_reports_progress_and_resumes_from_many_holders(create_study):
 
 @pytest.mark.slow
 @pytest.mark.timeout(1800)
+@pytest.mark.long_running
 def test_peer_1000_rounds_behind_downloads_one_model(create_study):
     cluster = create_study(3, close_early=True, retention={"keep_last": 50, "keep_every": 500})
     offline_peer = cluster[2]

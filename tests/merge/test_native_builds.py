@@ -27,6 +27,7 @@ sys.exit(pytest.main(["-x", "-q", "-s", *paths]))
 @pytest.mark.timeout(1200)
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 @pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
+@pytest.mark.long_running
 def test_kernels_pass_under_sanitizers(flags, tmp_path):
     extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
     (extension,) = (item for item in extensions if item["name"] == "swarmledger.merge._native")

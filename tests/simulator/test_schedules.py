@@ -20,6 +20,7 @@ def assert_seeds_pass(seeds):
 
 
 @pytest.mark.parametrize("first_seed", [0, 25])
+@pytest.mark.long_running
 def test_quick_schedules_pass_and_reach_the_recovery_paths(first_seed):
     counters = assert_seeds_pass(range(first_seed, first_seed + 25))
     for name in ("commits", "re-proposals", "all-member ballots", "recorded incarnations", "applied RemoveMember"):
@@ -29,6 +30,7 @@ def test_quick_schedules_pass_and_reach_the_recovery_paths(first_seed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("first_seed", range(100, 500, 100))
+@pytest.mark.long_running
 def test_many_schedules_pass(first_seed):
     counters = assert_seeds_pass(range(first_seed, first_seed + 100))
     assert counters["int8 merges with several groups"] + counters["int4 merges with several groups"] > 0
