@@ -10,7 +10,6 @@ import subprocess
 import sys
 import threading
 
-import numpy as np
 import pytest
 
 pytest.importorskip("lightning")
@@ -30,6 +29,8 @@ from lightning.pytorch.callbacks import (
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.lightning import SwarmCallback
+from tests.support.cluster import wait_until
+from tests.support.ports import PortReservations
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
 
@@ -80,6 +81,10 @@ def create_trainer(peer, tmp_path):
         return package.Trainer(callbacks=[callback, *callbacks], default_root_dir=tmp_path, **quiet, **settings)
 
     return create
+
+
+def modify_model(trainer):
+    return next(item for item in trainer.callbacks if isinstance(item, SwarmCallback)).modify_model()
 
 
 def list_committed_weights(peer):
@@ -272,6 +277,33 @@ def test_sigterm_during_a_wait_ends_all_ranks(peer, signals_all_ranks):
     assert torch.load(peer.site_directory / "shutdown.ckpt")["state_dict"]["weight"] == 0
 
 
+def test_requeue_signal_during_a_wait_saves_a_checkpoint_with_two_ranks(peer, tmp_path):
+    peer.auto_commit = False
+    (tmp_path / "scontrol").write_text(f'#!/bin/sh\necho "$@" >> {tmp_path / "arguments"}\n')
+    (tmp_path / "scontrol").chmod(0o755)
+    command = [sys.executable, "-m", "tests.client.lightning_trainer", peer.site_directory]
+    with contextlib.ExitStack() as stack:
+        stack.callback((ports := PortReservations()).release)
+        environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}", "MASTER_ADDR": "127.0.0.1"}
+        environment |= {"MASTER_PORT": str(ports.reserve(1)), "SLURM_JOB_ID": "7", "SLURM_JOB_NAME": "training"}
+        environment |= {"SLURM_NTASKS": "2", "SLURM_NTASKS_PER_NODE": "2", "SLURM_NODEID": "0"}
+        processes = []
+        for rank in "01":
+            process = subprocess.Popen(command, env=environment | {"SLURM_PROCID": rank, "SLURM_LOCALID": rank})
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        with peer.changed:
+            assert peer.changed.wait_for(lambda: peer.updates, timeout=240)
+        for process in processes:
+            process.send_signal(signal.SIGUSR1)
+        wait_until((tmp_path / "arguments").exists, "the call of scontrol")
+        for process in processes:
+            process.terminate()
+        assert [process.wait(120) for process in processes] == [0, 0]
+    assert (tmp_path / "arguments").read_text() == "requeue 7\n"
+    assert torch.load(peer.site_directory / "hpc_ckpt_1.ckpt")["state_dict"]["weight"] == 0
+
+
 def test_second_fit_continues_an_extended_study(peer, create_trainer):
     trainer = create_trainer(max_epochs=1)
     module = CounterModule()
@@ -338,14 +370,45 @@ def test_steps_that_lightning_does_not_count_are_submitted(peer, create_trainer,
     assert list_committed_weights(peer) == [expected_step * index for index in range(5)]
 
 
-def test_hooks_after_the_callback_are_part_of_the_update(peer, create_trainer):
+@pytest.mark.parametrize("accumulate_grad_batches", [1, 2])
+def test_batch_hooks_of_the_module_are_part_of_the_step(peer, create_trainer, accumulate_grad_batches):
     class Module(CounterModule):
-        def on_train_batch_end(self, *arguments):
-            self.weight.data += 10
+        def on_train_batch_start(self, *arguments):
+            self.weight.data += 100 / accumulate_grad_batches
 
-    later_callback = LambdaCallback(on_train_batch_end=lambda trainer, module, *_: module.weight.data.add_(100))
-    create_trainer([later_callback], max_epochs=1).fit(Module(), LOADER)
-    assert list_committed_weights(peer) == [0, 444, 888, 1332, 1776]
+        def on_train_batch_end(self, *arguments):
+            self.weight.data += 10 / accumulate_grad_batches
+
+    trainer = create_trainer(max_epochs=1, accumulate_grad_batches=accumulate_grad_batches)
+    trainer.callbacks.insert(0, LambdaCallback())
+    expected_callbacks = list(trainer.callbacks)
+    trainer.fit(Module(), LOADER)
+    assert (list_committed_weights(peer), trainer.callbacks) == ([0, 444, 888, 1332, 1776], expected_callbacks)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize(
+    "hook_name", ["on_train_batch_start", "on_train_batch_end", "on_train_epoch_end", "on_validation_end"]
+)
+def test_change_of_another_callback_needs_modify_model(peer, create_trainer, hook_name, is_declared, index):
+    def shift_weight(trainer, module, *arguments):
+        if trainer.global_step == 6:
+            with modify_model(trainer) if is_declared else contextlib.nullcontext():
+                module.weight.data += 100
+
+    (trainer := create_trainer(max_epochs=1)).callbacks.insert(index, LambdaCallback(**{hook_name: shift_weight}))
+    with contextlib.nullcontext() if is_declared else pytest.raises(SwarmLedgerError, match=r"weight .*modify_model"):
+        trainer.fit(CounterModule(), LOADER, LOADER)
+    assert list_committed_weights(peer) == ([0, 4, 108, 112, 116] if is_declared else [0, 4])
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_callback_may_load_its_best_weights_in_on_train_end(peer, create_trainer, index):
+    trainer = create_trainer(options={"train_until_finished": False}, max_epochs=1)
+    trainer.callbacks.insert(index, LambdaCallback(on_train_end=lambda trainer, module: module.weight.data.fill_(1)))
+    trainer.fit(module := CounterModule(), LOADER)
+    assert (list_committed_weights(peer), module.weight) == ([0, 4, 6], 1)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -375,11 +438,16 @@ class CheckpointingModule(CounterModule):
         super().__init__()
         self.scale = torch.nn.Parameter(torch.zeros(()), requires_grad=False)
 
+    def on_train_batch_start(self, *arguments):
+        assert self.weight == self.global_step + 100 * (self.global_step >= 8), f"rank {self.global_rank} has diverged"
+
     def on_train_end(self):
         assert self.scale == 4, f"rank {self.global_rank} lacks the change that the hook made on rank 0"
 
     def save_round(self, round_number):
         self.scale.fill_(round_number)
+        with modify_model(self.trainer):
+            self.weight.data += 100 * (round_number == 2)
         self.trainer.save_checkpoint(os.path.join(self.trainer.default_root_dir, f"round-{round_number}.ckpt"))
 
 
@@ -387,7 +455,7 @@ def test_merged_model_hook_saves_a_checkpoint_with_two_ranks(create_trainer, tmp
     options = {"on_merged_model": CheckpointingModule.save_round, "local_tensors": "scale"}
     create_trainer(options=options, max_epochs=1, devices=2, strategy="ddp_spawn").fit(CheckpointingModule(), LOADER)
     weights = [torch.load(tmp_path / f"round-{number}.ckpt")["state_dict"]["weight"] for number in range(1, 5)]
-    assert weights == [4, 8, 12, 16]
+    assert weights == [4, 8, 112, 116]
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -508,18 +576,8 @@ def calibrated_module(peer, serialize_model):
 @pytest.mark.parametrize("hook_name", ["on_validation_start", "on_validation_epoch_end", "on_validation_end"])
 def test_validation_hook_that_changes_one_shared_parameter_raises(create_trainer, calibrated_module, hook_name):
     calibrate = LambdaCallback(**{hook_name: lambda trainer, module: module.temperature.data.fill_(3)})
-    with pytest.raises(SwarmLedgerError, match="has changed the model's parameters temperature and"):
+    with pytest.raises(SwarmLedgerError, match="has changed the shared tensors temperature outside"):
         create_trainer([calibrate], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-
-
-def test_discarded_change_of_a_validation_is_reported_once(peer, create_trainer, caplog, calibrated_module):
-    class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
-            self.weight.data.clamp_(max=0.5)
-
-    calibrated_module.__class__ = Module
-    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert (caplog.text.count("shared tensors weight"), list_committed_weights(peer)[-1]) == (1, 16)
 
 
 def test_rounding_error_of_a_folded_adapter_does_not_end_the_training(peer, create_trainer, serialize_model):
@@ -542,41 +600,29 @@ def test_rounding_error_of_a_folded_adapter_does_not_end_the_training(peer, crea
 def test_validation_step_calibrates_a_shared_parameter(
     peer, create_trainer, calibrated_module, interval, expected_temperatures
 ):
-    """With an `interval` of 4, each validation directly follows a merge. `weight` keeps the training's values."""
-
-    class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
-            if batch_index == 0:
-                self.temperature.data.fill_(3 + self.weight)
-                self.weight.data.fill_(-100)
-
-    calibrated_module.__class__ = Module
+    """With an `interval` of 4, each validation directly follows a merge."""
+    calibrated_module.__class__ = CalibratingModule
     trainer = create_trainer(max_epochs=1, val_check_interval=interval, check_val_every_n_epoch=None)
     trainer.fit(calibrated_module, LOADER, LOADER)
     assert [safetensors.torch.load(model)["temperature"] for model in peer.models] == expected_temperatures
     assert (list_committed_weights(peer), calibrated_module.temperature) == ([0, 4, 8, 12, 16], 15)
 
 
-@pytest.mark.parametrize(
-    "is_threshold",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a sample")
-        ),
-    ],
-)
-def test_validation_shares_a_threshold_in_a_buffer_but_no_sample(peer, create_trainer, serialize_model, is_threshold):
-    """The two scripts make the same calls."""
-
+@pytest.mark.parametrize("kind", ["declared", "undeclared", "forward"])
+def test_validation_shares_a_threshold_in_a_buffer_but_no_sample(peer, create_trainer, serialize_model, kind):
     class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
+        def forward(self, batch):
             self.value.copy_(batch.sum() + 5)
+
+        def validation_step(self, batch, batch_index):
+            with modify_model(self.trainer) if kind == "declared" else contextlib.nullcontext():
+                self(batch) if kind == "forward" else self.value.copy_(batch.sum() + 5)
 
     (module := Module()).register_buffer("value", torch.zeros(()))
     peer.models[0] = serialize_model(module)
-    create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
-    assert safetensors.torch.load(peer.models[-1])["value"] == (5 if is_threshold else 0)
+    with pytest.raises(SwarmLedgerError, match="tensors value") if kind == "undeclared" else contextlib.nullcontext():
+        create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
+    assert safetensors.torch.load(peer.models[-1])["value"] == (5 if kind == "declared" else 0)
 
 
 def test_second_revert_restores_the_best_checkpoint(peer, create_trainer, tmp_path):
@@ -610,25 +656,8 @@ def test_calibration_after_a_forward_pass_in_a_start_hook_raises(create_trainer,
     calibrate = LambdaCallback(
         on_validation_epoch_start=lambda trainer, module: module.temperature.data.fill_(module())
     )
-    with pytest.raises(SwarmLedgerError, match="has changed the model's parameters temperature and"):
+    with pytest.raises(SwarmLedgerError, match="has changed the shared tensors temperature outside"):
         create_trainer([calibrate], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-
-
-def test_direct_forward_call_in_a_start_hook_may_clamp_a_parameter(
-    peer, create_trainer, calibrated_module, monkeypatch
-):
-    monkeypatch.setattr(type(calibrated_module), "forward", lambda module: module.temperature.data.clamp_(max=0.5))
-    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module.forward())
-    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert list_committed_weights(peer)[-1] == 16
-
-
-def test_direct_forward_call_of_a_submodule_may_clamp_a_parameter(peer, create_trainer, calibrated_module):
-    calibrated_module.layer = torch.nn.Identity()
-    calibrated_module.layer.forward = lambda: calibrated_module.temperature.data.clamp_(max=0.5)
-    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module.layer.forward())
-    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert list_committed_weights(peer)[-1] == 16
 
 
 def test_fast_dev_run_accepts_a_step_and_a_plateau_scheduler(peer, create_trainer):
@@ -663,19 +692,18 @@ class ClampingLayer(torch.nn.Linear):
 
 
 @pytest.mark.parametrize("is_calibrated", [False, True])
-def test_direct_forward_call_of_a_layer_exempts_only_its_changes(peer, create_trainer, serialize_model, is_calibrated):
+def test_forward_pass_of_a_layer_exempts_only_its_changes(peer, create_trainer, serialize_model, is_calibrated):
     def predict(trainer, module):
-        copy.deepcopy(module.layer).forward(torch.ones(1))
-        module.layer.forward(torch.ones(1))
+        copy.deepcopy(module.layer)(torch.ones(1))
+        module.layer(torch.ones(1))
         module.layer.weight.data += is_calibrated
 
-    module, forward = CounterModule(), ClampingLayer.forward
+    module = CounterModule()
     module.layer = ClampingLayer(1, 1)
     peer.models[0] = serialize_model(module)
-    refusal = pytest.raises(SwarmLedgerError, match=r"parameters layer\.weight and")
+    refusal = pytest.raises(SwarmLedgerError, match=r"tensors layer\.weight outside")
     with refusal if is_calibrated else contextlib.nullcontext():
         create_trainer([LambdaCallback(on_validation_start=predict)], max_epochs=1).fit(module, LOADER, LOADER)
-    assert ClampingLayer.forward is forward
 
 
 class ScalingLayer(torch.nn.Module):
@@ -774,18 +802,9 @@ def test_raw_optimizer_resumes_beyond_the_limit_of_epochs(peer, create_trainer, 
 
 class CalibratingModule(CounterModule):
     def validation_step(self, batch, batch_index):
-        self.temperature.data.fill_(3)
-
-
-def test_module_that_overrides_train_calibrates_a_frozen_parameter(peer, create_trainer, calibrated_module):
-    class Module(CalibratingModule):
-        def train(self, mode=True):
-            return super().train(mode)
-
-    calibrated_module.__class__ = Module
-    calibrated_module.temperature.requires_grad_(False)
-    create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert safetensors.torch.load(peer.models[-1])["temperature"] == 3
+        temperature = 3 + self.weight.item()
+        with modify_model(self.trainer):
+            self.temperature.data.fill_(temperature)
 
 
 @pytest.mark.parametrize("batch_count", [3, 4])
@@ -795,36 +814,19 @@ def test_calibration_that_no_update_follows_is_reported(peer, create_trainer, ca
     trainer = create_trainer(options={"train_until_finished": False}, max_epochs=1, limit_train_batches=batch_count)
     trainer.fit(calibrated_module, LOADER, LOADER)
     temperature = safetensors.torch.load(peer.models[-1])["temperature"]
-    assert (temperature, caplog.text.count("shared tensors temperature")) == ((1, 1) if batch_count == 4 else (3, 0))
+    assert (temperature, caplog.text.count("modify_model are discarded")) == ((1, 1) if batch_count == 4 else (3, 0))
 
 
-def test_forward_pass_in_a_start_hook_ignores_a_global_that_shadows_a_builtin(peer, create_trainer, calibrated_module):
-    script_globals = {"type": "ct", "isinstance": None, "module": calibrated_module}
-    calibrated_module.forward = eval("lambda: module.temperature.data.clamp_(max=0.5)", script_globals)
-    predict = LambdaCallback(on_validation_epoch_start=lambda trainer, module: module())
-    create_trainer([predict], max_epochs=1).fit(calibrated_module, LOADER, LOADER)
-    assert list_committed_weights(peer)[-1] == 16
-
-
-def test_validation_samples_in_a_frozen_parameter_stay_at_the_site(peer, create_trainer, serialize_model):
+def test_constraint_of_all_weights_in_a_validation_step_does_not_end_the_training(peer, create_trainer, caplog):
     class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
-            self.memory_bank.data.copy_(batch.sum() + 5)
-
-    (module := Module()).memory_bank = torch.nn.Parameter(torch.zeros(4), requires_grad=False)
-    peer.models[0] = serialize_model(module)
-    create_trainer(max_epochs=1).fit(module, LOADER, LOADER)
-    assert len(peer.models) > 2 and not safetensors.torch.load(peer.models[-1])["memory_bank"].any()
-
-
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="a change of most weights looks like a swap")
-def test_constraint_of_all_weights_in_a_validation_step_does_not_end_the_training(peer, create_trainer):
-    class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
+        def forward(self):
             self.weight.data.clamp_(max=0.5)
 
+        def validation_step(self, batch, batch_index):
+            self()
+
     create_trainer(max_epochs=1).fit(Module(), LOADER, LOADER)
-    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    assert (list_committed_weights(peer), caplog.text.count("shared tensors weight")) == ([0, 4, 8, 12, 16], 1)
 
 
 @pytest.mark.parametrize("hook_name", ["on_train_batch_start", "on_before_optimizer_step"])
@@ -842,19 +844,21 @@ def test_swap_in_a_validation_step_that_a_training_hook_undoes_is_refused(peer, 
             self.weight.data.fill_(backups.pop())
 
     setattr(Module, hook_name, restore_weight)
-    with pytest.raises(SwarmLedgerError, match="in on_validation_end"):
+    with pytest.raises(SwarmLedgerError, match="has not restored them"):
         create_trainer(max_epochs=1).fit(Module(), LOADER, LOADER)
     assert list_committed_weights(peer) == [0, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="a change of most weights looks like a swap")
 def test_alternating_rounding_error_of_a_normalization_is_no_swap(peer, create_trainer, calibrated_module):
     class Module(CounterModule):
         def on_train_batch_start(self, batch, batch_index):
             if batch_index == 0:
                 self.other.data.fill_(1 + 2**-23 if self.other[0] == 1 else 1)
 
-        validation_step = on_train_batch_start
+        forward = on_train_batch_start
+
+        def validation_step(self, batch, batch_index):
+            self(batch, batch_index)
 
     calibrated_module.__class__, peer.max_steps = Module, 8
     create_trainer(max_epochs=1).fit(calibrated_module, LOADER, LOADER)
@@ -907,7 +911,7 @@ def test_evaluate_model_reads_its_own_logged_score(peer, create_trainer, options
 
     def evaluate_model(module):
         for offset in (-1, 1):
-            module.log("score", module.weight.item() + offset, **options)
+            module.log("score", module.weight.item() + offset, batch_size=1, **options)
         scores.append(module.trainer.callback_metrics["score"].item())
         expected_scores.append(module.weight.item())
         return {}
@@ -918,24 +922,34 @@ def test_evaluate_model_reads_its_own_logged_score(peer, create_trainer, options
     assert list(saver.best_k_models.values()) == [4, 12, 16]
 
 
-def test_restart_restores_a_submodule_of_on_train_start_before_the_first_step(create_trainer):
+@pytest.mark.parametrize("hook_name", ["setup", "on_train_start"])
+def test_submodule_must_exist_before_the_training_starts(peer, create_trainer, hook_name):
     class Module(CounterModule):
-        def on_train_start(self):
-            self.statistics = torch.nn.Module()
-            self.statistics.register_buffer("step_count", torch.zeros(()))
-
         def training_step(self, batch, batch_index):
             self.statistics.step_count += 1
             return -self.weight
 
+    def create_submodule(self, stage=None):
+        self.statistics = torch.nn.Module()
+        self.statistics.register_buffer("step_count", torch.zeros(()))
+
+    setattr(Module, hook_name, create_submodule)
+    if hook_name == "on_train_start":
+        with pytest.raises(SwarmLedgerError, match=r"statistics\.step_count were created after"):
+            create_trainer(max_epochs=1).fit(Module(), LOADER)
+        assert peer.updates == {}
+        return
+    options = {"train_until_finished": False, "local_tensors": "statistics.step_count"}
     for _ in range(2):
-        create_trainer(options={"train_until_finished": False}, max_epochs=1).fit(model := Module(), LOADER)
+        create_trainer(options=options, max_epochs=1).fit(model := Module(), LOADER)
     assert model.statistics.step_count == 12
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="1000 is also Lightning's default")
-def test_explicit_limit_of_1000_epochs_is_the_length_of_an_epoch_schedule(create_trainer):
-    create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
+def test_limit_of_1000_epochs_needs_schedule_length_because_it_is_the_default(create_trainer):
+    with pytest.raises(SwarmLedgerError, match=r"max_epochs=1000 .*schedule_length=N"):
+        create_trainer(max_epochs=1000).fit(CounterModule("epoch"), LOADER)
+    create_trainer(options={"schedule_length": 16}, max_epochs=1000).fit(module := CounterModule("epoch"), LOADER)
+    assert module.rates == list(range(100, 84, -1))
 
 
 @pytest.mark.parametrize("options", [{}, {"on_step": True, "on_epoch": True}])
@@ -976,22 +990,10 @@ def test_metric_that_evaluate_model_assigns_stays(create_trainer):
     assert trainer.callback_metrics["holdout"] == 16
 
 
-@pytest.mark.parametrize("class_name", ["MeanMetric", "CatMetric"])
-def test_validation_keeps_a_metric_object_that_only_evaluate_model_updates(create_trainer, class_name):
-    def evaluate_model(module):
-        module.holdout.reset()
-        module.holdout.update(module.weight.item())
-        return {}
-
-    (model := CounterModule()).holdout = getattr(pytest.importorskip("torchmetrics"), class_name)()
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER, LOADER)
-    assert model.holdout.compute() == 16
-
-
 def test_evaluate_model_may_log_a_name_with_different_options(peer, create_trainer):
     def evaluate_model(module):
-        module.log("score", -1.0)
-        module.log("score", module.weight.item(), prog_bar=True)
+        module.log("score", -1.0, batch_size=1)
+        module.log("score", module.weight.item(), prog_bar=True, batch_size=1)
         return {"score": module.trainer.callback_metrics["score"].item()}
 
     trainer = create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1)
@@ -1016,17 +1018,10 @@ def test_validation_name_in_evaluate_model_needs_no_other_rank(create_trainer):
     assert reduced_values == []
 
 
-def test_metric_object_of_evaluate_model_can_track_the_best_score(create_trainer):
-    (model := CounterModule()).best_score = pytest.importorskip("torchmetrics").MinMetric()
-    hooks = {"evaluate_model": lambda module: module.best_score.update(module.weight.item()) or {}}
-    create_trainer([], hooks, max_epochs=1).fit(model, LOADER)
-    assert model.best_score.compute() == 0
-
-
 def test_evaluate_model_may_copy_the_module_and_pass_a_batch_without_a_size(peer, create_trainer):
     class Module(CounterModule):
         def validation_step(self, batch, batch_index):
-            self.log("score", batch)
+            self.log("score", batch, batch_size=1)
 
     def evaluate_model(module):
         assert type(copy.deepcopy(module)) is Module
@@ -1038,21 +1033,6 @@ def test_evaluate_model_may_copy_the_module_and_pass_a_batch_without_a_size(peer
     assert peer.evaluations[4]["metrics"] == {"score": 0.5}
 
 
-def test_score_that_evaluate_model_logs_is_weighted_by_the_inferred_batch_size(peer, create_trainer):
-    class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
-            self.log("score", batch.mean(), on_step=False, on_epoch=True)
-
-    def evaluate_model(module):
-        module.validation_step(torch.zeros(3), 0)
-        module.validation_step(torch.ones(1), 1)
-        return {"score": module.trainer.callback_metrics["score"].item()}
-
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
-    assert peer.evaluations[4]["metrics"] == {"score": 0.25}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an object that is not logged is not reset")
 def test_metric_object_that_evaluate_model_computes_omits_its_earlier_calls(peer, create_trainer):
     def evaluate_model(module):
         module.mean.update(module.weight.item())
@@ -1076,70 +1056,36 @@ def test_evaluate_model_compiles_the_forward_pass_once(create_trainer):
     assert len(graphs) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log reads the current value of the batch parameter")
-def test_score_is_weighted_if_validation_step_reassigns_its_batch(peer, create_trainer):
+@pytest.mark.parametrize("has_batch_size", [False, True])
+def test_score_is_weighted_if_validation_step_reassigns_its_batch(peer, create_trainer, has_batch_size):
     class Module(CounterModule):
         def validation_step(self, batch, batch_index):
-            batch = batch.mean()
-            self.log("score", batch)
+            batch, batch_size = batch.mean(), len(batch) if has_batch_size else None
+            self.log("score", batch, batch_size=batch_size)
 
     def evaluate_model(module):
         module.validation_step(torch.zeros(3), 0)
         module.validation_step(torch.ones(1), 1)
         return {"score": module.trainer.callback_metrics["score"].item()}
 
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
-    assert peer.evaluations[4]["metrics"] == {"score": 0.25}
+    with contextlib.nullcontext() if has_batch_size else pytest.raises(SwarmLedgerError, match=r"score .*batch_size=N"):
+        create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
+    assert [item["metrics"] for item in peer.evaluations.values()] == [{"score": 0.25}] * has_batch_size
 
 
-@pytest.mark.parametrize("method_name", ["update", "forward", None])
-def test_validation_end_hook_computes_either_its_samples_or_those_of_evaluate_model(create_trainer, method_name):
-    scores = []
-
+@pytest.mark.parametrize("class_name", ["SumMetric", "CatMetric"])
+def test_metric_object_of_the_training_is_reset_for_evaluate_model_and_restored(peer, create_trainer, class_name):
     class Module(CounterModule):
-        def on_validation_epoch_end(self):
-            if method_name:
-                getattr(self.mean, method_name)(1.0)
-            scores.append(self.mean.compute().item())
-            if method_name:
-                self.mean.reset()
+        def training_step(self, batch, batch_index):
+            self.metrics.update(1.0)
+            return -self.weight
 
     def evaluate_model(module):
-        module.mean.update(9.0)
-        return {}
+        module.metrics.update(100.0)
+        return {name: value.sum() for name, value in module.metrics.compute().items()}
 
-    (model := Module()).mean = pytest.importorskip("torchmetrics").MeanMetric()
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER, LOADER)
-    assert set(scores) == {1 if method_name else 9}
-
-
-def test_log_in_evaluate_model_consumes_no_batch_of_an_iterator(peer, create_trainer):
-    class Module(CounterModule):
-        def validation_step(self, dataloader_iter):
-            self.log("score", next(dataloader_iter).mean())
-
-    def evaluate_model(module):
-        batches = iter([torch.zeros(2), torch.ones(2), torch.ones(2)])
-        module.validation_step(batches)
-        return {"remaining_count": len(list(batches))}
-
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
-    assert peer.evaluations[4]["metrics"] == {"remaining_count": 2}
-
-
-def test_log_in_evaluate_model_iterates_over_no_array_of_the_batch(peer, create_trainer):
-    class Array(np.ndarray):
-        def __iter__(self):
-            pytest.fail("log iterates over the array")
-
-    class Module(CounterModule):
-        def validation_step(self, batch, batch_index):
-            self.log("score", batch["labels"][0].mean())
-
-    def evaluate_model(module):
-        for index, labels in enumerate([torch.zeros(3), torch.ones(1)]):
-            module.validation_step({"images": np.zeros(4).view(Array), "labels": [labels]}, index)
-        return {"score": module.trainer.callback_metrics["score"].item()}
-
-    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(Module(), LOADER)
-    assert peer.evaluations[4]["metrics"] == {"score": 0.25}
+    torchmetrics, model = pytest.importorskip("torchmetrics"), Module()
+    model.metrics = torchmetrics.MetricCollection({name: getattr(torchmetrics, class_name)() for name in "ab"})
+    create_trainer([], {"evaluate_model": evaluate_model}, max_epochs=1).fit(model, LOADER)
+    assert peer.evaluations[4]["metrics"] == {"a": 100, "b": 100}
+    assert [value.sum() for value in model.metrics.compute().values()] == [16, 16]

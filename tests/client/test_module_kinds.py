@@ -3,8 +3,6 @@
 import copy
 import hashlib
 import pickle
-import subprocess
-import sys
 
 import pytest
 
@@ -16,7 +14,6 @@ from torch import nn  # noqa: E402
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.merge.schema import SchemaError  # noqa: E402
 from swarmledger.torch import SwarmCallback, load_model, save_model  # noqa: E402
-from tests.client import added_submodule_trainer  # noqa: E402
 from tests.client.test_trained_local_tensors import assert_same_state  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
 
@@ -89,9 +86,8 @@ def test_old_checkpoint_with_the_signs_of_the_committed_model_is_refused(start_f
     callback = SwarmCallback(model, peer.site_directory, sample_count=1, optimizer=optimizer, sync_frequency=9)
     callback.on_train_begin()
     model.load_state_dict(checkpoint)
-    take_step(model, optimizer)
-    with pytest.raises(SwarmLedgerError, match="does not continue from the study's model"):
-        callback.on_batch_end()
+    with pytest.raises(SwarmLedgerError, match="Restore a checkpoint before on_train_begin"):
+        take_step(model, optimizer)
     callback.close()
 
 
@@ -119,7 +115,6 @@ def test_layer_initializes_itself_from_a_training_batch_after_evaluate_model(run
     assert states[-1]["scale"] == INPUTS.max()
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the constraint looks like a restored checkpoint")
 def test_constraint_of_a_forward_pass_before_the_training_is_no_copy_of_the_weights(run_study):
     (model := ConstrainedLayer())(INPUTS)
     assert_same_state(run_study(model, ConstrainedLayer())[-1], train_alone())
@@ -217,53 +212,23 @@ def test_new_study_loads_and_merges_a_loss_parameter_that_is_frozen_at_the_start
     assert hashlib.sha256(saved_path.read_bytes()).hexdigest() == callback.model_hash
 
 
-@pytest.mark.parametrize(("path", "expected_modes"), [("", [True, True, True]), ("1", [True, True, False])])
-def test_hook_changes_the_mode_of_a_layer_but_not_of_the_whole_module(run_study, path, expected_modes):
-    model = nn.Sequential(nn.Linear(4, 2), nn.Dropout())
-    run_study(model, on_merged_model=lambda module, round_number: module.get_submodule(path).eval())
-    assert [layer.training for layer in model.modules()] == expected_modes
-
-
 def test_evaluation_mode_of_a_hook_with_monte_carlo_dropout_is_undone(run_study):
     model = nn.Sequential(nn.Linear(4, 2), nn.Dropout())
     run_study(model, on_merged_model=lambda module, round_number: module.eval()[1].train())
     assert all(layer.training for layer in model.modules())
 
 
-def test_evaluation_mode_of_a_wrapped_network_is_undone(run_study):
-    model = nn.Sequential(nn.Sequential(nn.Linear(4, 2), nn.Dropout()))
-    run_study(model, on_merged_model=lambda module, round_number: module[0].eval())
-    assert all(layer.training for layer in model.modules())
+def test_evaluation_mode_of_the_whole_module_is_undone(run_study):
+    model = nn.Sequential(nn.Linear(4, 2), nn.Dropout().eval())
+    run_study(model, calls_train=False, on_merged_model=lambda module, round_number: module.eval())
+    assert [layer.training for layer in model.modules()] == [True, True, False]
 
 
-@pytest.mark.parametrize(
-    ("frozen_paths", "hook_paths", "expected_paths"),
-    [
-        pytest.param([], ["0", "1"], [], id="all_trainable_submodules"),
-        pytest.param([], ["0"], ["0", "0.0", "0.1"], id="statistics_of_a_trainable_backbone"),
-        pytest.param(["0"], ["0", "1"], ["0", "0.0", "0.1"], id="frozen_backbone"),
-        pytest.param(["0.0", "1"], ["0.1"], ["0.1"], id="statistics_of_the_only_trainable_layer"),
-    ],
-)
-def test_hook_may_leave_part_of_the_network_in_evaluation_mode(run_study, frozen_paths, hook_paths, expected_paths):
-    model = nn.Sequential(nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4)), nn.Linear(4, 2), nn.Identity())
-    for path in frozen_paths:
-        model.get_submodule(path).requires_grad_(False)
-    run_study(model, on_merged_model=lambda module, _: [module.get_submodule(path).eval() for path in hook_paths])
-    assert [path for path, layer in model.named_modules() if not layer.training] == expected_paths
-
-
-def test_evaluation_mode_of_a_backbone_beside_a_bare_parameter_stays(run_study):
-    model = nn.Sequential(nn.Sequential(nn.Linear(4, 2), nn.Dropout()))
-    model.prompt = nn.Parameter(torch.zeros(4))
-    run_study(model, on_merged_model=lambda module, round_number: module[0].eval())
-    assert [layer.training for layer in model.modules()] == [True, False, False, False]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hook may freeze the submodule for the training")
-def test_evaluation_mode_of_one_of_two_trainable_submodules_is_undone(run_study):
+@pytest.mark.parametrize("path", ["0", "0.1"])
+def test_evaluation_mode_of_a_submodule_raises_and_is_undone(run_study, path):
     model = nn.Sequential(nn.Sequential(nn.Linear(4, 4), nn.Dropout()), nn.Linear(4, 2))
-    run_study(model, on_merged_model=lambda module, round_number: module[0].eval()(INPUTS))
+    with pytest.raises(SwarmLedgerError, match=f"on_merged_model has left the submodule '{path}' .* callback.modify"):
+        run_study(model, on_merged_model=lambda module, round_number: module.get_submodule(path).eval())
     assert all(layer.training for layer in model.modules())
 
 
@@ -294,21 +259,6 @@ def test_load_model_needs_no_statistics_of_an_original_that_peft_has_replaced(tm
     assert_same_state(loaded_model.state_dict(), model.state_dict())
 
 
-@pytest.fixture
-def site_with_added_submodule(found_study, tmp_path):
-    """After `on_train_begin`, its trainer has added `average` with a bias of 7, and set the local `1.bias` to 5."""
-    save_model(model := create_two_layers(), tmp_path / "initial", "1.*")
-    site = found_study(tmp_path / "initial")[0].path
-    callback = start_two_layers(model, site)
-    model.average = nn.Linear(1, 1)
-    model.average.bias.data.fill_(7)
-    model[1].bias.data.fill_(5)
-    model[0].bias.data += 1
-    callback.on_batch_end()
-    callback.close()
-    return site
-
-
 def create_two_layers():
     torch.manual_seed(0)
     return nn.Sequential(nn.Linear(4, 2), nn.Linear(2, 1))
@@ -319,95 +269,9 @@ def start_two_layers(model, site):
     return callback
 
 
-def test_restart_and_load_model_need_no_submodule_that_the_training_added(site_with_added_submodule, tmp_path, caplog):
-    start_two_layers(model := create_two_layers(), site := site_with_added_submodule).close()
-    run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
-    load_model(loaded_model := create_two_layers(), path, "1.*", genesis_path=site / "genesis.json")
-    assert model[1].bias == loaded_model[1].bias == 5
-    assert "average.bias" in caplog.text
-
-
-@pytest.mark.parametrize("is_created_first", [True, False])
-def test_restart_restores_a_submodule_that_the_training_added(site_with_added_submodule, is_created_first):
-    model, average = create_two_layers(), nn.Linear(1, 1)
-    model.average = average if is_created_first else None
-    callback = SwarmCallback(model, site_with_added_submodule, sample_count=1, local_tensors=["*", "!0.*"])
-    callback.on_train_begin()
-    model.average = average
-    callback.close()
-    assert average.bias == 7
-
-
 def train_one_round(model, callback):
     model[0].bias.data += 1
     callback.on_batch_end()
-
-
-def test_stored_submodule_survives_a_process_that_never_creates_it(site_with_added_submodule):
-    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-    train_one_round(model, callback)
-    callback.close()
-    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-    model.average = nn.Linear(1, 1)
-    callback.on_train_end()
-    assert model.average.bias == 7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain loop calls no hook before its step")
-def test_first_step_of_a_plain_loop_has_the_stored_submodule(site_with_added_submodule):
-    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-    model.average = nn.Linear(1, 1)
-    output = model.average(torch.zeros(1))
-    callback.close()
-    assert output == 7
-
-
-@pytest.mark.parametrize("kind", ["other_shape", "tied", "created_by_hook"])
-def test_stored_submodule_that_is_not_loaded_gets_a_backup(site_with_added_submodule, kind):
-    model, average = create_two_layers(), nn.Linear(1, 2 if kind == "other_shape" else 1)
-    hook = (lambda module, _: module.add_module("average", average)) if kind == "created_by_hook" else None
-    options = {"sample_count": 1, "sync_frequency": 1, "local_tensors": "1.*", "on_merged_model": hook}
-    (callback := SwarmCallback(model, site_with_added_submodule, **options)).on_train_begin()
-    if kind == "tied":
-        average.bias = model[1].bias
-    model.average, expected_bias = average, average.bias.tolist()
-    train_one_round(model, callback)
-    callback.close()
-    [backup_path] = site_with_added_submodule.glob("local-tensors-*.replaced-*")
-    assert safetensors.torch.load_file(backup_path)["average.bias"] == 7
-    assert average.bias.tolist() == expected_bias
-
-
-def test_restart_keeps_the_class_weights_of_an_added_loss(site_with_added_submodule):
-    for weight in (1.0, 2.0):
-        callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-        model.criterion = nn.CrossEntropyLoss(torch.tensor([weight]))
-        train_one_round(model, callback)
-        callback.close()
-    assert model.criterion.weight == 2
-
-
-def test_load_model_accepts_a_round_whose_submodule_was_removed_later(site_with_added_submodule, tmp_path):
-    callback = start_two_layers(model := create_two_layers(), site := site_with_added_submodule)
-    train_one_round(model, callback)
-    callback.close()
-    run_command("export", site, "--round", 1, "--output", path := tmp_path / "exported")
-    load_model(loaded_model := create_two_layers(), path, "1.*", genesis_path=site / "genesis.json")
-    assert loaded_model[1].bias == 5
-
-
-def test_trained_submodule_that_the_study_lacks_is_reported_once(start_fake_peer, serialize_model, caplog):
-    peer = start_fake_peer(serialize_model(model := create_two_layers()), auto_commit=True, max_rounds=3)
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    callback = SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1, optimizer=optimizer)
-    callback.on_train_begin()
-    model.head, model.average, model.alias = nn.Linear(1, 1), nn.Linear(1, 1), model[0]
-    optimizer.add_param_group({"params": model.head.parameters()})
-    for _ in range(2):
-        train_one_round(model, callback)
-    callback.close()
-    [message] = [message for message in caplog.messages if "are not shared" in message]
-    assert "head.bias" in message and "average" not in message and "alias" not in message
 
 
 @pytest.mark.slow
@@ -468,124 +332,38 @@ def test_copy_of_a_frozen_normalization_can_be_fused(run_study):
     torch.testing.assert_close(fused_model(INPUTS), copies[0](INPUTS), atol=1e-4, rtol=1e-4)
 
 
-@pytest.mark.parametrize(
-    "has_stepped",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks new"))],
-)
-def test_restarted_script_keeps_a_submodule_that_it_has_fitted(site_with_added_submodule, has_stepped):
-    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-    if has_stepped:
-        train_one_round(model, callback)
-    model.average = nn.Linear(1, 1)
-    model.average.bias.data.fill_(9)
-    callback.on_train_end()
-    assert model.average.bias == 9
-    [backup_path] = site_with_added_submodule.glob("local-tensors-*.replaced-*")
-    assert safetensors.torch.load_file(backup_path)["average.bias"] == 7
-
-
-def test_each_restart_backs_up_the_values_that_it_overwrites(site_with_added_submodule, caplog):
-    for bias in (8, 7, 9):
-        callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-        model.average = nn.Linear(1, 1)
-        model.average.bias.data.fill_(bias)
-        callback.on_train_end()
-    paths = sorted(site_with_added_submodule.glob("local-tensors-*.overwritten-*"))
-    backups = [safetensors.torch.load_file(path) for path in paths]
-    assert [backup["average.bias"] for backup in backups if "average.bias" in backup] == [8, 9]
-    assert all(str(path) in caplog.text for path in paths)
-
-
-def test_restart_without_space_for_a_backup_reports_the_loss(site_with_added_submodule, caplog, monkeypatch):
-    callback = start_two_layers(model := create_two_layers(), site_with_added_submodule)
-    monkeypatch.setattr("swarmledger.torch.local_files._RESERVED_BYTES", 2**80)
-    model.average = nn.Linear(1, 1)
-    callback.close()
-    assert model.average.bias == 7
-    assert "have no backup" in caplog.text
-
-
-@pytest.mark.parametrize("has_optimizer", [True, False])
-def test_restart_after_a_revert_restores_a_whole_added_head(start_fake_peer, serialize_model, has_optimizer):
-    peer, states = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4), []
-    for value in (7, 9):
-        optimizer = torch.optim.SGD((model := create_two_layers()).parameters())
-        (callback := SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)).on_train_begin()
-        model.head = nn.Sequential(nn.BatchNorm1d(1, affine=False), nn.Linear(1, 1))
-        for tensor in model.head.state_dict().values():
-            tensor.fill_(value)
-        if has_optimizer:
-            optimizer.add_param_group({"params": model.head.parameters()})
-        optimizer.step()
-        train_one_round(model, callback)
-        callback.close()
-        states.append(model.head.state_dict())
-        peer.changes[len(peer.models)] = [{"type": "revert", "round": 0}]
-        peer.models.append(peer.models[0])
-    torch.testing.assert_close(states[1], states[0], rtol=0, atol=0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored average is loaded like a stored head")
-def test_restart_after_a_revert_restores_only_optimized_submodules(start_fake_peer, serialize_model):
-    peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
-    for bias in (7, 9):
-        callback = SwarmCallback(model := create_two_layers(), peer.site_directory, sample_count=1, sync_frequency=1)
-        callback.on_train_begin()
-        model.head, model.average = nn.Linear(1, 1), nn.Linear(1, 1)
-        model.head.bias.data.fill_(bias)
-        model.average.bias.data.fill_(bias)
-        (optimizer := torch.optim.SGD(model.head.parameters())).step()
-        train_one_round(model, callback)
-        optimizer.zero_grad()
-        callback.close()
-        peer.changes[len(peer.models)] = [{"type": "revert", "round": 0}]
-        peer.models.append(peer.models[0])
-    assert (model.head.bias, model.average.bias) == (7, 9)
-
-
 def test_restart_accepts_a_first_local_file_that_a_hook_has_written(start_fake_peer, serialize_model):
     peer = start_fake_peer(serialize_model(create_two_layers()), auto_commit=True, max_rounds=4)
-    options = {"sync_frequency": 1, "on_merged_model": lambda module, _: module.add_module("average", nn.Linear(1, 1))}
+    options = {"sync_frequency": 1, "on_merged_model": lambda module, _: setattr(module, "cache", torch.ones(1))}
     for _ in range(2):
-        callback = SwarmCallback(model := create_two_layers(), peer.site_directory, sample_count=1, **options)
-        callback.on_train_begin()
+        (model := create_two_layers()).register_buffer("cache", None)
+        (callback := SwarmCallback(model, peer.site_directory, sample_count=1, **options)).on_train_begin()
         train_one_round(model, callback)
         callback.close()
     assert callback.model_round == 2
 
 
-@pytest.mark.slow
-def test_restarted_ranks_agree_on_a_submodule_of_evaluate_model(site_with_added_submodule, tmp_path):
-    arguments = [added_submodule_trainer.__file__, site_with_added_submodule, (tmp_path / "store").as_uri()]
-    processes = [subprocess.Popen([sys.executable, *arguments, rank], stdout=subprocess.PIPE) for rank in "01"]
-    try:
-        outputs = [process.communicate(timeout=300)[0] for process in processes]
-    finally:
-        for process in processes:
-            process.kill()
-    assert [output.split()[-1:] for output in outputs] == [[b"9.0"], [b"9.0"]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an average of the whole module is recognized")
-def test_revert_restarts_an_averaged_model_of_a_submodule(start_fake_peer, serialize_model):
+def test_revert_warns_about_other_averages_beside_an_averaged_model(start_fake_peer, serialize_model, caplog):
     peer = start_fake_peer(serialize_model(model := create_two_layers()), auto_commit=True, max_rounds=4)
-    peer.changes = {2: [{"type": "revert"}]}
+    peer.changes, average = {2: [{"type": "revert"}]}, torch.optim.swa_utils.AveragedModel(model)
     (callback := SwarmCallback(model, peer.site_directory, sample_count=1, sync_frequency=1)).on_train_begin()
-    model.average = torch.optim.swa_utils.AveragedModel(model[0])
     for _ in range(2):
-        model.average.update_parameters(model[0])
+        average.update_parameters(model)
         train_one_round(model, callback)
     callback.close()
-    assert model.average.n_averaged == 0
+    assert (average.n_averaged, caplog.text.count("reset it in on_revert")) == (0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=SwarmLedgerError, reason="the continuity check samples local parameters")
-def test_hook_may_reset_a_trainable_local_parameter_after_a_restart(site_with_added_submodule):
+def test_hook_may_reset_a_trainable_local_parameter_after_a_restart(start_fake_peer, serialize_model):
+    peer = start_fake_peer(serialize_model(model := create_two_layers(), "1.*"), auto_commit=True, max_rounds=4)
+    callback = start_two_layers(model, peer.site_directory)
+    model[1].bias.data.fill_(5)
+    train_one_round(model, callback)
+    callback.close()
     optimizer = torch.optim.SGD((model := create_two_layers())[0].parameters())
     options = {"local_tensors": "1.*", "on_merged_model": lambda module, _: module[1].bias.data.zero_()}
-    (callback := SwarmCallback(model, site_with_added_submodule, sample_count=1, **options)).on_train_begin()
-    try:
-        optimizer.step()
-        train_one_round(model, callback)
-    finally:
-        callback.close()
+    (callback := SwarmCallback(model, peer.site_directory, sample_count=1, **options)).on_train_begin()
+    optimizer.step()
+    train_one_round(model, callback)
+    callback.on_train_end()
+    assert list(peer.updates) == [1, 2]

@@ -226,6 +226,7 @@ def test_only_the_third_consecutive_non_finite_update_raises(peer, serialize_mod
     callback.on_train_begin()
 
     def train_non_finite_batch():
+        callback.on_batch_begin()
         model.scale.data[0, 0] = float("nan")
         train_batch(model, optimizer)
         callback.on_batch_end()

@@ -97,7 +97,8 @@ def test_stale_backup_raises_before_its_update(peer, restores_before_step):
         take_step(model, optimizer)
         model.weight.data.copy_(backup.add_(1))
 
-    with pytest.raises(SwarmLedgerError, match="does not continue from the study's model"):
+    expected_error = "outside a training step" if restores_before_step else "does not continue from the study's model"
+    with pytest.raises(SwarmLedgerError, match=expected_error):
         train_study(peer, model, run_step)
     assert list(peer.updates) == [1]
 

@@ -391,8 +391,9 @@ def test_block_that_loads_another_model_restores_the_local_tensors(start_trainer
 
 def test_block_that_renormalizes_one_shared_parameter_keeps_its_local_change(start_trainer):
     model = create_model()
+    model.body.forward = lambda: model.body.weight.data.renorm_(2, 0, 0.01)
     with start_trainer(model).use_committed_model():
-        model.body.weight.data.renorm_(2, 0, 0.01)
+        model.body()
         model.head.prototypes.fill_(7)
     assert model.head.prototypes.tolist() == [7, 7]
 

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import subprocess
 import sys
@@ -31,6 +32,8 @@ def run_trainer(peer, tmp_path):
     def run(options=None, callbacks=(), resume=False, **settings):
         callback = SwarmCallback(peer.site_directory, sample_count=6, **(options or {}))
         trainer = create_trainer(tmp_path / "output", [callback, *callbacks], **settings)
+        for item in callbacks:
+            item.modify_model = callback.modify_model
         trainer.train(resume_from_checkpoint=resume)
         return trainer
 
@@ -87,15 +90,14 @@ def test_early_stopping_submits_the_local_training_and_keeps_the_best_model(peer
     assert "stops training in round 3" in caplog.text
 
 
-def test_callback_added_after_construction_needs_the_script_limits(peer, tmp_path):
+@pytest.mark.parametrize("train_until_finished", [False, True])
+def test_add_callback_is_refused(peer, tmp_path, train_until_finished):
     trainer = create_trainer(tmp_path, [])
-    trainer.add_callback(SwarmCallback(peer.site_directory, sample_count=6))
+    trainer.add_callback(SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=train_until_finished))
     with pytest.raises(SwarmLedgerError, match="add_callback"):
         trainer.train()
-    trainer = create_trainer(tmp_path, [])
-    trainer.add_callback(SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=False))
-    trainer.train()
-    assert (list_committed_weights(peer), trainer.model.weight.item()) == ([0, 4, 6], 6)
+    trainer.model.weight.data.fill_(100)
+    assert (trainer.evaluate()["eval_loss"], peer.updates) == (-100, {})
 
 
 def test_two_ranks_submit_once_and_adopt(peer, tmp_path):
@@ -201,15 +203,18 @@ def test_finite_stream_is_repeated(peer, tmp_path):
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
 
 
-@pytest.mark.parametrize("settings", [{}, {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2}])
-def test_hook_after_the_callback_is_part_of_the_update(peer, run_trainer, tmp_path, settings):
-    class LaterCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("hook_name", ["on_step_begin", "on_step_end", "on_epoch_end", "on_evaluate", "on_save"])
+def test_change_of_another_callback_needs_modify_model(peer, run_trainer, hook_name, is_declared):
+    def shift_weight(self, args, state, control, model, **context):
+        if state.global_step == 6:
+            with self.modify_model() if is_declared else contextlib.nullcontext():
+                model.weight.data += 100
 
-    trainer = run_trainer(callbacks=[LaterCallback()], save_strategy="steps", **settings)
-    assert list_committed_weights(peer) == [0, 44, 88, 132, 176]
-    assert trainer.model.weight.item() == read_checkpoint_weights(tmp_path / "output")[trainer.state.global_step] == 176
+    callback = type("ShiftCallback", (TrainerCallback,), {hook_name: shift_weight})()
+    with contextlib.nullcontext() if is_declared else pytest.raises(SwarmLedgerError, match=r"weight .*modify_model"):
+        run_trainer(callbacks=[callback], eval_strategy="epoch", save_strategy="epoch")
+    assert list_committed_weights(peer) == ([0, 4, 108, 112, 116] if is_declared else [0, 4])
 
 
 @pytest.mark.parametrize("swap_index", [0, 1])
@@ -308,12 +313,6 @@ def test_weights_that_a_later_hook_restores_are_not_submitted(peer, run_trainer,
     assert (list_committed_weights(peer), trainer.model.weight.item()) == ([0, 4, 8, 12, 16], 16)
 
 
-def test_swap_after_the_last_step_of_the_script_is_not_submitted(peer, run_trainer):
-    callback = create_swap_callback("on_step_end", "on_step_begin", True)
-    run_trainer({"train_until_finished": False}, [callback], max_steps=6)
-    assert list_committed_weights(peer) == [0, 4, 6]
-
-
 def test_noise_that_the_end_of_a_step_removes_is_not_submitted(peer, run_trainer):
     class NoiseCallback(TrainerCallback):
         def on_step_begin(self, args, state, control, model, **context):
@@ -322,26 +321,14 @@ def test_noise_that_the_end_of_a_step_removes_is_not_submitted(peer, run_trainer
         def on_step_end(self, args, state, control, model, **context):
             model.weight.data -= 100
 
-    run_trainer(callbacks=[NoiseCallback()])
-    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
-
-
-def test_on_save_sees_the_committed_model_after_permanent_changes(peer, run_trainer):
-    saved_weights = []
-
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10
-
-        def on_save(self, args, state, control, model, **context):
-            saved_weights.append(model.weight.item())
-
-    run_trainer(callbacks=[ShiftCallback()], save_strategy="steps", save_steps=6)
-    assert saved_weights == [44, 132, 176]
+    peer.max_steps = 1
+    with pytest.raises(SwarmLedgerError, match="outside a training step"):
+        run_trainer(callbacks=[NoiseCallback()])
+    assert peer.updates == {}
 
 
 def test_swap_in_on_save_is_refused(run_trainer):
-    with pytest.raises(SwarmLedgerError, match="on_save runs on the committed model"):
+    with pytest.raises(SwarmLedgerError, match=r"SwapCallback\.on_save has changed the shared tensors weight"):
         run_trainer(callbacks=[create_swap_callback("on_save", "on_step_begin", True)], save_strategy="epoch")
 
 
@@ -386,7 +373,7 @@ def test_callback_that_scales_each_step_continues_from_the_merged_model(peer, ru
         def on_step_begin(self, args, state, control, model, **context):
             self.previous_weight = model.weight.item()
 
-        def on_step_end(self, args, state, control, model, **context):
+        def on_optimizer_step(self, args, state, control, model, **context):
             model.weight.data.fill_((self.previous_weight + model.weight.item()) / 2)
 
     def commit_with_other_sites():
@@ -407,24 +394,6 @@ def test_first_swap_in_the_last_step_reaches_neither_the_update_nor_the_checkpoi
     assert read_checkpoint_weights(tmp_path / "output") == {16: 16}
 
 
-@pytest.mark.parametrize("is_inverted", [False, True])
-def test_changes_in_both_hooks_of_a_step_do_not_end_the_training(peer, run_trainer, is_inverted):
-    """Each step keeps a small change, as a weight decay or a rounding error."""
-
-    class ShiftCallback(TrainerCallback):
-        def on_step_begin(self, args, state, control, model, **context):
-            model.weight.data += 64 * (state.global_step > 0)
-
-        def on_optimizer_step(self, args, state, control, model, **context):
-            model.weight.data -= 64 * (state.global_step > 0 and not is_inverted)
-
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 2**-10 - 64 * is_inverted
-
-    run_trainer(callbacks=[ShiftCallback()])
-    assert list_committed_weights(peer) == pytest.approx([0, 4, 8, 12, 16], abs=0.1)
-
-
 def test_swap_of_one_layer_without_an_evaluation_is_not_submitted(peer, tmp_path, serialize_model):
     model = Counter()
     model.others = torch.nn.ParameterList(torch.ones(8) for _ in range(20))
@@ -436,15 +405,6 @@ def test_swap_of_one_layer_without_an_evaluation_is_not_submitted(peer, tmp_path
     assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
 
 
-def test_first_permanent_change_in_the_last_step_is_submitted(peer, run_trainer):
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 6)
-
-    run_trainer({"train_until_finished": False}, [ShiftCallback()], max_steps=6)
-    assert list_committed_weights(peer) == [0, 4, 16]
-
-
 @pytest.mark.parametrize("restore_hook", ["on_save", "on_epoch_end", "on_epoch_begin", "on_step_begin", "on_train_end"])
 @pytest.mark.parametrize("max_steps", [6, 12])
 def test_first_swap_before_any_stop_is_not_submitted(peer, run_trainer, restore_hook, max_steps):
@@ -453,57 +413,22 @@ def test_first_swap_before_any_stop_is_not_submitted(peer, run_trainer, restore_
             control.should_training_stop = control.should_save = state.global_step == 6
 
     callbacks = [StopCallback(), create_swap_callback("on_step_end", restore_hook)]
-    run_trainer({"train_until_finished": False}, callbacks, max_steps=max_steps)
-    assert list_committed_weights(peer) == [0, 4, 6]
+    is_restored = restore_hook in ("on_save", "on_epoch_end")
+    with contextlib.nullcontext() if is_restored else pytest.raises(SwarmLedgerError, match="outside a training step"):
+        run_trainer({"train_until_finished": False}, callbacks, max_steps=max_steps)
+    assert list_committed_weights(peer) == ([0, 4, 6] if is_restored else [0, 4])
 
 
-def test_hooks_after_the_last_step_do_not_change_its_update(peer, run_trainer):
-    end_steps = []
-
-    class ShiftCallback(TrainerCallback):
-        def on_step_begin(self, args, state, control, model, **context):
-            model.weight.data += 100 * (state.global_step == 6)
-
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 6)
-
+@pytest.mark.parametrize("index", [0, 1])
+def test_callback_may_load_its_average_in_on_train_end(peer, tmp_path, index):
+    class AverageCallback(TrainerCallback):
         def on_train_end(self, args, state, control, model, **context):
-            end_steps.append(state.global_step)
             model.weight.data.fill_(-100)
 
-    run_trainer({"train_until_finished": False}, [ShiftCallback()], max_steps=6)
-    assert (list_committed_weights(peer), end_steps) == ([0, 4, 16], [6])
-
-
-@pytest.mark.parametrize("swaps_always", [True, False])
-def test_swap_beside_a_permanent_change_is_not_submitted(peer, tmp_path, serialize_model, swaps_always):
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.others[0].data += 1000
-
-    model = Counter()
-    model.others = torch.nn.ParameterList(torch.zeros(8) for _ in range(20))
-    peer.models[0] = serialize_model(model)
-    swap_callback = create_swap_callback("on_step_end", "on_step_begin", swaps_always)
-    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), ShiftCallback(), swap_callback]
-    arguments, dataset = create_trainer(tmp_path, [], save_steps=4).args, transformers_trainer.DATASET
-    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
-    assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 16000)
-
-
-@pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_save", "on_step_begin"])
-@pytest.mark.parametrize("shift_steps", [[2], range(1, 17)])
-def test_swap_of_weights_that_another_callback_has_changed_is_not_submitted(
-    peer, run_trainer, restore_hook, shift_steps
-):
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 1000 * (state.global_step in shift_steps)
-
-    callbacks = [ShiftCallback(), create_swap_callback("on_step_end", restore_hook)]
-    run_trainer(callbacks=callbacks, save_steps=4, eval_strategy="steps", eval_steps=4)
-    expected_weights = [count + 1000 * sum(step <= count for step in shift_steps) for count in range(0, 17, 4)]
-    assert list_committed_weights(peer) == expected_weights
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=False)]
+    callbacks.insert(index, AverageCallback())
+    (trainer := create_trainer(tmp_path, callbacks)).train()
+    assert (list_committed_weights(peer), trainer.model.weight) == ([0, 4, 6], -100)
 
 
 def test_scaling_in_the_last_step_is_inverted_once(peer, run_trainer):
@@ -518,96 +443,22 @@ def test_scaling_in_the_last_step_is_inverted_once(peer, run_trainer):
     assert list_committed_weights(peer) == [0, 4, 6]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same callback's earlier change was permanent")
-def test_swap_after_a_permanent_change_of_the_same_callback_is_not_submitted(peer, run_trainer):
-    class ShiftCallback(type(create_swap_callback("on_step_end", "on_step_begin"))):
+@pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_save", "on_step_begin"])
+def test_swap_after_a_permanent_change_of_the_same_callback_is_not_submitted(peer, run_trainer, restore_hook):
+    class ShiftCallback(type(create_swap_callback("on_step_end", restore_hook))):
         def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 2)
+            with self.modify_model():
+                model.weight.data += 10 * (state.global_step == 2)
             super().on_step_end(args, state, control, model, **context)
 
-    run_trainer(callbacks=[ShiftCallback()], save_steps=4)
+    run_trainer(callbacks=[ShiftCallback()], save_steps=3, eval_strategy="steps", eval_steps=3)
     assert list_committed_weights(peer) == [0, 14, 18, 22, 26]
-
-
-def test_swap_in_the_step_of_a_first_permanent_change_is_not_submitted(peer, run_trainer):
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 1000 * (state.global_step % 2 == 0)
-
-    run_trainer(callbacks=[ShiftCallback(), create_swap_callback("on_step_end", "on_save")], save_steps=2)
-    assert list_committed_weights(peer) == [0, 2004, 4008, 6012, 8016]
-
-
-def test_small_noise_after_a_first_permanent_change_is_no_partial_restoration(peer, run_trainer):
-    class ShiftCallback(TrainerCallback):
-        def on_step_begin(self, args, state, control, model, **context):
-            model.weight.data -= 0.25 * (state.global_step == 2)
-
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 2) + 0.25 * (state.global_step == 3)
-
-    run_trainer(callbacks=[ShiftCallback()])
-    assert list_committed_weights(peer) == [0, 14, 18, 22, 26]
-
-
-@pytest.mark.parametrize(
-    ("hook_name", "weight_change", "expected_scale"),
-    [("on_step_begin", 0, 1), ("on_epoch_begin", 0, 1), ("on_train_end", 100, 1), ("on_train_end", 0, 7)],
-)
-def test_hooks_after_the_last_step_do_not_change_its_buffers(
-    peer, tmp_path, serialize_model, hook_name, weight_change, expected_scale
-):
-    """An `on_train_end` that leaves the weights has calibrated the buffer for them."""
-
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 6)
-
-    def change_buffer(self, args, state, control, model, **context):
-        if state.global_step == 6:
-            model.scale = torch.tensor(7.0)
-            model.weight.data += weight_change
-
-    setattr(ShiftCallback, hook_name, change_buffer)
-    (model := Counter()).register_buffer("scale", torch.ones(()))
-    peer.models[0] = serialize_model(model)
-    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=False), ShiftCallback()]
-    arguments, dataset = create_trainer(tmp_path, [], max_steps=6).args, transformers_trainer.DATASET
-    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
-    assert list_committed_weights(peer) == [0, 4, 16]
-    assert safetensors.torch.load(peer.models[-1])["scale"] == expected_scale
-
-
-def test_restoration_of_half_of_a_change_raises(run_trainer):
-    class ShiftCallback(TrainerCallback):
-        def on_step_begin(self, args, state, control, model, **context):
-            model.weight.data -= 5 * (state.global_step == 2)
-
-        def on_step_end(self, args, state, control, model, **context):
-            model.weight.data += 10 * (state.global_step == 2)
-
-    with pytest.raises(SwarmLedgerError, match="have undone only part"):
-        run_trainer(callbacks=[ShiftCallback()])
-
-
-def test_swap_before_a_first_permanent_change_of_another_layer_is_not_submitted(peer, tmp_path, serialize_model):
-    class ShiftCallback(TrainerCallback):
-        def on_step_end(self, args, state, control, model, **context):
-            model.others[0].data += 1000 * (state.global_step == 2)
-
-    model = Counter()
-    model.others = torch.nn.ParameterList(torch.zeros(8) for _ in range(20))
-    peer.models[0] = serialize_model(model)
-    swap_callback = create_swap_callback("on_step_end", "on_save")
-    callbacks = [SwarmCallback(peer.site_directory, sample_count=6), swap_callback, ShiftCallback()]
-    arguments, dataset = create_trainer(tmp_path, [], save_steps=2).args, transformers_trainer.DATASET
-    transformers_trainer.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
-    assert (list_committed_weights(peer), model.others[0][0].item()) == ([0, 4, 8, 12, 16], 1000)
 
 
 class StepShiftCallback(TrainerCallback):
     def on_step_end(self, args, state, control, model, **context):
-        model.weight.data += 10
+        with self.modify_model():
+            model.weight.data += 10
 
 
 @pytest.mark.parametrize(
@@ -617,11 +468,7 @@ class StepShiftCallback(TrainerCallback):
         ([StepShiftCallback()], TrainerCallback),
         ([create_swap_callback("on_step_end", "on_evaluate")], TrainerCallback),
         ([create_swap_callback("on_step_end", "on_step_begin")], TrainerCallback),
-        pytest.param(
-            [],
-            StepShiftCallback,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callback may invert its own change"),
-        ),
+        ([], StepShiftCallback),
     ],
 )
 def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks, base_class):
@@ -635,7 +482,6 @@ def test_on_evaluate_sees_the_scored_weights(peer, run_trainer, callbacks, base_
     assert differences == [0, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any callback may undo a swap in its on_evaluate")
 @pytest.mark.parametrize("restore_hook", ["on_evaluate", "on_step_begin"])
 def test_on_evaluate_sees_the_scored_weights_after_a_swap_in_on_epoch_end(peer, run_trainer, restore_hook):
     differences = []
@@ -648,15 +494,8 @@ def test_on_evaluate_sees_the_scored_weights_after_a_swap_in_on_epoch_end(peer, 
     assert (differences, list_committed_weights(peer)) == ([0, 0, 0], [0, 4, 8, 12, 16])
 
 
-def test_swap_in_on_evaluate_that_on_save_undoes_is_discarded(peer, run_trainer, caplog):
-    callback = create_swap_callback("on_evaluate", "on_save", True)
-    run_trainer(callbacks=[callback], eval_strategy="epoch", save_strategy="epoch")
-    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
-    assert caplog.text.count("on_evaluate runs on the committed model") == 1
-
-
 def test_swap_in_on_evaluate_that_a_training_hook_undoes_is_refused(peer, run_trainer):
-    with pytest.raises(SwarmLedgerError, match="swapped that model back over the round's training"):
+    with pytest.raises(SwarmLedgerError, match=r"SwapCallback\.on_evaluate has changed the shared tensors weight"):
         run_trainer(callbacks=[create_swap_callback("on_evaluate", "on_step_begin", True)], eval_strategy="epoch")
     assert list_committed_weights(peer) == [0, 4]
 
@@ -677,32 +516,12 @@ def test_metric_of_on_evaluate_selects_the_best_model_of_several_evaluation_sets
     assert (trainer.state.best_metric, list_committed_weights(peer)) == (16, [0, 4, 8, 12, 16])
 
 
-def test_evaluate_model_gets_a_metric_that_on_evaluate_adds(peer, tmp_path):
-    class MetricCallback(TrainerCallback):
-        def on_evaluate(self, args, state, control, metrics, **context):
-            metrics["eval_score"] = -metrics["eval_loss"]
-
-    options = {"evaluate_model": lambda module: {"score": trainer.evaluate()["eval_score"]}}
-    trainer = create_trainer(
-        tmp_path, [MetricCallback(), SwarmCallback(peer.site_directory, sample_count=6, **options)]
-    )
-    trainer.train()
-
-
 @pytest.mark.parametrize(
     ("prefix", "get_score"),
     [
         ("eval", lambda metrics: metrics["score"]),
         ("eval_second", lambda metrics: metrics["score"]),
-        ("eval", lambda metrics: metrics.pop("score")),
-        ("eval", lambda metrics: metrics.pop("score", -1) + metrics.get("score", 0)),
-        ("eval_second", lambda metrics: metrics.get("score", -1)),
-        ("eval", lambda metrics: metrics.get("absent", 0) + ("score" in metrics and metrics["score"])),
-        pytest.param(
-            "eval",
-            lambda metrics: dict(metrics.items())["score"],
-            marks=pytest.mark.xfail(strict=True, raises=KeyError, reason="only a lookup by name runs on_evaluate"),
-        ),
+        ("eval", lambda metrics: dict(metrics.items())["score"]),
     ],
 )
 def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_path, prefix, get_score):
@@ -719,34 +538,27 @@ def test_only_the_callback_that_adds_a_metric_sees_the_local_weights(peer, tmp_p
                 metrics["score"] = -metrics[f"{prefix}_loss"]
 
     options = {"evaluate_model": lambda module: {"w": get_score(trainer.evaluate())}}
-    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
-    trainer = create_trainer(tmp_path, [ObserverCallback(), MetricCallback(), callback])
+    metric_callbacks = [MetricCallback()]
+    callback = SwarmCallback(peer.site_directory, sample_count=6, metric_callbacks=metric_callbacks, **options)
+    trainer = create_trainer(tmp_path, [ObserverCallback(), *metric_callbacks, callback])
     if prefix == "eval_second":
         trainer.eval_dataset = dict.fromkeys(("first", "second"), trainer.eval_dataset)
     trainer.train()
     assert [json.loads(peer.queries[1][name]) for name in ("base_model_metrics", "metrics")] == [{"w": 4}, {"w": 8}]
-    assert (set(observed_weights), list_committed_weights(peer)) == ({0}, [0, 4, 8, 12, 16])
+    assert (observed_weights, list_committed_weights(peer)) == ([], [0, 4, 8, 12, 16])
 
 
-@pytest.mark.parametrize(
-    ("select_metrics", "expected_weights"),
-    [
-        (lambda metrics: {"w": metrics.get("absent", 0) + metrics.pop("absent", 0) + ("absent" in metrics)}, [0]),
-        (lambda metrics: {name: value for name, value in metrics.items() if name.endswith("loss")}, []),
-    ],
-)
-def test_callback_whose_metric_is_not_used_sees_no_local_weights(peer, tmp_path, select_metrics, expected_weights):
-    observed_weights = []
+@pytest.mark.parametrize("metric_callbacks", [None, []])
+def test_on_evaluate_of_the_script_requires_metric_callbacks(peer, tmp_path, metric_callbacks):
+    class ObserverCallback(TrainerCallback):
+        def on_evaluate(self, *arguments, **context):
+            pytest.fail("on_evaluate has run for evaluate_model")
 
-    class MetricCallback(TrainerCallback):
-        def on_evaluate(self, args, state, control, model, metrics, **context):
-            metrics["score"] = -metrics["eval_loss"]
-            observed_weights.append(model.weight.item())
-
-    options = {"evaluate_model": lambda module: select_metrics(trainer.evaluate())}
-    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
-    (trainer := create_trainer(tmp_path, [MetricCallback(), callback])).train()
-    assert observed_weights == expected_weights
+    options = {"evaluate_model": lambda module: {"loss": trainer.evaluate()["eval_loss"]}}
+    callback = SwarmCallback(peer.site_directory, sample_count=6, metric_callbacks=metric_callbacks, **options)
+    refusal = pytest.raises(SwarmLedgerError, match=r"ObserverCallback .*metric_callbacks=")
+    with refusal if metric_callbacks is None else contextlib.nullcontext():
+        (trainer := create_trainer(tmp_path, [ObserverCallback(), callback])).train()
 
 
 def test_swap_that_another_callback_restores_in_on_evaluate_is_not_submitted(peer, run_trainer):
@@ -763,20 +575,9 @@ def test_swap_that_another_callback_restores_in_on_evaluate_is_not_submitted(pee
             if backups:
                 model.weight.data.fill_(backups.pop())
 
-    run_trainer(callbacks=[SwapCallback(), RestoreCallback()], eval_strategy="steps", eval_steps=2)
-    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
-
-
-def test_swap_in_on_epoch_end_that_another_callback_restores_is_not_submitted(peer, run_trainer):
-    """The second epoch ends with a round, so the restored weights equal the committed model."""
-    callback = create_swap_callback("on_epoch_end", "restore_weights")
-
-    class RestoreCallback(TrainerCallback):
-        def on_evaluate(self, *arguments, **context):
-            callback.restore_weights(*arguments, **context)
-
-    run_trainer(callbacks=[callback, RestoreCallback()], eval_strategy="epoch")
-    assert list_committed_weights(peer) == [0, 4, 8, 12, 16]
+    with pytest.raises(SwarmLedgerError, match=r"RestoreCallback\.on_evaluate has changed"):
+        run_trainer(callbacks=[SwapCallback(), RestoreCallback()], eval_strategy="steps", eval_steps=2)
+    assert peer.updates == {}
 
 
 def test_swaps_of_a_parameter_and_a_buffer_in_on_epoch_end_are_not_submitted(peer, tmp_path, serialize_model):
@@ -799,16 +600,6 @@ def test_swaps_of_a_parameter_and_a_buffer_in_on_epoch_end_are_not_submitted(pee
     assert safetensors.torch.load(peer.models[-1])["scale"] == 1
 
 
-def test_change_that_another_callback_inverts_in_on_evaluate_is_refused(peer, run_trainer):
-    class InversionCallback(TrainerCallback):
-        def on_evaluate(self, args, state, control, model, **context):
-            model.weight.data -= 10
-
-    with pytest.raises(SwarmLedgerError, match="on_evaluate of the same callback"):
-        run_trainer(callbacks=[StepShiftCallback(), InversionCallback()], eval_strategy="steps", eval_steps=1)
-    assert list_committed_weights(peer) == [0]
-
-
 def test_evaluate_model_gets_what_log_adds_but_leaves_no_record(peer, tmp_path):
     options = {"evaluate_model": lambda module: {"epoch": trainer.evaluate()["epoch"]}}
     (trainer := create_trainer(tmp_path, [SwarmCallback(peer.site_directory, sample_count=6, **options)])).train()
@@ -816,32 +607,14 @@ def test_evaluate_model_gets_what_log_adds_but_leaves_no_record(peer, tmp_path):
     assert not any("eval_loss" in record for record in trainer.state.log_history)
 
 
-@pytest.mark.parametrize(
-    ("train_until_finished", "is_added_later", "calls_close"),
-    [
-        (True, False, True),
-        (False, False, True),
-        (False, False, False),
-        (False, True, True),
-        pytest.param(
-            False,
-            True,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook precedes train()"),
-        ),
-    ],
-)
-def test_trainer_uses_weights_that_are_loaded_after_an_exception(
-    peer, tmp_path, train_until_finished, is_added_later, calls_close
-):
+@pytest.mark.parametrize(("train_until_finished", "calls_close"), [(True, True), (False, True), (False, False)])
+def test_trainer_uses_weights_that_are_loaded_after_an_exception(peer, tmp_path, train_until_finished, calls_close):
     class InterruptCallback(TrainerCallback):
         def on_epoch_end(self, *arguments, **context):
             raise KeyboardInterrupt
 
     callback = SwarmCallback(peer.site_directory, sample_count=6, train_until_finished=train_until_finished)
-    trainer = create_trainer(tmp_path, [InterruptCallback(), *([] if is_added_later else [callback])])
-    if is_added_later:
-        trainer.add_callback(callback)
+    trainer = create_trainer(tmp_path, [InterruptCallback(), callback])
     with pytest.raises(KeyboardInterrupt):
         trainer.train()
     if calls_close:
@@ -851,7 +624,6 @@ def test_trainer_uses_weights_that_are_loaded_after_an_exception(
     assert trainer.evaluate()["eval_loss"] == -100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="get runs all hooks only in the first evaluation")
 def test_get_returns_a_metric_that_on_evaluate_adds_only_later(peer, tmp_path):
     class MetricCallback(TrainerCallback):
         def on_evaluate(self, args, state, control, metrics, **context):
@@ -859,13 +631,14 @@ def test_get_returns_a_metric_that_on_evaluate_adds_only_later(peer, tmp_path):
                 metrics["score"] = -metrics["eval_loss"]
 
     options = {"evaluate_model": lambda module: {"score": trainer.evaluate().get("score", -1)}}
-    callback = SwarmCallback(peer.site_directory, sample_count=6, **options)
-    (trainer := create_trainer(tmp_path, [MetricCallback(), callback])).train()
+    callbacks = [MetricCallback()]
+    callback = SwarmCallback(peer.site_directory, sample_count=6, metric_callbacks=callbacks, **options)
+    (trainer := create_trainer(tmp_path, [*callbacks, callback])).train()
     assert peer.evaluations[4]["metrics"] == {"score": 16}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="log must run, because it may add metrics")
-def test_log_of_a_subclass_gets_no_score_of_evaluate_model(peer, tmp_path):
+@pytest.mark.parametrize("calls_predict", [False, True])
+def test_log_of_a_subclass_gets_no_score_of_evaluate_model(peer, tmp_path, calls_predict):
     records = []
 
     class LoggingTrainer(transformers_trainer.Trainer):
@@ -873,9 +646,14 @@ def test_log_of_a_subclass_gets_no_score_of_evaluate_model(peer, tmp_path):
             records.append(dict(logs))
             super().log(logs, *arguments, **options)
 
-    options = {"evaluate_model": lambda module: {"loss": trainer.evaluate()["eval_loss"]}}
-    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, **options)]
+    def evaluate_model(module):
+        metrics = trainer.predict(dataset, metric_key_prefix="eval").metrics if calls_predict else trainer.evaluate()
+        return {"loss": metrics["eval_loss"]}
+
+    callbacks = [SwarmCallback(peer.site_directory, sample_count=6, evaluate_model=evaluate_model)]
     arguments, dataset = create_trainer(tmp_path, []).args, transformers_trainer.DATASET
     trainer = LoggingTrainer(Counter(), arguments, train_dataset=dataset, eval_dataset=dataset, callbacks=callbacks)
-    trainer.train()
+    with contextlib.nullcontext() if calls_predict else pytest.raises(SwarmLedgerError, match=r"trainer\.predict"):
+        trainer.train()
+    assert [item["metrics"] for item in peer.evaluations.values()] == [{"loss": -16}] * calls_predict
     assert not any("eval_loss" in record for record in records)

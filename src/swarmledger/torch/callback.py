@@ -23,16 +23,16 @@ from swarmledger.client.update import Metrics, convert_count, convert_sample_cou
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import (
+    ModeGuard,
     preserve_random_state,
     select_finite_metrics,
-    undo_evaluation_mode,
-    undo_renormalization,
     use_evaluation_mode,
     use_mode,
 )
 from swarmledger.torch.local_files import find_state_directory, retry_while_disk_is_full
 from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import MetricTrack, RoundScore
+from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.optimization import (
     ProximalTerm,
     has_state_before_revert,
@@ -46,6 +46,7 @@ from swarmledger.torch.pacing import GapPredictor, predict_preparation
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.schedule import StudySchedule
+from swarmledger.torch.scopes import ScopeStack
 from swarmledger.torch.selection import Patterns
 from swarmledger.torch.session import RoundPlan, StudySession
 from swarmledger.torch.state import Tensors, load_tensors, unwrap_model
@@ -70,12 +71,9 @@ class FrameworkHooks:
 
     resumed_round: int | None = None
     """The round of the checkpoint from which the Trainer has resumed."""
-    handle_close: Callable[[], None] = lambda: None
     handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
-    finish_step: Callable[[], None] = lambda: None
-    """Runs before an update is taken from the module."""
-    defers_update: bool = False
-    """Whether an update that is due must wait for the next step."""
+    has_explicit_steps: bool = False
+    """Whether `on_batch_begin` precedes every step, so that no forward pass begins one."""
     create_evaluation_scope: Callable[[], AbstractContextManager[None]] = nullcontext
     create_schedule_scope: Callable[[], AbstractContextManager[None]] = nullcontext
     collective_functions: dict[str, Callable[..., Any]] = field(default_factory=dict)
@@ -197,7 +195,12 @@ class SwarmCallback:
         self._needs_model = False
         """Whether an exception has interrupted the wait for a model, its load, its evaluation or its hooks."""
         self._reported_metrics: dict[str, float] = {}
-        self._termination = TerminationGuard()
+        self.termination = TerminationGuard()
+        self._modes = ModeGuard(self._model)
+        self.scopes = ScopeStack()
+        """The open blocks in which the module's shared tensors are not the training's."""
+        self._is_modified = False
+        """Whether `modify_model` has run since the last load of a model."""
         self._session: StudySession | None = None  # Only rank 0 has one.
 
     def attach_scheduler(
@@ -228,7 +231,8 @@ class SwarmCallback:
         # Frameworks create the process group after the script has constructed its callbacks.
         self._ranks = RankGroup()
         self._ranks.collective_functions = self.framework.collective_functions
-        self._replica = Replica(self._model, self._local_tensors, find_state_directory(self._site_directory))
+        state_directory = find_state_directory(self._site_directory)
+        self._replica = Replica(self._model, self._local_tensors, state_directory, self.framework.has_explicit_steps)
         self._continuity = ContinuityCheck(self._model, self._optimizers)
         self._replica.selection.allow_differing_ties = self._allow_differing_ties
         self._check_schedulers()
@@ -241,38 +245,49 @@ class SwarmCallback:
             # The module holds no committed model that the script could save.
             raise SystemExit(128 + signal.SIGTERM)
         if not self._is_closed:
-            self._termination.watch_signal()
+            self.termination.watch_signal()
             if self._revert_round:
                 # The script may load its checkpoint until its first step.
                 optimizers = self._continuity.optimizers
                 self._load_hooks.enter_context(reset_outdated_checkpoints(optimizers, self._revert_round))
 
+    def on_batch_begin(self, batch: int | None = None) -> None:
+        """Optional: begins a step before its forward pass, so that it may change shared tensors from here on."""
+        self.guard.begin_step()
+
     def on_batch_end(self, batch: int | None = None) -> None:
         """Call after the optimizer's step. `batch` is accepted for HPE Swarm Learning scripts and is not used."""
+        self.guard.end_step()
         self._get_training().step_count += 1
         self._uses_batch_hook = True
-        self._synchronize_if_due(follows_step=True)
+        self._synchronize_if_due()
 
     def on_epoch_end(self, epoch: int | None = None) -> None:
         if self._step_limit is not None and not self._uses_batch_hook and not self._get_training().has_trained:
             logger.warning("the limit of %d steps per round needs on_batch_end() after each step", self._step_limit)
-        self._synchronize_if_due(follows_step=not self._uses_batch_hook)
+        if self._uses_batch_hook:
+            self.guard.end_epoch()
+        else:
+            self.guard.end_step()
+        if not self._ranks.run_on_rank_zero(self.guard.has_restored_model):
+            self._synchronize_if_due()
 
     def on_train_end(self) -> None:
         """Submit any remaining training, and leave a committed model in the module."""
         has_trained = self._get_training().has_trained
         if self._has_ended:
             return
-        self.restore_added_submodules()
         has_restored_model = False
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
-                has_restored_model = has_trained and self._ranks.run_on_rank_zero(self._has_restored_model)
+                has_restored_model = has_trained and self._ranks.run_on_rank_zero(self.guard.has_restored_model)
                 if has_restored_model:
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
                 elif has_trained:
                     self._synchronize_model()
+                elif self._is_modified and not self._replica.has_committed_model():
+                    logger.warning("the changes of modify_model are discarded: round %s has no step", self.round)
                 if not self.should_stop:
                     self._stop_training()
         if not self._is_closed:
@@ -288,31 +303,51 @@ class SwarmCallback:
         """Submit nothing more, leave the committed model in the module, and release the script's objects."""
         if self._is_closed:
             return
-        if self._training is not None:
-            self.restore_added_submodules()
         self._is_closed = self.should_stop = True
-        self._termination.release()
+        self.termination.release()
         if self._session is not None:
             self._session.close()
         self._release_optimizers()
         if self._training is not None:
+            self.guard.release()
             self._continuity.release()
             self._keeper.release()
             self._replica.local_state.release()
             self._replica.release_layers()
             # The loop may have trained on until the end of its epoch after the study finished.
             self._replica.restore_committed_state()
-        self.framework.handle_close()
+
+    @property
+    def guard(self) -> ModelGuard:
+        self._get_training()
+        return self._replica.guard
 
     @contextmanager
-    def use_committed_model(self) -> Iterator[None]:
+    def modify_model(self) -> Iterator[None]:
+        """Declare that a `with` block changes shared tensors or modes outside a step. The next update includes that.
+
+        The block always gets the training's weights, also inside a validation or `use_committed_model`.
+        """
+        if self._training is None or self._is_closed:
+            yield
+            return
+        self._is_modified = True
+        with self.scopes.suspend_scopes(), self.guard.allow_changes(), self._modes.allow_changes():
+            yield
+
+    @contextmanager
+    def use_committed_model(self, *, block_name: str | None = None) -> Iterator[None]:
         """Hold the last committed model in the module for a `with` block, and then restore the local training.
 
-        What the block writes to local tensors is kept, unless it leaves other values in most shared parameters, as by
-        loading an EMA. Inside `evaluate_model`, the module keeps the weights that are to be scored.
+        What the block writes to local tensors is kept, unless it also replaces shared ones, as by loading an EMA.
+        With a `block_name`, that raises. Inside `evaluate_model`, the module keeps the weights that are to be scored.
         """
-        self.restore_added_submodules()
-        with nullcontext() if self._is_evaluating else self._replica.use_committed_state():
+        self._get_training()
+        if self._is_evaluating:
+            with self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors(block_name, False)):
+                yield
+            return
+        with self.scopes.enter_scope(lambda: self._replica.use_committed_state(block_name)):
             yield
         self._store_local_changes()
 
@@ -321,19 +356,14 @@ class SwarmCallback:
         self._get_training()
         return self._replica.get_committed_state_dict()
 
-    def restore_added_submodules(self) -> None:
-        """After a restart, load the stored tensors of submodules that the script has created since `on_train_begin`."""
-        self._get_training()
-        if not (self._is_closed or self._needs_model or self._is_evaluating):
-            self._keeper.restore_added_submodules()
-
-    def list_changed_shared_names(self) -> set[str]:
-        """Return the shared tensors in which the module differs from the committed model, in its current mode."""
-        return set(self._replica.iterate_changed_names())
-
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
         """Call one of `framework.collective_functions`, also from a hook that runs on rank 0 alone."""
         return self._ranks.call_on_all_ranks(name, *arguments, **options)
+
+    def run_deferred_calls(self) -> None:
+        """Collective. Run rank 0's pending calls of `termination.defer_call`, which may use `call_on_all_ranks`."""
+        with self.termination.defer_handler():
+            self._ranks.run_on_rank_zero(self.termination.run_deferred_calls)
 
     def replace_optimizers(self, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         """For a framework that has rebuilt its optimizers during the training. It then attaches their schedulers."""
@@ -346,13 +376,6 @@ class SwarmCallback:
         if self._proximal_term is not None:
             self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), self._proximal_mu)
             self._proximal_term.anchors = anchors
-
-    def _has_restored_model(self) -> bool:
-        """The last committed model would be an update of zero, with the weight of the site's samples."""
-        if self._continuity.has_restored_last_model():
-            with use_mode(self._model, is_training=True):
-                return self._replica.has_committed_model()
-        return self._continuity.has_restored_earlier_model()
 
     def _release_optimizers(self) -> None:
         self._load_hooks.close()
@@ -370,11 +393,11 @@ class SwarmCallback:
 
     def _wait_for_peer(self, function: Callable[[StudySession], Any]) -> Any:
         """`_run_session` for a call that may wait without a limit."""
-        return self._run_session(lambda session: self._termination.run_wait(lambda: function(session)))
+        return self._run_session(lambda session: self.termination.run_wait(lambda: function(session)))
 
     @contextmanager
     def _stop_on_termination(self) -> Iterator[None]:
-        with self._termination.defer_handler():
+        with self.termination.defer_handler():
             try:
                 yield
             except WaitInterrupted:
@@ -390,13 +413,11 @@ class SwarmCallback:
     def _get_seconds_left(self) -> float:
         return 0.0 if self._session is None or self._session.task is None else self._session.task.seconds_left
 
-    def _synchronize_if_due(self, follows_step: bool) -> None:
-        self.restore_added_submodules()
-        self._keeper.added_submodules.has_stepped = True
+    def _synchronize_if_due(self) -> None:
         training, now = self._get_training(), time.monotonic()
         if self.should_stop:
             return
-        self._termination.watch_signal()
+        self.termination.watch_signal()
         if self._needs_model:
             # The steps since the exception did not start from the open round's model.
             with self._stop_on_termination():
@@ -414,11 +435,11 @@ class SwarmCallback:
             self._check_schedulers()
             self._load_hooks.close()
         training.has_trained = True
-        self._continuity.check_step(follows_step)
+        self._continuity.check_step()
         round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
         if round_fraction < 1:
             self._set_progress(round_fraction)
-        elif not self.framework.defers_update:
+        else:
             with self._stop_on_termination():
                 self._synchronize_model()
 
@@ -467,8 +488,9 @@ class SwarmCallback:
 
     def _synchronize_model(self) -> None:
         local_state, start_time = self._replica.local_state, time.monotonic()
-        self.framework.finish_step()
         with use_mode(self._model, is_training=True):
+            self.guard.verify_model_state()
+            self._replica.check_tensor_names()
             tensor_name = self._ranks.run_on_rank_zero(self._replica.find_non_finite_tensor)
             if tensor_name is not None:
                 self._recover_from_non_finite_update(tensor_name)
@@ -483,13 +505,13 @@ class SwarmCallback:
             self.last_outcome = self._run_session(lambda session: self._submit_unless_terminated(session, metrics))
         if self._dry_run:
             self.should_stop = True
+            self.guard.release()
         else:
             self._begin_round()
 
     def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
         if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
             self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.update_optimizers())
-        self._keeper.added_submodules.report_unshared_parameters(self._continuity.optimizers)
         self._write_local_files(self._keeper.save, tensors, round_number)
 
     def _write_local_files(self, function: Callable[..., Any], *arguments: object) -> Any:
@@ -500,11 +522,11 @@ class SwarmCallback:
             return function(self._replica.local_state, *arguments)
 
         start_time = time.monotonic()
-        return retry_while_disk_is_full(run_attempt, lambda: self._termination.is_terminating)
+        return retry_while_disk_is_full(run_attempt, lambda: self.termination.is_terminating)
 
     def _submit_unless_terminated(self, session: StudySession, metrics: Metrics) -> Outcome:
-        if not self._termination.is_terminating:
-            return self._termination.run_wait(lambda: self._submit_update(session, metrics, None))
+        if not self.termination.is_terminating:
+            return self.termination.run_wait(lambda: self._submit_update(session, metrics, None))
         try:
             return self._submit_update(session, metrics, _TERMINATION_SUBMIT_SECONDS)
         except SwarmLedgerError as error:
@@ -533,10 +555,14 @@ class SwarmCallback:
         if study:
             revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
             self._revert_round = max(revert_rounds, default=0)
-        with use_mode(self._model, is_training=True), self._continuity.watch_load():
+        with (
+            use_mode(self._model, is_training=True),
+            self._continuity.watch_load(self._replica.list_shared_parameters()),
+        ):
             restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
             start_time = time.monotonic()
             self._replica.load_committed_model(tensors, restored_names)
+            self._is_modified = False
             if self._session is not None:
                 self._keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
         if plan.model_round == self._loaded_round:
@@ -601,8 +627,6 @@ class SwarmCallback:
             if self._session is None:
                 load_tensors(self._model, changes, allow_resize=True)
                 local_state.adopt_changes()
-                # Rank 0 discards them once it has written their backup.
-                self._keeper.added_submodules.discard_pending_tensors(changes)
         self._store_local_changes()
 
     def _store_local_changes(self) -> None:
@@ -614,6 +638,7 @@ class SwarmCallback:
 
     def _keep_final_local_changes(self, has_restored_model: bool) -> None:
         """Without any training since the last model, a change is the script's own, such as a calibration."""
+        self._replica.check_tensor_names()
         with use_mode(self._model, is_training=True):
             has_no_steps = self._get_training().step_count == 0 and not self._needs_model
             is_untrained = (has_no_steps or has_restored_model) and self._replica.has_committed_model()
@@ -636,7 +661,7 @@ class SwarmCallback:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
         # A round is trained again after an interrupted wait, or if the peer has lost the update.
         if plan.model_round not in (0, self._loaded_round):
-            self._run_script_hook(self._on_merged_model, plan.model_round)
+            self._run_script_hook("on_merged_model", self._on_merged_model, plan.model_round)
             for schedule in self._schedules:
                 schedule.record_hook_rates()
 
@@ -648,31 +673,38 @@ class SwarmCallback:
         )
         self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.update_optimizers())
-        self._run_script_hook(self._on_revert, round_number)
-        if self._on_revert is None and not reset_averaged_models(self._model):
+        self._run_script_hook("on_revert", self._on_revert, round_number)
+        if self._on_revert is None:
+            reset_averaged_models(self._model)
             logger.warning(
-                "the model of round %d undoes earlier rounds. An average of the weights that the script keeps, such as "
-                "an EMA in on_merged_model, still contains them; reset it in on_revert",
+                "the model of round %d undoes earlier rounds. If the script keeps an average of the weights that is no "
+                "AveragedModel of the whole module, that still contains them; reset it in on_revert",
                 round_number,
             )
 
-    def _run_script_hook(self, hook: ModelHook | None, round_number: int) -> None:
-        def run_hook(session: StudySession) -> None:
-            if hook is not None:
-                with (
-                    preserve_random_state(self._model),
-                    undo_evaluation_mode(self._model),
-                    undo_renormalization(self._model),
-                ):
-                    hook(self._model, round_number)
+    def _run_script_hook(self, hook_name: str, hook: ModelHook | None, round_number: int) -> None:
+        if hook is None:
+            return
 
-        self._run_session(run_hook)
+        def run_hook() -> bool:
+            with (
+                preserve_random_state(self._model),
+                self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors(hook_name, True)),
+                self._modes.preserve_modes(hook_name),
+            ):
+                hook(self._model, round_number)
+            return self._is_modified
+
+        if self._ranks.run_on_rank_zero(run_hook):
+            with self.modify_model():
+                self._replica.broadcast_shared_tensors(self._ranks)
 
     def _start_training(self) -> None:
         self._training = _Training(time.monotonic(), self._get_seconds_left())
 
     def _stop_training(self) -> None:
         self.should_stop = True
+        self.guard.release()
         metrics, sample_count = self._reported_metrics, self._evaluation_sample_count
         self._wait_for_peer(lambda session: session.report_evaluation(metrics, sample_count))
 
@@ -680,6 +712,7 @@ class SwarmCallback:
         """Restart the same round, which may need this site's update to reach `min_updates`."""
         self._non_finite_count += 1
         self._replica.restore_committed_state()
+        self.guard.record_committed_model()
         self._start_training()
         reset_optimizer_state(self._continuity.update_optimizers())
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
@@ -693,9 +726,8 @@ class SwarmCallback:
         self._is_evaluating = True
         try:
             with (
+                self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors("evaluate_model", False)),
                 self.framework.create_evaluation_scope(),
-                self._replica.preserve_shared_tensors(),
-                undo_renormalization(self._model),
                 use_evaluation_mode(self._model),
             ):
                 metrics = self._evaluate_model(self._model)

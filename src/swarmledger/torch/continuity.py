@@ -1,18 +1,17 @@
 """Checks at run time that the training continues from the model that the callback has loaded.
 
-The checks compare samples of the parameters, so they do not depend on the class that holds other weights. See
-journal/trainer-callbacks.md.
+`ModelGuard` cannot see an optimizer that writes outdated master weights inside a step. This check compares samples of
+the shared parameters, so it does not depend on the class that holds those weights. See journal/trainer-callbacks.md.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
 import torch
 from torch.optim import Optimizer
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.evaluation import list_renormalizing_embeddings
 from swarmledger.torch.optimization import (
     find_optimizers,
     flatten_optimizers,
@@ -29,27 +28,10 @@ _RETURN_RATIO = 2
 _MIN_DISTANCE_IN_STEPS = 4
 
 
-def sample_parameters(parameters: Sequence[torch.Tensor]) -> torch.Tensor:
+def _sample_parameters(parameters: Sequence[torch.Tensor]) -> torch.Tensor:
     """Return some values of `parameters` on the device of the first, without waiting for the device."""
     samples = [sample_tensor(parameter).to(parameters[0].device) for parameter in parameters]
     return torch.cat(samples) if samples else torch.zeros(0)
-
-
-def select_sampled_parameters(module: torch.nn.Module) -> list[torch.Tensor]:
-    parameters: list[torch.Tensor] = [parameter for parameter in module.parameters() if parameter.requires_grad]
-    return parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
-
-
-def _omit_renormalized_weights(module: torch.nn.Module, parameters: list[torch.Tensor]) -> list[torch.Tensor]:
-    """The first training pass scales the loaded rows to the values that a pass before the training has left."""
-    weights = {layer.weight for layer in list_renormalizing_embeddings(module)}
-    return [parameter for parameter in parameters if parameter not in weights]
-
-
-def have_most_values_changed(parameters: Sequence[torch.Tensor], previous_sample: torch.Tensor) -> bool:
-    """Return whether the module holds other weights. A clipping or a forward pass changes only some values."""
-    is_equal = torch.isclose(sample_parameters(parameters), previous_sample, rtol=0, atol=0, equal_nan=True)
-    return bool(is_equal.float().mean() < 0.5)
 
 
 class ContinuityCheck:
@@ -65,56 +47,53 @@ class ContinuityCheck:
         self._copies = WeightCopies()
         self._parameters: list[torch.Tensor] = []
         self._step_samples: list[torch.Tensor] = []
-        self._trained_sample = torch.zeros(0)
-        """The sample after the last step. An epoch hook may follow a restoration instead."""
-        self._model_digests: list[dict[str, int]] = [{}]
-        """For each loaded model, the hash of each parameter that was sampled then or earlier."""
         self._pending_load: _Load | None = None
         self._hooks = ExitStack()
         self._has_stepped = False
         self._check_optimizers()
 
     @contextmanager
-    def watch_load(self) -> Iterator[None]:
+    def watch_load(self, shared_parameters: Iterable[torch.Tensor]) -> Iterator[None]:
         """The block loads a committed model. The next `check_step` checks the training against it."""
-        # For the first load, `check_step` takes the length of the second step after it.
+        # Without samples of the last step, `check_step` takes the length of the second step after the load.
         step_distance = _compute_distance(*self._step_samples) if len(self._step_samples) == 2 else math.inf
         self.release()
-        self._parameters = select_sampled_parameters(self._module)
-        if not self._has_stepped:
-            self._parameters = _omit_renormalized_weights(self._module, self._parameters) or self._parameters
-        replaced_sample = sample_parameters(self._parameters)
+        parameters = [parameter for parameter in shared_parameters if parameter.requires_grad]
+        self._parameters = parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
+        replaced_sample = _sample_parameters(self._parameters)
         with self._copies.follow_parameters(self.optimizers):
             yield
-        self._step_samples = [sample_parameters(self._parameters)]
-        self._trained_sample = self._step_samples[0]
-        self._model_digests.append(self._hash_parameters())
+        self._step_samples = [_sample_parameters(self._parameters)]
         load = self._pending_load = _Load(replaced_sample, self._step_samples[0], step_distance)
+        load.replaces_training = self._has_stepped
 
         def record_step_input(*arguments: object) -> None:
             if load.step_input_sample is None:
-                load.step_input_sample = sample_parameters(self._parameters)
+                load.step_input_sample = _sample_parameters(self._parameters)
 
         def record_step_output(*arguments: object) -> None:
-            load.step_output_sample = sample_parameters(self._parameters)
+            load.step_output_sample = _sample_parameters(self._parameters)
 
-        for optimizer in filter(is_builtin_optimizer, self.optimizers):
-            self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
-            self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
+        for optimizer in self.optimizers:
+            if "_optimizer_step_pre_hooks" in vars(optimizer):
+                self._hooks.callback(optimizer.register_step_pre_hook(record_step_input).remove)
+            if is_builtin_optimizer(optimizer):
+                self._hooks.callback(optimizer.register_step_post_hook(record_step_output).remove)
 
-    def check_step(self, follows_step: bool) -> None:
+    def check_step(self) -> None:
         """Call after each step. Raises if the first one after a load has discarded the loaded model."""
-        self._step_samples = [self._step_samples[-1], sample_parameters(self._parameters)]
-        if follows_step:
-            self._trained_sample = self._step_samples[-1]
         if not self._has_stepped:
             # The script may have created its optimizer after `on_train_begin`. Most create their state in a step.
             self._has_stepped = True
             if not self.optimizers:
                 self._check_optimizers()
             self._copies.find_copies(self.optimizers)
+        if (load := self._pending_load) is None:
+            self._step_samples = []
+            return
+        self._step_samples = [self._step_samples[-1], _sample_parameters(self._parameters)]
         # The weights stay unchanged during gradient accumulation, and if a step is skipped.
-        if (load := self._pending_load) is None or (step_distance := _compute_distance(*self._step_samples)) == 0:
+        if (step_distance := _compute_distance(*self._step_samples)) == 0:
             return
         self._hooks.close()
         if load.trained_sample is None:
@@ -130,17 +109,6 @@ class ContinuityCheck:
                 "weights or a backup, and writes it to the module; remove it, or refresh the copy in on_merged_model"
             )
 
-    def has_restored_earlier_model(self) -> bool:
-        """Return whether the script has loaded a committed model other than the last one since its last step."""
-        if not self._has_changed_since_step():
-            return False
-        current_items, last_items = self._hash_parameters().items(), self._model_digests[-1].items()
-        return any(items <= current_items and not items <= last_items for items in map(dict.items, self._model_digests))
-
-    def has_restored_last_model(self) -> bool:
-        """Return whether the sampled parameters have returned to the last committed model since the last step."""
-        return self._has_changed_since_step() and self._hash_parameters() == self._model_digests[-1]
-
     def replace_optimizers(self, script_optimizers: Sequence[Optimizer]) -> None:
         self._script_optimizers = script_optimizers
         self._check_optimizers()
@@ -153,17 +121,6 @@ class ContinuityCheck:
     def release(self) -> None:
         self._pending_load = None
         self._hooks.close()
-
-    def _has_changed_since_step(self) -> bool:
-        return _hash_sample(sample_parameters(self._parameters)) != _hash_sample(self._trained_sample)
-
-    def _hash_parameters(self) -> dict[str, int]:
-        sampled_parameters = set(self._parameters)
-        return {
-            name: _hash_sample(sample_tensor(parameter))
-            for name, parameter in self._module.named_parameters()
-            if parameter in sampled_parameters or name in self._model_digests[-1]
-        }
 
     def _check_optimizers(self) -> None:
         self.optimizers = flatten_optimizers(self._script_optimizers or find_optimizers(self._module))
@@ -191,6 +148,7 @@ class _Load:
     """The samples around one load. `step_distance` is the length of the last step before it."""
 
     def __init__(self, replaced_sample: torch.Tensor, loaded_sample: torch.Tensor, step_distance: float) -> None:
+        self.replaces_training = False
         self.trained_sample: torch.Tensor | None = None
         self.step_input_sample: torch.Tensor | None = None
         self.step_output_sample: torch.Tensor | None = None
@@ -202,10 +160,13 @@ class _Load:
     def is_discarded(self, trained_sample: torch.Tensor) -> bool:
         # A pruning mask returns its elements to zero from the noise of a lossy encoding.
         self._is_unpruned = ((trained_sample != 0) | (self._replaced_sample != 0)).cpu()
-        if self.step_input_sample is not None and self.step_output_sample is not None:
+        if self.step_input_sample is not None and self._has_returned(self.step_input_sample):
+            # A forward pass before `on_train_begin` may have applied the same weight constraint as this step's.
+            return self.replaces_training
+        if self.step_output_sample is not None:
             # The step of a built-in optimizer may lead anywhere, as with L-BFGS. Other code must not lead back.
             has_returned_later = self._has_returned(trained_sample) and not self._has_returned(self.step_output_sample)
-            return self._has_returned(self.step_input_sample) or (has_returned_later and self._is_far())
+            return has_returned_later and self._is_far()
         is_trained = self._compute_distance(trained_sample, self._replaced_sample) > 0
         return is_trained and self._has_returned(trained_sample) and self._is_far()
 
@@ -219,10 +180,6 @@ class _Load:
 
     def _compute_distance(self, first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:
         return _compute_distance(first_sample.cpu()[self._is_unpruned], second_sample.cpu()[self._is_unpruned])
-
-
-def _hash_sample(sample: torch.Tensor) -> int:
-    return hash(sample.numpy(force=True).tobytes())
 
 
 def _compute_distance(first_sample: torch.Tensor, second_sample: torch.Tensor) -> float:

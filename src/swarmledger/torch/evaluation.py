@@ -9,9 +9,9 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 
 import numpy as np
 import torch
-from torch.nn.modules.dropout import _DropoutNd
 
 from swarmledger.client.update import Metrics, convert_metrics, create_evaluation
+from swarmledger.errors import SwarmLedgerError
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -52,39 +52,34 @@ def use_mode(module: torch.nn.Module, is_training: bool) -> Iterator[None]:
         _restore_modes(training_modes)
 
 
-@contextmanager
-def undo_evaluation_mode(module: torch.nn.Module) -> Iterator[None]:
-    """Undo the block's `eval()` of `module`, or of submodules that together have all of its trainable parameters.
+class ModeGuard:
+    """Prevents that a hook's `eval()` disables dropout and normalization statistics for the rest of the training."""
 
-    A change of fewer layers stays, since it may be meant for the training.
-    """
-    training_modes = _get_modes(module)
-    try:
+    def __init__(self, module: torch.nn.Module) -> None:
+        self._module = module
+        self._expected_modes: dict[torch.nn.Module, bool] = {}
+
+    @contextmanager
+    def preserve_modes(self, hook_name: str) -> Iterator[None]:
+        """Undo the block's `eval()` of the whole module, and raise for that of a submodule."""
+        modes = self._expected_modes = _get_modes(self._module)
+        try:
+            yield
+        finally:
+            paths = [path for path, layer in self._module.named_modules() if modes.get(layer) and not layer.training]
+            if paths:
+                _restore_modes(modes)
+        if paths and paths[0]:
+            raise SwarmLedgerError(
+                f"{hook_name} has left the submodule {paths[0]!r} in evaluation mode. Call eval() on the whole module, "
+                "which the callback undoes, or inside `with callback.modify_model():` if it is meant for the training"
+            )
+
+    @contextmanager
+    def allow_changes(self) -> Iterator[None]:
+        previous_modes = _get_modes(self._module)
         yield
-    finally:
-        switched_layers = [layer for layer, mode in training_modes.items() if mode and _is_in_evaluation_mode(layer)]
-        networks = [module] if module in switched_layers else _select_trained_networks(module, switched_layers)
-        layers = {layer for network in networks for layer in network.modules()}
-        _restore_modes({layer: mode for layer, mode in training_modes.items() if layer in layers})
-
-
-def _is_in_evaluation_mode(module: torch.nn.Module) -> bool:
-    """Monte Carlo dropout enables only the dropout layers again."""
-    return not module.training and all(
-        isinstance(layer, _DropoutNd) for layer, is_training in _get_modes(module).items() if is_training
-    )
-
-
-def _select_trained_networks(module: torch.nn.Module, submodules: list[torch.nn.Module]) -> list[torch.nn.Module]:
-    """Return the `submodules` that have trainable parameters, or none if `module` has further ones."""
-    # `eval()` of a normalization layer alone freezes its statistics, even if no other layer is trainable.
-    networks = [item for item in submodules if not hasattr(item, "running_mean") and _find_trainable_parameters(item)]
-    parameters = {parameter for network in networks for parameter in _find_trainable_parameters(network)}
-    return networks if networks and parameters == _find_trainable_parameters(module) else []
-
-
-def _find_trainable_parameters(module: torch.nn.Module) -> set[torch.nn.Parameter]:
-    return {parameter for parameter in module.parameters() if parameter.requires_grad}
+        self._expected_modes.update(_get_modes(self._module).items() - previous_modes.items())
 
 
 def _get_modes(module: torch.nn.Module) -> dict[torch.nn.Module, bool]:
@@ -110,31 +105,6 @@ def _set_mode(module: torch.nn.Module, is_training: bool) -> None:
         module.train()
     else:
         module.eval()
-
-
-def list_renormalizing_embeddings(module: torch.nn.Module) -> list[torch.nn.Embedding | torch.nn.EmbeddingBag]:
-    layers = [layer for layer in module.modules() if isinstance(layer, torch.nn.Embedding | torch.nn.EmbeddingBag)]
-    return [layer for layer in layers if layer.max_norm is not None]
-
-
-@contextmanager
-def undo_renormalization(module: torch.nn.Module) -> Iterator[None]:
-    """Restore the rows that the block's forward passes scale down in an embedding with `max_norm`, and no others."""
-    records = []
-    for layer in list_renormalizing_embeddings(module):
-        assert layer.max_norm is not None
-        weight = layer.weight.detach()
-        # Rounding decides whether a row at the limit is scaled.
-        tolerance = 4 * torch.finfo(weight.dtype).eps + 1e-6
-        indexes = (weight.norm(layer.norm_type, dim=1) > layer.max_norm * (1 - tolerance)).nonzero().flatten()
-        records.append((layer, indexes, weight[indexes], layer.max_norm, tolerance))
-    try:
-        yield
-    finally:
-        for layer, indexes, rows, max_norm, tolerance in records:
-            weight, scaled_rows = layer.weight.data, rows.renorm(layer.norm_type, 0, max_norm)
-            is_scaled = torch.isclose(weight[indexes], scaled_rows, rtol=tolerance).all(dim=1)
-            weight[indexes[is_scaled]] = rows[is_scaled]
 
 
 @contextmanager

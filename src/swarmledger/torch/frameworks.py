@@ -61,6 +61,7 @@ class FrameworkAdapter:
         swarm = SwarmCallback(
             model, self._site_directory, sample_count=self._sample_count, optimizer=optimizer, **options
         )
+        swarm.framework.has_explicit_steps = True
         self.overrides.callback(swarm.close)
         return swarm
 
@@ -108,8 +109,9 @@ class FrameworkAdapter:
         length = self.schedule_length or (None if has_own_length else inferred_length)
         if length is None and not has_own_length:
             raise SwarmLedgerError(
-                f"the Trainer's settings give {name} no length that is the same at every site, so sites of different "
-                "size would use different learning rates; pass SwarmCallback(schedule_length=N), the number of "
+                f"the Trainer's settings give {name} no length that is the same at every site (Lightning's default of "
+                "max_epochs=1000 counts as none), so sites of different size would use different learning rates; "
+                "pass SwarmCallback(schedule_length=N), the number of "
                 "scheduler.step() calls in the whole schedule, and build the schedule for the same N at every site"
             )
         swarm.attach_scheduler(scheduler, length)

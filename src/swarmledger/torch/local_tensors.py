@@ -4,7 +4,6 @@ The shared tensors depend on the site's trained local ones, so a restarted train
 update. Its script's own checkpoint may be older, and cannot be told from a new initialization.
 """
 
-import itertools
 import logging
 import os
 from collections.abc import Collection, Sequence
@@ -18,8 +17,6 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
-from swarmledger.text import format_list
-from swarmledger.torch.added_submodules import AddedSubmodules
 from swarmledger.torch.extra_state import ExtraState
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
@@ -57,7 +54,7 @@ _CLASSIFIED_KEY = "is_classified"
 
 
 class LocalTensorKeeper:
-    """Every rank calls `start` and `restore_added_submodules`. Only rank 0 has the files, and calls the rest.
+    """Every rank calls `start`. Only rank 0 has the files, and calls the rest.
 
     `study` is the peer's answer to `GET /v1/tensor-catalog`.
     """
@@ -71,7 +68,6 @@ class LocalTensorKeeper:
         dry_run: bool,
     ) -> None:
         self._module = module
-        self.added_submodules = AddedSubmodules(module)
         self._selection = selection
         self._study = study
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
@@ -109,33 +105,12 @@ class LocalTensorKeeper:
         stored_tensors: Tensors = {}
         ranks.run_on_rank_zero(lambda: stored_tensors.update(self._read_stored_tensors(match.values)))
         tensors = ranks.broadcast_tensors(stored_tensors)
-        self.added_submodules.pending_tensors = ranks.broadcast_tensors(self.added_submodules.pending_tensors)
         initial_tensors: Tensors = {}
         ranks.run_on_rank_zero(lambda: initial_tensors.update(self._read_initial_tensors(tensors)))
         load_tensors(self._module, ranks.broadcast_tensors(initial_tensors) | tensors, allow_resize=True)
         self._extra_state.load_metadata(ranks.run_on_rank_zero(lambda: self._stored_metadata))
         ranks.run_on_rank_zero(lambda: self._compare_with_genesis(set(tensors)))
         return set(tensors)
-
-    def restore_added_submodules(self) -> None:
-        self._stored_names |= self.added_submodules.load_pending_tensors(self._back_up_script_tensors)
-
-    def _back_up_script_tensors(self, tensors: Tensors) -> None:
-        """`tensors` may be a fit. A failed write does not raise, because the other ranks load the stored values."""
-        if not tensors or self._files is None or not self._has_read_file or self._dry_run:
-            return
-        paths = (self._files.path.with_suffix(f".overwritten-{index}") for index in itertools.count(1))
-        try:
-            path = next(path for path in paths if not path.exists())
-            if problem := self._files.describe_missing_space(sum(value.nbytes for value in tensors.values())):
-                raise SwarmLedgerError(problem)
-            write_tensor_file(path, tensors, {"format": "pt"})
-            result = f"are now in {path}"
-        except (OSError, SwarmLedgerError) as error:
-            result = f"have no backup: {error}"
-        logger.warning(
-            "stored tensors replace the script's values of %s, which %s", format_list(sorted(tensors)), result
-        )
 
     def watch_untrained_layers(self, local_state: LocalState, unfrozen_mean_names: set[str]) -> None:
         """Call after each load of a model. The layers of `unfrozen_mean_names` may change without a gradient."""
@@ -182,18 +157,15 @@ class LocalTensorKeeper:
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
         # An empty file records that nothing is trained, for a later restart in which something is.
         has_local_tensors = bool(self._selection.matched_names or local_state.snapshot)
-        has_local_tensors |= bool(self.added_submodules.pending_tensors)
         if not self._stored_names and not (has_local_tensors and self._is_writable()):
             return
         path = self._get_writable_path()
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
-        metadata |= self._extra_state.create_metadata() | self.added_submodules.create_metadata()
+        metadata |= self._extra_state.create_metadata()
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
         trained_tensors = {name: tensors[name] for name in self._stored_names & tensors.keys()}
-        backup_path = path.with_suffix(f".replaced-{self._stored_round}")
-        self.added_submodules.back_up_replaced_tensors(trained_tensors, backup_path)
-        write_tensor_file(path, self.added_submodules.pending_tensors | trained_tensors, metadata)
+        write_tensor_file(path, trained_tensors, metadata)
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
         if self._initial_layers:
@@ -335,7 +307,6 @@ class LocalTensorKeeper:
             self._may_have_lost_tensors = True
         self._stored_metadata, self._has_read_file = metadata, True
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
-        tensors = self.added_submodules.defer_absent_tensors(tensors, metadata)
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
         if tensors:
             logger.warning(

@@ -24,7 +24,6 @@ from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files,
 from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
 from swarmledger.site.model_file import ModelFile
 from swarmledger.text import format_list
-from swarmledger.torch.added_submodules import omit_absent_submodules
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.extra_state import ExtraState, select_extra_state
 from swarmledger.torch.frozen_tensors import (
@@ -140,7 +139,7 @@ def load_model(
         files = _find_local_files(Path(genesis_path).parent, genesis) if genesis_path and genesis else None
         if files is not None:
             last_tensors, metadata = read_tensor_file(files.path, "delete it")
-            missing_names = {*omit_absent_submodules(module, last_tensors, metadata), *select_extra_state(metadata)}
+            missing_names = {*last_tensors, *select_extra_state(metadata)}
             advice = (
                 f"{files.history_directory} has no file for this model, as for one that the site's trainer never "
                 f"loaded. To use the site's latest ones, first load {files.path} with load_state_dict(strict=False)"
@@ -151,7 +150,7 @@ def load_model(
             model_hash = ModelFile(checkpoint_path, genesis).compute_digest().model_hash.hex()
             record = files.read_history(model_hash, metadata)
             if record is not None:
-                scored_tensors = omit_absent_submodules(module, record[0], metadata)
+                scored_tensors = record[0]
                 selection.check_local_tensors(scored_tensors, match.values, files.history_directory, _KEEP_ADVICE)
                 trained_tensors = scored_tensors | trained_tensors
                 later_names, missing_names = missing_names - trained_tensors.keys(), set()

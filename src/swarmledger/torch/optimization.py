@@ -49,8 +49,8 @@ def find_optimizers(module: torch.nn.Module) -> list[Optimizer]:
     return [optimizer for optimizer in candidates if not parameters.isdisjoint(list_optimized_parameters(optimizer))]
 
 
-def reset_averaged_models(module: torch.nn.Module) -> int:
-    """Restart from `module` each `AveragedModel` of this process with the same tensors. Return their number."""
+def reset_averaged_models(module: torch.nn.Module) -> None:
+    """Restart from `module` each `AveragedModel` of this process with the same tensors."""
 
     def get_shapes(model: torch.nn.Module) -> dict[str, object]:
         return {name: getattr(value, "shape", None) for name, value in model.state_dict().items()}
@@ -60,7 +60,6 @@ def reset_averaged_models(module: torch.nn.Module) -> int:
     for average in averages:
         unwrap_model(average.module).load_state_dict(module.state_dict())
         average.n_averaged.zero_()
-    return len(averages)
 
 
 def reset_optimizer_state(optimizers: Iterable[Any]) -> None:

@@ -77,14 +77,14 @@ def skip_repeated_calls(target: object, name: str, get_key: Callable[..., object
 
 
 def skip_next_call(target: object, name: str) -> None:
-    """Make the next call of the method `name` of `target` do nothing. It may be an attribute of the instance."""
-    base_class, own_method = type(target), vars(target).pop(name, None)
+    """Make the next call of the method `name` of `target` do nothing. `target` cannot be pickled until that call."""
+    own_methods = {name: vars(target)[name]} if name in vars(target) else {}
 
     def restore_method(*arguments: object, **options: object) -> None:
-        target.__class__ = base_class
-        vars(target).update({} if own_method is None else {name: own_method})
+        del vars(target)[name]
+        vars(target).update(own_methods)
 
-    replace_class(target, **{name: restore_method})
+    vars(target)[name] = restore_method
 
 
 @contextmanager

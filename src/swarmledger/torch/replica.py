@@ -13,9 +13,11 @@ from swarmledger.client.model import Weights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.text import format_list
-from swarmledger.torch.evaluation import undo_renormalization, use_mode
+from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.frozen_tensors import list_unused_means
 from swarmledger.torch.local_state import LocalState
+from swarmledger.torch.model_guard import ModelGuard
+from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
@@ -31,6 +33,7 @@ from swarmledger.torch.state import (
     normalize_name,
     replace_values,
 )
+from swarmledger.torch.tensor_access import ModuleTensors, TensorAccess
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -44,8 +47,12 @@ class Replica:
     """
 
     local_state: LocalState
+    guard: ModelGuard
+    _shared_tensors: TensorAccess
 
-    def __init__(self, module: torch.nn.Module, local_tensors: Patterns, state_directory: Path | None) -> None:
+    def __init__(
+        self, module: torch.nn.Module, local_tensors: Patterns, state_directory: Path | None, has_explicit_steps: bool
+    ) -> None:
         self._module = module
         self._state_directory = state_directory
         self.selection = TensorSelection(module, local_tensors)
@@ -59,17 +66,29 @@ class Replica:
         self._site_statistics_names: set[str] = set()
         self._is_holding = False
         self._conflicting_names: set[str] = set()
-        self._discarded_names: set[str] = set()
+        self._has_explicit_steps = has_explicit_steps
+        # A buffer that is registered as None, such as a cache, may get its value later.
+        self._declared_names = get_state(module).keys() | {
+            f"{prefix}.{key}".removeprefix(".")
+            for prefix, layer in map_modules_by_prefix(module).items()
+            for key, _ in layer._buffers.items()
+        }
 
     def load_committed_model(self, tensors: Tensors, restored_names: Collection[str]) -> None:
         """`restored_names` are the local tensors that an earlier process has trained."""
         match = self.selection.match_file(tensors, allow_cast=False)
         if self._match.values:
-            self.selection.load_file(match, match.backbone_values)
+            try:
+                self.selection.load_file(match, match.backbone_values)
+            finally:
+                self.guard.record_committed_model()
             self.local_state.take_snapshot()
         else:
             self._warn_about_overwritten_buffers(match)
             self.selection.load_file(match, restored_names)
+            self._shared_tensors = ModuleTensors(self._module, match.values)
+            self.guard = ModelGuard(self._module, self._shared_tensors, self._has_explicit_steps)
+            self.guard.record_committed_model()
             self.local_state = LocalState(self._module, match.values, restored_names, self._state_directory)
             self._site_statistics_names = {*restored_names, *list_unused_means(self.local_state.snapshot)}
         self._match = match
@@ -87,12 +106,8 @@ class Replica:
             load_tensors(self._module, tensors, allow_resize=True)
 
     def has_committed_model(self) -> bool:
-        return next(self.iterate_changed_names(), None) is None
-
-    def iterate_changed_names(self) -> Iterator[str]:
-        """Yield the shared tensors that differ from the committed model."""
-        state = self._get_current_state()
-        return (name for name, value in self._match.values.items() if not are_identical(state[name], value))
+        tensors = self._shared_tensors.export_tensors()
+        return all(are_identical(tensors[name], value) for name, value in self._match.values.items())
 
     @contextmanager
     def hold_committed_state(self) -> Iterator[None]:
@@ -104,9 +119,11 @@ class Replica:
             self._is_holding = was_holding
 
     @contextmanager
-    def use_committed_state(self) -> Iterator[None]:
+    def use_committed_state(self, block_name: str | None) -> Iterator[None]:
+        """With a `block_name`, the block must not change shared tensors."""
         with use_mode(self._module, is_training=True):
-            state, committed_state = self._get_current_state(), self._get_committed_state()
+            state, committed_state = get_state(self._module), self._get_committed_state()
+            committed_state = {name: committed_state[name] for name in committed_state.keys() - self._match.values}
             if self._is_holding:
                 # `_get_committed_state` has not compared them, and the enclosing block may have changed one.
                 self.local_state.compare_disk_copies()
@@ -116,13 +133,15 @@ class Replica:
             other_local_state = copy_to_cpu({name: state[name] for name in other_names})
             changed_names = set() if self._is_holding else self.local_state.list_changed_names()
             load_tensors(self._module, committed_state)
+        replaced_names: set[str] = set()
         try:
-            with self.hold_committed_state(), undo_renormalization(self._module):
+            with self.hold_committed_state(), self.preserve_shared_tensors(block_name, True) as replaced_names:
                 yield
         finally:
             with use_mode(self._module, is_training=True):
-                if (self.local_state.snapshot or disk_copies) and self._has_other_model():
+                if replaced_names or self._list_new_names():
                     # The local tensors belong to the model that the block has loaded, such as an EMA.
+                    self._warn_about_replaced_model(replaced_names)
                     other_local_state |= self.local_state.select_differing_copies(disk_copies)
                     load_tensors(self._module, other_local_state, allow_resize=True)
                 elif not self._is_holding:
@@ -139,30 +158,10 @@ class Replica:
                 load_tensors(self._module, trained_state)
 
     @contextmanager
-    def preserve_shared_tensors(self) -> Iterator[None]:
-        """Undo what `evaluate_model` writes to shared tensors, since it may stem from validation samples."""
-        with use_mode(self._module, is_training=True):
-            state = self._get_current_state()
-            tensors = self._match.values | copy_to_cpu({name: state[name] for name in self.iterate_changed_names()})
-        # A layer that initializes a tensor from its first batch may record that in a Python flag or counter.
-        layers = map_modules_by_prefix(self._module)
-        flags = {prefix: _get_integer_attributes(layer) for prefix, layer in layers.items()}
-        try:
-            yield
-        finally:
-            with use_mode(self._module, is_training=True):
-                state = self._get_current_state()
-                if names := {name for name, value in tensors.items() if not are_identical(state[name], value)}:
-                    load_tensors(self._module, tensors, allow_resize=True)
-            for prefix in {name.rpartition(".")[0] for name in names} & layers.keys():
-                vars(layers[prefix]).update(flags[prefix])
-            if new_names := names - self._discarded_names:
-                self._discarded_names |= new_names
-                logger.warning(
-                    "evaluate_model has changed the shared tensors %s, and that change is discarded; to keep it, make "
-                    "it in the training, or list them in local_tensors",
-                    format_list(sorted(new_names)),
-                )
+    def preserve_shared_tensors(self, block_name: str | None, loads_committed_model: bool) -> Iterator[set[str]]:
+        with self.guard.preserve_tensors(self._match.values, loads_committed_model, block_name) as replaced_names:
+            yield replaced_names
+        self.check_tensor_names()
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """The result shares no memory with the local tensors that the training changes."""
@@ -175,17 +174,32 @@ class Replica:
             return replace_values(self._module.state_dict(), tensors)
 
     def check_tensor_names(self) -> None:
-        """Raise now, and not after a round of training, if the module has lost a tensor of the study."""
-        self._get_current_state()
+        """Raise if the module has lost a tensor of the study, or has gained one since `on_train_begin`."""
+        self._shared_tensors.export_tensors()
+        if names := self._list_new_names():
+            raise SwarmLedgerError(
+                f"the tensors {format_list(sorted(names))} were created after on_train_begin, so they can be neither "
+                "shared nor restored at a restart. Create them before the training starts, and either include them in "
+                "the study's initial model or list them in local_tensors"
+            )
+
+    def list_shared_parameters(self) -> list[torch.nn.Parameter]:
+        names = map_parameters_to_state_names(self._module)
+        return [parameter for parameter, name in names.items() if name not in self.selection.matched_names]
 
     def export_update(self) -> Weights:
         """Return arrays with the committed model's names. They share memory with CPU tensors of the module."""
-        state = self._get_current_state()
+        state = self._shared_tensors.export_tensors()
         tensors = self._match.constants | {key: state[name] for key, name in self._match.shared_names.items()}
         return {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
 
+    def broadcast_shared_tensors(self, ranks: RankGroup) -> None:
+        with use_mode(self._module, is_training=True):
+            tensors = {name: value.cpu().contiguous() for name, value in self._shared_tensors.export_tensors().items()}
+            self._shared_tensors.load_tensors(ranks.broadcast_tensors(tensors))
+
     def find_non_finite_tensor(self) -> str | None:
-        state = self._get_current_state()
+        state = self._shared_tensors.export_tensors()
         names = [name for name in self._match.shared_names.values() if not is_finite(state[name])]
         self.local_state.compare_disk_copies()
         return next(iter(names or self.local_state.list_non_finite_names()), None)
@@ -196,12 +210,8 @@ class Replica:
         names = map_parameters_to_state_names(self._module)
         return {parameter: values[name].to(parameter.device) for parameter, name in names.items() if name in values}
 
-    def _has_other_model(self) -> bool:
-        """A forward pass may change single parameters, such as a codebook, so most must differ."""
-        state, values = get_state(self._module), self._match.values
-        parameter_names = self.selection.parameter_names & values.keys() & state.keys()
-        names = (parameter_names & self.selection.trainable_names) or parameter_names
-        return 2 * sum(not are_identical(state[name], values[name]) for name in names) > len(names)
+    def _list_new_names(self) -> set[str]:
+        return get_state(self._module).keys() - self._declared_names
 
     def _check_local_parameter_names(self) -> None:
         """Whether a local tensor is frozen or trained is looked up by its name in `named_parameters`."""
@@ -211,17 +221,6 @@ class Replica:
                 f"the local {describe_tensor(name)} has different names in state_dict() and named_parameters(); "
                 "remove the wrapper or hook that renames it"
             )
-
-    def _get_current_state(self) -> dict[str, Any]:
-        """Return the module's state, which must still have the study's tensors."""
-        state = get_state(self._module)
-        if missing_names := self._match.values.keys() - state.keys():
-            raise SwarmLedgerError(
-                f"{describe_tensor(min(missing_names))} has left the module's state_dict during the training, as after "
-                "torch.nn.utils.prune or a parametrization. A study's tensors are fixed: make such a change before "
-                "save_model writes the initial model and at every site, or apply it to the final model"
-            )
-        return state
 
     def _get_committed_state(self) -> Tensors:
         """A loss's constants, and a local cache that was resized or removed since the snapshot, keep their state."""
@@ -263,6 +262,15 @@ class Replica:
         for layer in layers - self._frozen_layers.keys():
             self._frozen_layers[layer] = _FrozenLayer(layer, self._module)
 
+    def _warn_about_replaced_model(self, names: set[str]) -> None:
+        if self.local_state.snapshot and not names <= self._conflicting_names:
+            self._conflicting_names |= names
+            logger.warning(
+                "use_committed_model() ends with other values in the shared tensors %s, so what its block has written "
+                "to local tensors is discarded too",
+                format_list(sorted(names)),
+            )
+
     def _warn_about_discarded_write(self, name: str) -> None:
         if name not in self._conflicting_names:
             self._conflicting_names.add(name)
@@ -289,10 +297,6 @@ class Replica:
                 len(names),
                 ", ".join(names[:10]),
             )
-
-
-def _get_integer_attributes(layer: torch.nn.Module) -> dict[str, int]:
-    return {name: value for name, value in vars(layer).items() if isinstance(value, int) and name != "training"}
 
 
 class _FrozenLayer:

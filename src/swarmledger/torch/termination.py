@@ -26,6 +26,7 @@ class TerminationGuard:
         self._has_forwarded_signal = False
         self._recorder: Any = None
         self._script_handler: Any = None
+        self._deferred_calls: list[Callable[[], object]] = []
 
     @property
     def is_terminating(self) -> bool:
@@ -76,12 +77,31 @@ class TerminationGuard:
     def run_wait(self, function: Callable[[], Result]) -> Result:
         """Return the result of `function`, or raise WaitInterrupted once the process has received a signal."""
         try:
-            self._is_waiting = True
-            if self.is_terminating:
-                raise WaitInterrupted
+            self._resume_wait()
             return function()
         finally:
             self._is_waiting = False
+
+    def defer_call(self, function: Callable[[], object]) -> None:
+        """For another signal's handler: call `function` in the current or next wait, or in `run_deferred_calls`."""
+        self._deferred_calls.append(function)
+        if self._is_waiting:
+            self._resume_wait()
+
+    def run_deferred_calls(self) -> None:
+        while self._deferred_calls:
+            self._deferred_calls.pop(0)()
+
+    def _resume_wait(self) -> None:
+        self._is_waiting = True
+        while self._deferred_calls:
+            # SIGTERM must not interrupt a collective operation.
+            self._is_waiting = False
+            self.run_deferred_calls()
+            self._is_waiting = True
+        if self.is_terminating:
+            self._is_waiting = False
+            raise WaitInterrupted
 
     def _handle_signal(self, signal_number: int, frame: object) -> None:
         self._has_received_signal = True
