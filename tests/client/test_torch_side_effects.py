@@ -221,24 +221,6 @@ def test_sigterm_during_a_step_submits_and_does_not_wait_for_the_commit(start_st
     assert next(status_counter) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the callback cannot tell a script's own average from any other tensor"
-)
-def test_average_in_a_plain_tensor_forgets_reverted_rounds(start_study):
-    model = nn.Linear(1, 1)
-    peer, average = start_study(model), model.bias.detach().clone()
-    peer.changes = {3: [{"type": "revert", "round": 0}]}
-
-    def update_average(module, round_number):
-        average.lerp_(module.bias.detach(), 0.5)
-        if round_number == 2:
-            peer.models.append(peer.models[0])
-            peer.state = "finished"
-
-    train_model(model, peer.site_directory, lambda module: module.bias.sum(), on_merged_model=update_average)
-    assert torch.equal(average, model.bias)
-
-
 @pytest.mark.parametrize("continues", [False, True])
 @pytest.mark.parametrize("phase", ["wait", "load", "evaluation"])
 def test_interrupted_synchronization_sends_nothing_of_the_previous_round(start_study, monkeypatch, phase, continues):

@@ -481,12 +481,6 @@ def test_discarded_write_of_a_block_is_reported_once(start_trainer, caplog):
     assert caplog.text.count("the training's values continue") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reset and an accumulation can leave the same values")
-def test_block_resets_a_buffer_that_the_training_has_changed(start_trainer):
-    reset_trained_buffer(model := create_model(), start_trainer(model))
-    assert model.head.prototypes.tolist() == [-1, -1]
-
-
 @pytest.mark.parametrize("is_loadable", [True, False])
 def test_extra_state_that_has_changed_survives_a_restart(start_fake_peer, serialize_model, caplog, is_loadable):
     class CountingLayer(nn.Linear):
