@@ -1,4 +1,4 @@
-# With groups of two, one slow link stalled a round (partly open)
+# With groups of two, one slow link stalled a round
 
 - **Found by:** a model acting as tester of the core.
 - **Symptom:** with six sites, a model of 8 MB and one site behind a proxy of 60 kB/s, some rounds of 4 s took 45 s to over 100 s.
@@ -8,7 +8,7 @@
 - **Cost:** if the only owner is the slow end, and counts as neither congested nor late by then, the healthy site loses that round's update, as it did in 0.3.0.
 - **Tests:** the two tests of an `upload_to_a_sole_owner` in `tests/protocol/test_planner.py`.
 
-## Still open
+## What remained until [links were compared](stalling-members.md#the-slow-end-in-groups-of-two)
 
 The script, which slows another site in each round for 150 s, still meets a round of over 45 s in 6 of 11 runs, and with 0.3.0 in 3 of 6. The logs show three patterns. No fix was tried for them, because each needs a change of the routing, the pacing or the evidence for a slow link.
 

@@ -7,7 +7,7 @@
 - **Cost:** in the affected schedules, four rounds took about 33 s instead of 26 s.
 - **Test:** `tests/simulator/test_small_groups.py`, with 48 schedules.
 
-## At 1 kB/s (partly open)
+## At 1 kB/s (the rest was [fixed later](stalling-members.md#the-slow-end-in-groups-of-two))
 
 - **Found by:** the simulator, in 6 of 64 studies of 3 to 7 members with groups of at most two.
 - **Cause:** if the slow member was its group's only owner, the leader dropped the whole group.

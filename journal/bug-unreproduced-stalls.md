@@ -4,7 +4,7 @@
 
 **"The merge makes no progress".** [simulator.md](simulator.md) and [scale.md](scale.md) each record one stall without a cause. [A leader without an owner in its group](bug-sole-group-member-leads-without-an-owner.md) logs the same, and may explain the second, in which 30% of 1,000 members were cut off. That is not shown. It cannot explain the first, which had three members and left no log.
 
-A later attempt read the waits of the scatter, the reduce and the gather again, and found none without an end. The message then appeared in none of 602 new schedules, from seed 720000 on.
+A later attempt read the waits of the scatter, the reduce and the gather again, and found none without an end. The message then appeared in none of 602 new schedules, from seed 720000 on. It now lists what each member waits for, so that a further case leaves its cause in the log.
 
 **Cost.** None, because no code changed. There is no test, because neither stall reproduced.
 

@@ -221,7 +221,7 @@ class FaultInjector:
         self._study.fabric.remove_black_holes(paths)
 
     def inject_wrong_hash(self, site: Site) -> Iterator[None]:
-        """A study that has, or may shrink to, one member has no second result."""
+        """A study that has, or may shrink to, one member cannot commit meanwhile."""
         schedule = self._study.schedule
         if schedule.founder_count - sum(change.kind in ("remove", "leave") for change in schedule.changes) > 1:
             with inject_stalling_fault("wrong_hash", site):

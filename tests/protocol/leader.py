@@ -41,6 +41,7 @@ PROGRESS = {
     "disk_delay_seconds": 0.0,
     "link_bytes_per_second": 125e6,
     "merge": None,
+    "slow_links": (),
 }
 HEARTBEAT = {"link_delay_seconds": 0.0}
 

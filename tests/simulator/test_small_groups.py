@@ -54,11 +54,9 @@ def test_leader_on_a_saturated_link_costs_no_other_member_its_update():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader takes the healthy end for the slow one")
-def test_no_schedule_with_a_saturated_leader_drops_a_healthy_update():
-    """The failing seeds change with the sizes of the messages."""
-    for seed in range(48):
-        assert_saturated_leader_drops_no_other_update(member_count=5, seed=seed)
+@pytest.mark.parametrize("seed", range(48))
+def test_no_schedule_with_a_saturated_leader_drops_a_healthy_update(seed):
+    assert_saturated_leader_drops_no_other_update(member_count=5, seed=seed)
 
 
 def assert_slow_links_stall_no_round(seed):
@@ -76,8 +74,6 @@ def assert_slow_links_stall_no_round(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups of two can wait for a slow link for over 45 s")
-def test_no_schedule_with_one_slow_link_stalls_a_round():
-    """The failing seeds change with the sizes of the messages."""
-    for seed in range(24):
-        assert_slow_links_stall_no_round(seed)
+@pytest.mark.parametrize("seed", range(24))
+def test_no_schedule_with_one_slow_link_stalls_a_round(seed):
+    assert_slow_links_stall_no_round(seed)

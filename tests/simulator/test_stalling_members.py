@@ -51,6 +51,17 @@ def test_wrong_hashes_delay_no_round_and_their_member_recovers(member_count, set
     assert_scenario_passes(run_scenario, member_count, **settings)
 
 
+def test_only_member_commits_no_wrong_hash():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        with inject_stalling_fault("wrong_hash", study.sites[0]):
+            await asyncio.sleep(6)
+            assert study.checker.state.round == 1
+        await wait_for_full_round(study, 2)
+
+    assert_scenario_passes(run_scenario, 1)
+
+
 @pytest.mark.parametrize("member_count", [2, 3])
 def test_two_voters_settle_a_disputed_hash(member_count):
     async def run_scenario(study):

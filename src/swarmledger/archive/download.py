@@ -185,7 +185,12 @@ class Download:
         self._transfer.progressed_at = self._get_time()
 
     async def assemble_model(
-        self, manifest: bytes = b"", *, defers_writeback: bool = False, view: ChunkFile | None = None
+        self,
+        manifest: bytes = b"",
+        *,
+        defers_writeback: bool = False,
+        view: ChunkFile | None = None,
+        hashes_twice: bool = False,
     ) -> StoredModel:
         """Fetch, write and hash all chunks. With a `manifest`, the valid chunks of an existing file are kept.
 
@@ -207,6 +212,10 @@ class Download:
             self._assembly = None
             services.scheduler.cancel_transfer(self._transfer)
             await assembly.close()
+        if hashes_twice:
+            repeated = await ModelAssembly(model.content, self.digests, services.context, True).hash_model()
+            if repeated.model_hash != model.model_hash:
+                raise CorruptModelError(None, f"the model of round {self.round_number} gave two different hashes")
         result = ModelId(model.model_hash, hash_manifest(model.manifest))
         if self.target not in (None, result):
             raise CorruptModelError(None, f"the chunks of round {self.round_number} give another model")

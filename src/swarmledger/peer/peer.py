@@ -398,7 +398,10 @@ class Peer:
         self.replica.handle_tick(activities, self.now)
         for key in detector.pings.due_keys:
             links.send_ping(links.by_key[key])
-        links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, detector.delayed_keys)
+        # Several slow links have their cause at this peer, and other relays would not help.
+        slow_keys = self.data.health.list_slow_keys()
+        delayed_keys = detector.delayed_keys.union(slow_keys if len(slow_keys) == 1 else ())
+        links.set_late_keys(detector.suspected_keys, detector.unreachable_keys, delayed_keys)
         seeds = () if quorum.has_quorum and quorum.is_recovered else self.config.seeds
         self.dialer.maintain_links(self.get_neighbors(), seeds, detector.timeout_seconds / 2)
 
@@ -474,6 +477,7 @@ class Peer:
             replica_count=self.model_replicas.count,
             merge=data.session.describe_progress(),
             model_download_seconds=data.catch_up.download_seconds,
+            slow_links=tuple(map(self.history.state.members.indices.__getitem__, data.health.list_slow_keys())),
             disk_delay_seconds=self._disk_watchdog.delay_seconds,
             approval_digest=self.gossip.pending.approval_digest,
             has_records=self.gossip.has_records,

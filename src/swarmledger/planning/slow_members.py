@@ -24,6 +24,7 @@ from swarmledger.planning.bottlenecks import (
     predict_delays,
 )
 from swarmledger.planning.collection import UpdateCollector
+from swarmledger.planning.degraded_members import find_slow_ends
 from swarmledger.planning.member_table import MemberTable
 from swarmledger.planning.owners import Owners, can_own_chunks, compute_owner_weights, find_slow_machines
 from swarmledger.planning.plan import Phase, PlanDraft
@@ -199,8 +200,12 @@ class SlowMemberHandler:
         """Return those whose groups have too few owners for the reports to tell which end of a transfer is slow."""
         members = self._members
         owner_counts = self._draft.owners.group_counts
-        indices = [members.indices[key] for key in sorted(self._detector.congested_keys) if key in members]
-        return [i for i in indices if owner_counts[i % members.group_count] < tuning.MIN_REPORTING_OWNER_COUNT]
+        online = self._detector.online
+        indices = find_slow_ends(
+            {members.indices[key]: online[key].progress.slow_links for key in online if key in members}
+        )
+        indices |= {members.indices[key] for key in self._detector.congested_keys if key in members}
+        return [i for i in sorted(indices) if owner_counts[i % members.group_count] < tuning.MIN_REPORTING_OWNER_COUNT]
 
     def _is_upload_too_slow(self, index: int, grace_seconds: float) -> bool:
         draft = self._draft
@@ -228,7 +233,9 @@ class SlowMemberHandler:
         indices = [i for i in draft.owners.indices if draft.owners.group_counts[i % self._members.group_count] == 1]
         is_scattering = any(find_awaited_sources(report.inputs for report in reports).values())
         self._scattered_at = now if is_scattering else max(self._scattered_at, draft.planned_at)
-        if congested := [index for index in congested if index in indices]:
+        # A slow leader's directives arrive late, so that every other owner seems to lag.
+        is_leader_slow = self._members.indices[self._detector.key] in congested
+        if (congested := [index for index in congested if index in indices]) or is_leader_slow:
             return [i for i in congested if now > max(draft.deadline, draft.lagging_since.get(i, now)) + grace_seconds]
         due_at = self._scattered_at + tuning.PARTIAL_SUM_TIME_FACTOR * (self._scattered_at - draft.planned_at)
         if not indices or now <= due_at + grace_seconds + self._detector.timeout_seconds:

@@ -210,6 +210,8 @@ class DataProgress(Record, frozen=True):
     """How long one model takes at the rate of the last catch-up."""
     disk_delay_seconds: float = 0.0
     """See `DiskWatchdog.delay_seconds`."""
+    slow_links: tuple[int, ...] = ()
+    """The member indices of `LinkHealth.list_slow_keys`."""
     approval_digest: int = 0
     has_records: bool = True
     """See `Gossip.has_records`."""

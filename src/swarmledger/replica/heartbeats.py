@@ -156,6 +156,7 @@ def _remove_transfer_progress(progress: Progress) -> Progress:
         upload_seconds_left=0.0,
         processed_chunk_count=0,
         merge=None,
+        slow_links=(),
         directive_version=None,
     )
 

@@ -49,7 +49,9 @@ class Fetching(NamedTuple):
 class _MergePlan:
     """Knows the model only by its merge ID, until the download has a target. This peer may be a source itself."""
 
-    def __init__(self, difference: Difference, services: RoundServices) -> None:
+    def __init__(self, difference: Difference, services: RoundServices, *, is_only_member: bool) -> None:
+        """No other result confirms that of a study's only member, so it hashes the model twice."""
+        self._hashes_twice = is_only_member
         self.merge_id: bytes | None = difference.merge_id
         self.chunk_bytes = difference.chunk_bytes
         self._difference = difference
@@ -67,7 +69,9 @@ class _MergePlan:
         writer = difference.writer if difference.writer and difference.writer.is_writable else None
         view = self._services.store.create_view(writer) if writer else None
         try:
-            model = await download.assemble_model(defers_writeback=writer is not None, view=view)
+            model = await download.assemble_model(
+                defers_writeback=writer is not None, view=view, hashes_twice=self._hashes_twice
+            )
             await download.store_model(model, writer)
         except (CorruptModelError, OSError):
             # The difference file may be the cause, so the next attempt does without it.
@@ -106,6 +110,7 @@ class Gather:
     def __init__(self, state: StudyState, services: RoundServices) -> None:
         self._round_number = state.round + 1
         self._base_hash = state.model_hash
+        self._is_only_member = len(state.members) == 1
         self._services = services
         self._store = services.store
         self._downloader = services.downloader
@@ -169,7 +174,7 @@ class Gather:
         """Gather the difference of `merge`, unless that has begun. A peer without the base model catches up first."""
         is_started = isinstance(self._state, Merging) and self._state.merge is merge
         if not is_started and self._may_start() and self._store.get_model(self._base_hash):
-            plan = _MergePlan(merge.difference, self._services)
+            plan = _MergePlan(merge.difference, self._services, is_only_member=self._is_only_member)
             file_name = self._services.workspace.get_file_name()
             download = self._downloader.start_download(self._round_number, file_name, plan)
             download.assign_sources(self._sources)

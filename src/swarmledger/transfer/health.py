@@ -42,6 +42,8 @@ class _Source:
     """Since when requests have been pending or failing without a chunk."""
     refused_at: float = -math.inf
     has_timer: bool = False
+    receiving_since: float = math.inf
+    """Since when each review has found its route in the middle of a frame."""
 
 
 @dataclasses.dataclass
@@ -73,6 +75,7 @@ class LinkHealth:
         self._context = context
         self._sources: dict[Key, _Source] = {}
         self._suspicions: dict[Key, _Suspicion] = {}
+        self._slow_until: dict[Key, float] = {}
 
     @property
     def _reply_seconds(self) -> float:
@@ -86,6 +89,11 @@ class LinkHealth:
             for key, item in self._suspicions.items()
             if item.is_degraded and key in state.members and (not is_unserved or item.unserved_round < state.round)
         )
+
+    def list_slow_keys(self) -> list[Key]:
+        """Return the members whose links have recently been busy with one reply from one review to the next."""
+        members = self._history.state.members
+        return [key for key in self._slow_until if key in members]
 
     async def track_request(self, key: Key, request: Awaitable[ReplyT]) -> ReplyT:
         """Await a `request` for chunks of the peer `key`."""
@@ -133,9 +141,17 @@ class LinkHealth:
         """A slow or silent link is left to the failure detector, because a probe would only add to its queue."""
         source.has_timer = self._is_waiting(source)
         if not source.has_timer:
+            source.receiving_since = math.inf
             return
         self._context.tasks.loop.call_later(self._reply_seconds / 4, self._review_source, key, source)
-        if self._context.get_time() < source.waiting_since + self._reply_seconds or key in self._suspicions:
+        now, route = self._context.get_time(), self._router.find_route(key)
+        is_receiving = route is not None and self._links.is_receiving_from(
+            route.connection.remote_key, self._reply_seconds
+        )
+        source.receiving_since = min(source.receiving_since, now) if is_receiving else math.inf
+        if route is not None and now >= max(source.waiting_since, source.receiving_since) + self._reply_seconds / 4:
+            self._record_slow_link(route.connection.remote_key)
+        if now < source.waiting_since + self._reply_seconds or key in self._suspicions:
             return
         link = self._links.by_key.get(key)
         if link is None or not link.is_live or self._links.is_receiving_from(key, self._reply_seconds):
@@ -179,9 +195,22 @@ class LinkHealth:
             while not (await asyncio.wait([call], timeout=self._reply_seconds))[0]:
                 if not self._links.is_receiving_from(link.connection.remote_key, self._reply_seconds):
                     return False
+                self._record_slow_link(link.connection.remote_key)
             return call.exception() is None
         finally:
             call.cancel()
+
+    def _record_slow_link(self, key: Key) -> None:
+        expires_at = self._context.get_time() + tuning.LATE_TIMEOUTS * self._context.get_timeout_seconds()
+        self._slow_until[key] = expires_at
+        self._links.on_change()
+
+        def expire_record() -> None:
+            if self._slow_until.get(key) == expires_at:
+                del self._slow_until[key]
+                self._links.on_change()
+
+        self._context.tasks.loop.call_at(expires_at, expire_record)
 
     def _record_delivery(self, suspicion: _Suspicion) -> None:
         if suspicion.unserved_round < math.inf:
