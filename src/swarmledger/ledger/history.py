@@ -33,18 +33,20 @@ from swarmledger.ledger.state import (
 )
 
 RECENT_MERGE_COUNT = 6
-_MAX_CAUSE_COUNT = 5
+# These describe a round without a merge, and not the member.
+_ROUND_REASONS = ExclusionReason.NO_MERGE, ExclusionReason.PAUSED, ExclusionReason.SUM_UNRECOVERABLE
 
 
 class Absence(NamedTuple):
     first_round: int
     causes: tuple[tuple[int, ExclusionReason], ...]
-    """The last few changes of the reason, each with its round."""
+    """The first round of each reason, and then that of the latest change if it repeats a reason."""
 
     def add_exclusion(self, round_number: int, reason: ExclusionReason) -> "Absence":
         if self.causes and self.causes[-1][1] is reason:
             return self
-        return Absence(self.first_round, (*self.causes, (round_number, reason))[-_MAX_CAUSE_COUNT:])
+        first_causes = self.causes[: len({cause for _, cause in self.causes})]
+        return Absence(self.first_round, (*first_causes, (round_number, reason)))
 
 
 class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
@@ -103,7 +105,7 @@ class History:
         """For each key that was first admitted as a replacement, the key that it replaced."""
         self.last_merged_rounds: dict[Key, int] = {}
         self.absences: dict[Key, Absence] = {}
-        """For each member that the last merge excluded, its consecutive exclusions."""
+        """Each member's exclusions since its last merged update."""
         self.applied_proposal_rounds: dict[bytes, int] = {}
         self.change_rounds: list[int] = []
         """The rounds whose entries carry a proposal or an incarnation claim."""
@@ -236,10 +238,11 @@ class History:
         if entry.updates:
             self.last_updates = entry.updates
             self.recent_exclusions.append({members[index].key: reason for index, reason in entry.excluded})
-            self.absences = {
-                key: self.absences.get(key, Absence(entry.round, ())).add_exclusion(entry.round, reason)
-                for key, reason in self.recent_exclusions[-1].items()
-            }
+            self.absences = {key: item for key, item in self.absences.items() if key in self.recent_exclusions[-1]}
+        for index, reason in entry.excluded:
+            if entry.updates or reason not in _ROUND_REASONS:
+                absence = self.absences.get(key := members[index].key, Absence(entry.round, ()))
+                self.absences[key] = absence.add_exclusion(entry.round, reason)
 
     def _record_proposals(self, entry: Entry, previous: StudyState) -> None:
         for proposal in entry.proposals:

@@ -451,6 +451,7 @@ class Peer:
             can_store_model=self.maintenance.can_store_model,
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
             trainer_state=self.get_trainer_state(),
+            has_had_trainer=self.trainer.has_started,
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             is_disk_stalled=self.is_disk_stalled,

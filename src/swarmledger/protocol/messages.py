@@ -98,6 +98,7 @@ class DataStatus(Record, frozen=True):
     """The indices of the members whose direct links to this peer carry no chunks. See `transfer/health.py`."""
     non_serving_members: tuple[int, ...] = ()
     """Those of `degraded_links` from which no chunk has arrived on any route since an earlier round."""
+    has_had_trainer: bool = False
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash

@@ -23,6 +23,7 @@ AlertCode = Literal[
     "not_approved",
     "members_unknown",
     "trainer_stopped",
+    "never_merged",
     "requirement_unmet",
     "disk_stalled",
     "disk_full",
