@@ -118,8 +118,5 @@ class Scoring:
 
         sent_time, scores, answers = get_time(), await asyncio.to_thread(read_scores), []
         for metric, mode in BEST_QUERIES:
-            answer = await self.machine.runner.run("log", site.path, "--best", metric, "--mode", mode)
-            # The analysis checks the ranking of all models, including the pruned ones.
-            pruned_round = answer["better_pruned_round"]
-            answers.append(answer if pruned_round is None else answer | {"round": pruned_round})
+            answers.append(await self.machine.runner.run("log", site.path, "--best", metric, "--mode", mode))
         self.machine.record("final_scores", site=site.site_id, sent_time=sent_time, scores=scores, best=answers)
