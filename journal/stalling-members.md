@@ -18,6 +18,8 @@ The leader counted two results and proposed the first. Every other member then d
 
 The first timer was ten failure timeouts, to outlast the leader's own two remedies of four each. Counting the reassignment as a step of progress allows six. In the history checker, with rounds of 1 s, the longest gap between commits was then 13.4 s. In secure rounds the idle leader first resigned by itself without a warning, because it took the unproposed decision for a stalled merge.
 
+The first version also deposed healthy leaders whenever the collection outlasted the timer: the seal's directive shortened the timer before the next heartbeat restarted it. The tests had only short intervals. A directive's new stage now restarts the timer too.
+
 ## No chunks
 
 A missing reply proves nothing, because a source holds a request until the chunk exists.

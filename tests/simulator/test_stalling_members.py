@@ -112,6 +112,18 @@ def test_leader_that_seals_no_list_is_deposed():
     assert_scenario_passes(run_scenario, 3)
 
 
+@pytest.mark.parametrize(("member_count", "settings"), TOPOLOGIES)
+def test_leader_of_a_long_collection_stays(member_count, settings):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1, 150)
+        leader_key = study.checker.state.next_leader
+        await wait_for_more_rounds(study, 1, 150)
+        assert get_latest_entry(study).leader == leader_key
+        assert not any(list_subjects(site, "round_overdue") for site in study.sites)
+
+    assert_scenario_passes(run_scenario, member_count, round_interval_seconds=100.0, **settings)
+
+
 def test_leader_of_a_round_without_updates_stays():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)

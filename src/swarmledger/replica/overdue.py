@@ -34,6 +34,8 @@ class _Timer:
     reviewed_at: float
     progress_count: int = 0
     is_overdue: bool = False
+    stages: set[object] = dataclasses.field(default_factory=set)
+    """Those that the directives have shown since `progress_count` last rose."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -77,7 +79,12 @@ class OverdueMonitor:
             timer = self._timers[ballot] = _Timer(now, now, now)
         timer.reviewed_at = now
         if heartbeat.progress_count > timer.progress_count:
-            timer.progress_count, timer.progressed_at = heartbeat.progress_count, now
+            timer.progress_count, timer.stages = heartbeat.progress_count, set()
+        # A directive shortens the timer before the heartbeat that counts its step arrives.
+        contents = directive and (bool(directive.updates), directive.model, not directive.value)
+        if (stage := (self._history.state.position, contents)) not in timer.stages:
+            timer.stages.add(stage)
+            timer.progressed_at = now
         overdue_at = self._compute_start(timer, directive, deadline) + tuning.OVERDUE_ROUND_TIMEOUTS * timeout_seconds
         # Every member finds the round overdue before the first ones depose its leader.
         expires_at = overdue_at + timeout_seconds / 2
