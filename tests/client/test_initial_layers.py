@@ -10,7 +10,7 @@ torch = pytest.importorskip("torch")
 from torch import nn  # noqa: E402
 
 from swarmledger.merge.schema import SchemaError  # noqa: E402
-from swarmledger.torch import SwarmCallback, disk_copies, local_files, local_state  # noqa: E402
+from swarmledger.torch import SwarmCallback, disk_copies, local_state  # noqa: E402
 from tests.client.test_trained_local_tensors import assert_same_state, compute_loss, train_step  # noqa: E402
 
 PATTERNS = ["1.*", "2.*", "3.*", "4.*"]
@@ -38,8 +38,7 @@ def list_initial_files(peer):
 
 
 @pytest.fixture
-def peer(start_fake_peer, serialize_model, monkeypatch):
-    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 0)
+def peer(start_fake_peer, serialize_model):
     peer = start_fake_peer(serialize_model(create_model(), PATTERNS), auto_commit=True, max_rounds=3)
     peer.max_steps, peer.seconds_left = 2, 10**6
     return peer
@@ -92,7 +91,10 @@ def test_wrong_values_of_a_layer_without_a_gradient_are_still_refused(peer):
 
 
 def test_training_continues_without_room_for_the_initial_values(peer, monkeypatch, caplog):
-    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 2**62)
+    def fail_write(*arguments):
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr("swarmledger.torch.initial_layers.write_tensor_file", fail_write)
     callback = start_trainer(model := create_model(), peer)
     while not callback.should_stop:
         train_step(model.requires_grad_(True), callback)
@@ -131,7 +133,6 @@ def create_model_without_affine_parameters():
 def test_checkpoint_of_an_unfrozen_normalization_without_parameters_may_continue(
     start_fake_peer, serialize_model, monkeypatch, is_finished, has_hook_write
 ):
-    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 0)
     resumed_model = copy.deepcopy(model := create_model_without_affine_parameters())
     peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=4)
     peer.max_steps, peer.seconds_left = 2, 10**6
@@ -155,7 +156,6 @@ def test_checkpoint_of_an_unfrozen_normalization_without_parameters_may_continue
 def test_normalization_without_parameters_has_a_file_only_in_its_first_unfrozen_round(
     start_fake_peer, serialize_model, monkeypatch
 ):
-    monkeypatch.setattr(local_files, "_RESERVED_BYTES", 0)
     model, file_counts = create_model_without_affine_parameters(), []
     peer = start_fake_peer(serialize_model(model, PATTERNS), auto_commit=True, max_rounds=5)
     peer.max_steps, peer.seconds_left = 1, 10**6

@@ -1,5 +1,6 @@
 """A learning rate depends on the ledger alone: not on a site's size, its restarts or its checkpoints."""
 
+import contextlib
 import copy
 
 import pytest
@@ -290,17 +291,21 @@ def test_replay_passes_a_warm_up_that_ended_before_a_group_was_added(extends_sch
     assert expected_rates[1] < 0.01
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a checkpoint of 0.3.0 lacks an added group's position and first rate"
-)
-def test_added_group_of_an_earlier_release_does_not_decay_twice():
-    schedule = StudySchedule(lr_scheduler.ExponentialLR(optimizer := create_optimizer(), 0.5), 20)
+@pytest.mark.parametrize("is_attached_first", [False, True])
+@pytest.mark.parametrize("has_remedy", [False, True])
+def test_added_group_of_an_earlier_release_does_not_decay_twice(is_attached_first, has_remedy):
+    scheduler = lr_scheduler.ExponentialLR(optimizer := create_optimizer(), 0.5)
+    schedule = StudySchedule(scheduler, 20) if is_attached_first else None
     optimizer.add_param_group({"params": [torch.nn.Parameter(torch.ones(1))], "lr": 0.01})
     checkpoint = optimizer.state_dict()
-    checkpoint["param_groups"][1]["lr"] = 0.01 * 0.5**3
+    for group in checkpoint["param_groups"]:
+        group["lr"] *= 0.5**3
+    checkpoint["param_groups"][1].update({"lr": 0.01, "initial_lr": 0.01} if has_remedy else {})
     optimizer.load_state_dict(checkpoint)
-    schedule.advance(8 / 20)
-    assert optimizer.param_groups[1]["lr"] == 0.01 * 0.5**3
+    refusal = pytest.raises(SwarmLedgerError, match=r"group 1 has a loaded learning rate of 0\.00125 without")
+    with contextlib.nullcontext() if has_remedy else refusal:
+        (schedule or StudySchedule(scheduler, 20)).advance(8 / 20)
+        assert optimizer.param_groups[1]["lr"] == 0.01 * 0.5**8
 
 
 @pytest.mark.parametrize("has_warm_up", [False, True])

@@ -164,21 +164,24 @@ def test_load_model_sets_the_trained_loss_parameters_of_a_frozen_module(tmp_path
     assert (loaded_model.loss.center, loaded_model.loss.class_weight) == (expected_center, 2)
 
 
-def load_partly_frozen_model(path):
-    save_model(create_loss_model(1.0), path)
+@pytest.mark.parametrize("uses_callback", [False, True])
+@pytest.mark.parametrize(("pattern", "expected_center"), [("!loss.center", 1), ("loss.center", 2)])
+def test_load_model_sets_a_frozen_loss_parameter_beside_trainable_ones(
+    start_fake_peer, tmp_path, uses_callback, pattern, expected_center
+):
+    def load_with_patterns(patterns):
+        if not uses_callback:
+            return load_model(model, path, patterns)
+        (callback := SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors=patterns)).on_train_begin()
+        return callback.close()
+
+    save_model(create_loss_model(1.0), path := tmp_path / "model")
+    peer = start_fake_peer(path.read_bytes())
     (model := create_loss_model(2.0)).loss.requires_grad_(False)
-    load_model(model, path)
-    return model
-
-
-def test_skipped_loss_parameter_is_reported(tmp_path, caplog):
-    load_partly_frozen_model(tmp_path / "model")
-    assert "'loss.center' is a frozen parameter of a loss" in caplog.text
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the site's own class weights")
-def test_load_model_sets_a_frozen_loss_parameter_beside_trainable_ones(tmp_path):
-    assert load_partly_frozen_model(tmp_path / "model").loss.center == 1
+    with pytest.raises(SwarmLedgerError, match=r"'loss\.center' is a frozen parameter of a loss"):
+        load_with_patterns([])
+    load_with_patterns([pattern])
+    assert (model.loss.center, model.loss.class_weight) == (expected_center, 2)
 
 
 def test_load_model_keeps_class_weights_that_a_whole_state_dict_contains(tmp_path):
@@ -191,7 +194,7 @@ def test_load_model_keeps_class_weights_that_a_whole_state_dict_contains(tmp_pat
     safetensors.torch.save_file(models[0].state_dict(), path := tmp_path / "state")
     # The file does not tell whether the parameter was trained.
     assert path.read_bytes() == trained_path.read_bytes()
-    load_model(models[1], path)
+    load_model(models[1], path, "loss.center")
     assert models[1].loss.center == 2
 
 

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import errno
 import os
+import types
 
 import pytest
 
@@ -173,18 +174,12 @@ def test_model_keeps_the_score_of_its_first_local_tensors(peer, start_trainer):
     assert (callback.base_model_metrics, peer.evaluations[1]["metrics"]) == ({"batch_count": 4}, {"batch_count": 2})
 
 
-@pytest.mark.parametrize(
-    ("target_round", "expected_metrics"), [(1, {"batch_count": 2}), (0, {"batch_count": 0}), (0, None)]
-)
+@pytest.mark.parametrize(("target_round", "expected_metrics"), [(1, {"batch_count": 2}), (0, {"batch_count": 0})])
 def test_local_tensors_of_undone_rounds_do_not_score_the_reverted_model(
     peer, start_trainer, target_round, expected_metrics
 ):
-    """Without the history of its target, a revert's model gets no score."""
-
     def revert_model(module, round_number):
         if round_number == 2:
-            if expected_metrics is None:
-                next(peer.site_directory.glob("local-tensor-history/*/*-0.safetensors")).unlink()
             peer.changes, peer.state = {3: [{"type": "revert", "round": target_round}]}, "finished"
             peer.models.append(peer.models[target_round])
 
@@ -282,9 +277,6 @@ def test_lost_file_of_an_earlier_study_is_noticed_although_its_tensors_are_froze
         start_trainer(create_model().requires_grad_(False))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="trainers before format 4 wrote no file if nothing was trained"
-)
 def test_lost_file_of_an_earlier_study_is_noticed_although_the_founder_froze_its_tensors(
     start_fake_peer, serialize_model
 ):
@@ -303,26 +295,38 @@ def test_lost_file_of_an_earlier_study_is_noticed_although_the_founder_froze_its
 @pytest.fixture
 def has_disk_space(request, monkeypatch):
     monkeypatch.setattr(disk_copies, "_RESERVED_BYTES", 0 if request.param else 2**62)
+    return request.param
 
 
-@pytest.mark.usefixtures("has_disk_space")
-@pytest.mark.parametrize(
-    "has_disk_space",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hash cannot restore the values"),
-        ),
-    ],
-    indirect=True,
-)
-def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(start_trainer, monkeypatch):
+@pytest.mark.parametrize("has_disk_space", [True, False], indirect=True)
+def test_committed_state_has_a_large_frozen_parameter_that_was_just_overwritten(
+    start_trainer, monkeypatch, has_disk_space
+):
     monkeypatch.setattr(local_state, "_MAX_FROZEN_COPY_BYTES", 0)
     (model := create_model()).head.requires_grad_(False)
     callback = start_trainer(model)
     model.head.bias += 1
-    assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)
+    with contextlib.nullcontext() if has_disk_space else pytest.raises(SwarmLedgerError, match="have no copy"):
+        assert torch.equal(callback.get_committed_state_dict()["head.bias"], create_model().head.bias)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "convert_tensor",
+    [
+        torch.Tensor.to_sparse,
+        torch.Tensor.to_sparse_csr,
+        lambda value: torch.quantize_per_tensor(value, 0.1, 0, torch.qint8),
+    ],
+)
+def test_local_tensor_that_cannot_be_stored_must_not_change(start_trainer, peer, convert_tensor):
+    (model := create_model()).head.register_buffer("adjacency", convert_tensor(torch.eye(2)))
+    callback = start_trainer(model, sync_frequency=1)
+    train_step(model, callback)
+    model.head.adjacency = convert_tensor(2 * torch.eye(2))
+    with pytest.raises(SwarmLedgerError, match=r"'head\.adjacency' has changed, but sparse and quantized"):
+        train_step(model, callback)
+    assert list(peer.updates) == [1]
 
 
 @pytest.mark.usefixtures("has_disk_space")
@@ -424,7 +428,7 @@ def test_trainer_that_missed_a_revert_scores_a_later_model(peer, start_trainer):
     later_model = peer.models[1][:-1] + bytes([peer.models[1][-1] ^ 1])
     peer.changes, peer.models = {3: [{"type": "revert", "round": 0}]}, [*peer.models, peer.models[0], later_model]
     start_trainer(create_model(), **options).on_train_end()
-    assert peer.evaluations[4]["metrics"] == {"batch_count": 4}
+    assert peer.evaluations[4]["metrics"] == {"batch_count": 0}
 
 
 def test_load_model_finds_the_history_of_a_former_key(found_study, tmp_path):
@@ -461,10 +465,12 @@ def test_trainer_waits_for_disk_space(peer, monkeypatch, error_number):
         replace_file(source, target)
 
     monkeypatch.setattr(os, "replace", fail_sometimes)
+    monkeypatch.setattr("shutil.disk_usage", lambda path: types.SimpleNamespace(free=1024))
     is_permanent = error_number == errno.EIO
     with pytest.raises(SwarmLedgerError, match="cannot write") if is_permanent else contextlib.nullcontext():
         train_model(create_model(), peer.site_directory, compute_loss, PATTERNS)
     assert list(peer.updates) == ([] if is_permanent else [1, 2])
+    assert len(list(peer.site_directory.glob("local-tensor-history/*/*-*"))) == (0 if is_permanent else 3)
 
 
 def reset_trained_buffer(model, callback):

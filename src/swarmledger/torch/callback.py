@@ -560,6 +560,9 @@ class SwarmCallback:
             self._continuity.watch_load(self._replica.list_shared_parameters()),
         ):
             restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
+            if study and self._revert_round:
+                entry = self._wait_for_peer(lambda session: session.fetch_entry(self._revert_round))
+                self._keeper.follow_revert(self._ranks, entry["round"], entry["model_hash"], study["reverted_ranges"])
             start_time = time.monotonic()
             self._replica.load_committed_model(tensors, restored_names)
             self._is_modified = False
@@ -667,10 +670,6 @@ class SwarmCallback:
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
         round_number = self.model_round
-        # Later merges may have followed the revert, and their models have no score that this one would change.
-        self._keeper.reverted_model_hash = self._wait_for_peer(
-            lambda session: session.fetch_entry(self._revert_round or round_number)["model_hash"]
-        )
         self.framework.handle_revert(reverted_ranges)
         reset_optimizer_state(self._continuity.update_optimizers())
         self._run_script_hook("on_revert", self._on_revert, round_number)

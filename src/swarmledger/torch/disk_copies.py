@@ -31,11 +31,7 @@ def copy_to_disk(tensors: Tensors, directory: Path | None) -> Tensors:
             raise OSError("the trainer has no state directory")
         values = _write_values([tensors[names[0]] for names in groups], directory)
     except OSError as error:
-        logger.warning(
-            "the large frozen local parameters have no copy (%s), so in the round that first overwrites one without a "
-            "gradient, validations and checkpoints have its current value",
-            error,
-        )
+        logger.info("the large frozen local parameters have no copy, and are compared by their hashes: %s", error)
         return {}
     return {name: value for names, value in zip(groups, values, strict=True) for name in names}
 

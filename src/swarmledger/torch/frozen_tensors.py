@@ -9,10 +9,12 @@ import torch
 
 from swarmledger.ledger.tensor_catalog import LocalTensor, TensorCatalog
 from swarmledger.merge.schema import SchemaError, describe_tensor
+from swarmledger.torch.base_weights import ComparableState
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import Tensors, get_state, hash_tensors, is_dense_tensor
+from swarmledger.torch.state import Tensors, get_state, hash_tensors
 
 _OPT_OUT_ADVICE = "if each site is meant to have its own values, append '~{name}' to local_tensors"
+_RESTART_ADVICE = ". If a checkpoint of an unfinished round has changed it, restart without that checkpoint"
 
 
 def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_names: Collection[str]) -> TensorCatalog:
@@ -20,11 +22,11 @@ def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_nam
 
     Trainable parameters and buffers get a hash too, because only the training shows which of them stay unchanged.
     """
-    state, frozen_names = get_state(module), list_frozen_names(selection)
+    state, frozen_names = ComparableState(module), list_frozen_names(selection)
     study_names = {name: file_name for file_name, name in selection.resolve_names(file_names).items()}
     local_names = []
     for aliases in selection.groups:
-        if study_names.keys().isdisjoint(aliases) and is_dense_tensor(state[aliases[0]]):
+        if study_names.keys().isdisjoint(aliases) and aliases[0] in state:
             local_names.append(aliases[0])
         study_name = next((study_names[name] for name in aliases if name in study_names), aliases[0])
         study_names = {name: study_name for name in aliases if name not in study_names} | study_names
@@ -32,7 +34,7 @@ def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_nam
     hashed_names |= _list_constant_buffers(selection)
     digests = hash_tensors(state, hashed_names.intersection(local_names))
     local_tensors = [
-        LocalTensor(name, *_get_type(state[name]), digests.get(name), name in frozen_names) for name in local_names
+        LocalTensor(name, *state.get_type(name), digests.get(name), name in frozen_names) for name in local_names
     ]
     study_names |= {saved_name: study_names[name] for saved_name, name in selection.saved_names.items()}
     aliases_by_name = {alias: name for alias, name in study_names.items() if alias != name and alias not in file_names}
@@ -58,6 +60,7 @@ def list_frozen_names(selection: TensorSelection) -> set[str]:
     """Return the local parameters that are not trained, and the running statistics of their layers."""
     local_names = selection.matched_names - selection.site_specific_names
     names = (local_names & selection.parameter_names) - selection.trainable_names
+    names |= local_names & selection.quantized_names
     buffer_names = local_names - selection.parameter_names
     is_wholly_frozen = bool(names) and local_names.isdisjoint(selection.trainable_names)
     for prefix in [name.removesuffix("running_mean") for name in buffer_names if name.endswith("running_mean")]:
@@ -115,33 +118,38 @@ def compare_with_catalog(
     module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, names: Collection[str]
 ) -> dict[str, bool]:
     """Return whether each of `names` that has a hash in `catalog` has the recorded values."""
-    state, records = get_state(module), _index_records(module, selection, catalog)
-    digests = hash_tensors(state, records.keys() & set(names))
+    state, records = ComparableState(module), _index_records(module, selection, catalog)
+    digests = hash_tensors(state, records.keys() & set(names) & set(state))
     return {
-        name: (*_get_type(state[name]), digest) == (records[name].dtype, records[name].shape, records[name].sha256)
+        name: (*state.get_type(name), digest) == (records[name].dtype, records[name].shape, records[name].sha256)
         for name, digest in digests.items()
     }
 
 
 def check_frozen_tensors(
-    module: torch.nn.Module, selection: TensorSelection, catalog: TensorCatalog, frozen_names: Collection[str]
+    module: torch.nn.Module,
+    selection: TensorSelection,
+    catalog: TensorCatalog,
+    frozen_names: Collection[str],
+    advice: str = _RESTART_ADVICE,
 ) -> None:
     """Raise SchemaError unless the tensors `frozen_names` have the values that `catalog` records."""
-    state, records = get_state(module), _index_records(module, selection, catalog)
+    state, records = ComparableState(module), _index_records(module, selection, catalog)
     results = compare_with_catalog(module, selection, catalog, frozen_names)
     differing_names = sorted(name for name, is_equal in results.items() if not is_equal)
     if differing_names:
         name = differing_names[0]
-        (dtype, shape), record = _get_type(state[name]), records[name]
+        (dtype, shape), record = state.get_type(name), records[name]
         difference = "has other values than"
         if (dtype, shape) != (record.dtype, record.shape):
             difference = f"is {dtype} {list(shape)}, but {record.dtype} {list(record.shape)}"
         raise SchemaError(
             f"frozen local {describe_tensor(name)} {difference} in the study ({len(differing_names)} of "
             f"{len(results)} frozen tensors differ), so the shared tensors do not fit this module. Load the same "
-            "checkpoint, revision and dtype as the founder. If the tensor is initialized at random, load the "
-            f"founder's state_dict, or found the study with '!{name}' appended to local_tensors; "
+            "checkpoint, revision, dtype and quantization as the founder. If the tensor is initialized at random, "
+            f"load the founder's state_dict, or found the study with '!{name}' appended to local_tensors; "
             + _OPT_OUT_ADVICE.format(name=name)
+            + advice
         )
 
 
@@ -167,9 +175,8 @@ def _index_records(
     """Return the records that have a hash, under the module's names."""
     present_names = {tensor.name for tensor in catalog.local_tensors} & get_state(module).keys()
     required_names = {tensor.name for tensor in catalog.list_frozen_tensors()}
+    if selection.matched_names and selection.matched_names <= selection.site_specific_names:
+        # The site has declared its own base, whose quantization may have other names.
+        required_names = set()
     names = selection.resolve_names(present_names | required_names, "the study's frozen backbone")
     return {names[tensor.name]: tensor for tensor in catalog.local_tensors if tensor.name in names and tensor.sha256}
-
-
-def _get_type(tensor: torch.Tensor) -> tuple[str, tuple[int, ...]]:
-    return str(tensor.dtype).removeprefix("torch."), tuple(tensor.shape)

@@ -106,8 +106,6 @@ class InitialLayers:
             state = local_state.get_current_tensors() | state
         tensors = {name: state[name] for name in names & state.keys()}
         try:
-            if problem := self._files.describe_missing_space(sum(value.nbytes for value in tensors.values())):
-                raise OSError(problem)
             path.parent.mkdir(parents=True, exist_ok=True)
             write_tensor_file(path, tensors, {})
         except (OSError, SwarmLedgerError) as error:

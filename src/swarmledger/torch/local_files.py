@@ -4,10 +4,9 @@ import errno
 import json
 import logging
 import os
-import shutil
 import time
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -24,13 +23,13 @@ STATE_DIRECTORY_VARIABLE = "SWARMLEDGER_STATE_DIRECTORY"
 HISTORIES_KEY = "histories"
 """In a file's metadata, the history directories of the site. A file that is renamed for a new key keeps them."""
 DIGESTS_KEY = "digests"
+TRAINED_ROUND_KEY = "trained_round"
+"""The last round whose training a file's tensors contain."""
 # In a study that was founded with this format, every trainer with `local_tensors` has written a file, even if empty.
 FIRST_REQUIRED_FILE_FORMAT_VERSION = 4
 _HISTORY_DIRECTORY_NAME = "local-tensor-history"
 _IDENTIFIER_LENGTH = 16
-# The history leaves room for this many more files and bytes, because the peer's data may be on the same disk.
-_RESERVED_FILE_COUNT = 10
-_RESERVED_BYTES = 1024**3
+_UNTRAINED_FILE_NAME = "untrained.safetensors"
 # No write takes this long without changing its temporary file.
 _ABANDONED_FILE_AGE_SECONDS = 3600
 
@@ -54,10 +53,19 @@ def list_member_keys(directory: Path, study_id: str) -> list[str]:
 
 def read_tensor_file(path: Path, advice: str) -> tuple[Tensors, dict[str, str]]:
     """Return the tensors and the metadata."""
+    with _explain_read_errors(path, advice):
+        return safetensors.torch.load(path.read_bytes()), read_metadata(path, advice)
+
+
+def read_metadata(path: Path, advice: str) -> dict[str, str]:
+    with _explain_read_errors(path, advice), safetensors.safe_open(path, "pt") as file:
+        return file.metadata() or {}
+
+
+@contextmanager
+def _explain_read_errors(path: Path, advice: str) -> Iterator[None]:
     try:
-        tensors = safetensors.torch.load(path.read_bytes())
-        with safetensors.safe_open(path, "pt") as file:
-            return tensors, file.metadata() or {}
+        yield
     except (OSError, safetensors.SafetensorError) as error:
         raise SwarmLedgerError(f"cannot read {path}: {error}; restore it from a backup, or {advice}") from error
 
@@ -109,6 +117,23 @@ class LocalFiles:
                 return read_tensor_file(path, "delete it")
         return None
 
+    def list_history_rounds(self) -> dict[Path, int]:
+        """Return the round of the model of each file in the history."""
+        texts = {path: path.stem.partition("-")[2] for path in self.history_directory.glob("*-*.safetensors")}
+        return {path: int(text) for path, text in texts.items() if text.isdecimal()}
+
+    def read_untrained_values(self, metadata: dict[str, str]) -> Tensors:
+        """Return the values that the site's tensors had before their first change."""
+        tensors: Tensors = {}
+        for name in self.list_history_names(metadata):
+            if (path := self.history_directory.parent / name / _UNTRAINED_FILE_NAME).exists():
+                tensors = read_tensor_file(path, "delete it")[0] | tensors
+        return tensors
+
+    def add_untrained_values(self, tensors: Tensors) -> None:
+        self.history_directory.mkdir(parents=True, exist_ok=True)
+        write_tensor_file(self.history_directory / _UNTRAINED_FILE_NAME, self.read_untrained_values({}) | tensors, {})
+
     def record_score(
         self,
         model_hash: str,
@@ -117,10 +142,11 @@ class LocalFiles:
         metrics: dict[str, float],
         digests: dict[str, str],
         extra_state: dict[str, str],
+        trained_round: int,
     ) -> dict[str, float]:
         """Add `tensors` to the history, and return the metrics of the tensors that it then has for that model.
 
-        The first ones stay. After a restart, a revert or a round without a merge, a model meets later local tensors.
+        The first ones stay. After a restart or a round without a merge, a model meets later local tensors.
         `digests` are the hashes of local tensors that were not trained yet. `extra_state` is further metadata.
         """
         record = self.read_history(model_hash)
@@ -140,25 +166,13 @@ class LocalFiles:
                 if is_same and extra_state.items() <= metadata.items()
                 else dict(json.loads(metadata["metrics"]))
             )
-        byte_count = sum(value.nbytes for value in tensors.values()) + sum(map(len, extra_state.values()))
-        if problem := self.describe_missing_space(byte_count):
-            logger.warning("%s, so the local tensors of round %d are not kept for load_model", problem, round_number)
-            return metrics
         self.history_directory.mkdir(parents=True, exist_ok=True)
         for outdated_path in self.history_directory.glob(f"{model_hash}-*.safetensors"):
             outdated_path.unlink(missing_ok=True)
         path = self.history_directory / f"{model_hash}-{round_number}.safetensors"
-        write_tensor_file(
-            path, tensors, {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)} | extra_state
-        )
+        metadata = {"metrics": json.dumps(metrics), DIGESTS_KEY: json.dumps(digests)}
+        write_tensor_file(path, tensors, metadata | {TRAINED_ROUND_KEY: str(trained_round)} | extra_state)
         return metrics
-
-    def describe_missing_space(self, byte_count: int) -> str | None:
-        """Return why the history has no room for a file of `byte_count` bytes, or None."""
-        required_bytes = _RESERVED_BYTES + _RESERVED_FILE_COUNT * byte_count
-        if shutil.disk_usage(self.path.parent).free < required_bytes:
-            return f"{self.path.parent} has less than {required_bytes} free bytes"
-        return None
 
     def remove_abandoned_files(self) -> None:
         """Delete the temporary files of writes that were killed. Other processes may write to the same directory."""
@@ -170,7 +184,6 @@ class LocalFiles:
 
     def prune_history(self, retained_hashes: Collection[str], committed_round: int) -> None:
         """Delete the files of the models that the study had dropped by `committed_round`."""
-        for path in self.history_directory.glob("*-*.safetensors"):
-            model_hash, _, round_text = path.stem.partition("-")
-            if round_text.isdecimal() and int(round_text) <= committed_round and model_hash not in retained_hashes:
+        for path, round_number in self.list_history_rounds().items():
+            if round_number <= committed_round and path.stem.partition("-")[0] not in retained_hashes:
                 path.unlink(missing_ok=True)

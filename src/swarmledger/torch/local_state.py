@@ -9,12 +9,15 @@ from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
+from swarmledger.torch.base_weights import group_quantized_names, list_dense_parts
 from swarmledger.torch.disk_copies import copy_to_disk
+from swarmledger.torch.local_files import STATE_DIRECTORY_VARIABLE
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
@@ -63,6 +66,10 @@ class LocalState:
         """The parameters that required gradients at any snapshot."""
         self.is_modified = False
         """Whether a hook has changed the snapshot since the caller reset this flag."""
+        self.untrained_values: Tensors = {}
+        """The values that tensors had before their first change, until the caller has stored and removed them."""
+        self._quantized_names = {name for names in group_quantized_names(module) for name in names} - self.trained_names
+        self._unstorable_digests = self._hash_unstorable_tensors()
         tensors = self.get_current_tensors()
         parameter_names = self._record_trainable_parameters() & tensors.keys()
         frozen_names = parameter_names - self.trainable_names - self.trained_names
@@ -81,8 +88,7 @@ class LocalState:
         self._gradient_hooks.close()
 
     def get_current_tensors(self) -> Tensors:
-        state = get_state(self._module)
-        return {name: state[name] for name in state.keys() - self._shared_names if is_dense_tensor(state[name])}
+        return {name: value for name, value in self._get_local_state().items() if is_dense_tensor(value)}
 
     def take_snapshot(self) -> None:
         self._record_trainable_parameters()
@@ -117,8 +123,30 @@ class LocalState:
             name: value for name, value in copies.items() if name in tensors and not are_identical(tensors[name], value)
         }
 
+    def check_restorable(self) -> None:
+        """Raise if a parameter has changed whose committed values have only a hash."""
+        names = self._digests.keys() - self.snapshot.keys()
+        tensors = self.get_current_tensors() if names else {}
+        for name, digest in hash_tensors(tensors, names & tensors.keys()).items():
+            if digest != self._digests[name]:
+                raise SwarmLedgerError(
+                    f"the script has overwritten the frozen local {describe_tensor(name)}, whose committed values have "
+                    f"no copy; set {STATE_DIRECTORY_VARIABLE} to a directory with room for four copies of the frozen "
+                    "parameters and 1 GiB, and restart the trainer"
+                )
+
+    def check_storable(self) -> None:
+        """Raise if a local tensor has changed that no file can hold."""
+        for name, digests in self._hash_unstorable_tensors().items():
+            if digests != self._unstorable_digests.get(name, []):
+                raise SwarmLedgerError(
+                    f"the local {describe_tensor(name)} has changed, but sparse and quantized tensors cannot be stored "
+                    "for a restart; keep it dense, or if the script restores it, register it with persistent=False"
+                )
+
     def compare_hashes(self) -> None:
         """Mark the large frozen parameters that have changed as trained. The next snapshot copies them."""
+        self._record_trainable_parameters()
         tensors = self.get_current_tensors()
         for name, digest in hash_tensors(tensors, self._digests.keys() & tensors.keys()).items():
             if digest != self._digests[name]:
@@ -148,16 +176,32 @@ class LocalState:
             logger.warning("an evaluation or a hook made local tensors non-finite; restored %s", ", ".join(names[:10]))
             load_tensors(self._module, {name: self.snapshot[name] for name in names}, allow_resize=True)
         changed_names = self.list_changed_names()
+        new_names = (changed_names - self.trained_names) & self.snapshot.keys()
+        self.untrained_values |= {name: self.snapshot[name] for name in new_names}
         self.trained_names |= changed_names
         return changed_names
 
     def adopt_changes(self, excluded_names: Collection[str] = ()) -> Tensors:
         """Put what a hook has changed into the snapshot, and return those values."""
+        self.compare_hashes()
         tensors = self.get_current_tensors()
         changes = copy_to_cpu({name: tensors[name] for name in self.record_changes().difference(excluded_names)})
         self.snapshot |= changes
         self.is_modified |= bool(changes)
         return changes
+
+    def _get_local_state(self) -> dict[str, Any]:
+        state, quantized_names = get_state(self._module), self._quantized_names - self.trainable_names
+        return {name: state[name] for name in state.keys() - self._shared_names - quantized_names}
+
+    def _hash_unstorable_tensors(self) -> dict[str, list[str]]:
+        """`ExtraState` stores the results of `get_extra_state`."""
+        digests = {}
+        for name, value in self._get_local_state().items():
+            if isinstance(value, torch.Tensor) and not is_dense_tensor(value) and not name.endswith("_extra_state"):
+                parts = {str(index): part for index, part in enumerate(list_dense_parts(value))}
+                digests[name] = list(hash_tensors(parts, parts).values())
+        return digests
 
     def _watch_gradients(self) -> None:
         """Copy a large parameter at its first gradient, which precedes its first step."""

@@ -8,6 +8,7 @@ import logging
 import os
 from collections.abc import Collection, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ import msgspec
 import torch
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import SECRET_MODE, write_file
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
 from swarmledger.torch.extra_state import ExtraState
@@ -23,34 +25,42 @@ from swarmledger.torch.frozen_tensors import (
     compare_with_catalog,
     describe_unrecorded_tensors,
     list_comparable_names,
-    list_founder_trainable_names,
     list_frozen_names,
     list_trainable_names,
 )
 from swarmledger.torch.initial_layers import InitialLayers
 from swarmledger.torch.local_files import (
-    FIRST_REQUIRED_FILE_FORMAT_VERSION,
     HISTORIES_KEY,
     STATE_DIRECTORY_VARIABLE,
+    TRAINED_ROUND_KEY,
     LocalFiles,
     find_state_directory,
     format_identifier,
     read_tensor_file,
     write_tensor_file,
 )
+from swarmledger.torch.local_reverts import RevertedRanges, is_training_undone, read_last_valid_record
 from swarmledger.torch.local_state import LocalState
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, TensorSelection
-from swarmledger.torch.state import Tensors, hash_tensors, load_tensors, map_parameters_to_state_names
+from swarmledger.torch.state import (
+    Tensors,
+    hash_tensors,
+    load_tensors,
+    map_modules_by_prefix,
+    map_parameters_to_state_names,
+)
 
 logger = logging.getLogger("swarmledger.torch")
 
 # An operator's file with this suffix makes the trainer ignore the stored tensors, until it has stored new ones.
 _RESET_SUFFIX = ".reset"
-# One with this suffix makes it accept stored tensors that are older than the site's last merged update.
+# One with this suffix makes it accept stored tensors that are older than the site's last merged update, or that
+# contain the training of undone rounds.
 _ACCEPT_SUFFIX = ".accept"
 _CLASSIFIED_KEY = "is_classified"
+_REVERT_ROUND_KEY = "revert_round"
 
 
 class LocalTensorKeeper:
@@ -84,8 +94,20 @@ class LocalTensorKeeper:
         self._stored_metadata: dict[str, str] = {}
         self._stored_names: set[str] = set()
         self._stored_round = 0
-        self.reverted_model_hash: str | None = None
-        """The model after the last revert. The local tensors stem from the undone rounds, and must not score it."""
+        self._trained_round = 0
+        self._revert_round = max((number for _, number in study["reverted_ranges"]), default=0)
+        """The last revert that the local tensors have followed."""
+        self._backup_path: Path | None = None
+        """Set while the file still has the tensors from before that revert."""
+        self._file_names: set[str] = set()
+        """The tensors that the file has. The history has their untrained values."""
+        self._unset_buffers = {
+            f"{prefix}.{name}".removeprefix("."): partial(setattr, layer, name, None)
+            for prefix, layer in map_modules_by_prefix(module).items()
+            for name, value in layer._buffers.items()
+            if value is None
+        }
+        """For each buffer that the script has registered as None, the function that sets it to None again."""
         self._is_classified = False
         """Whether a round of training has shown that each tensor is either stored or has the founder's values."""
         self._differing_names: set[str] = set()
@@ -147,6 +169,7 @@ class LocalTensorKeeper:
 
     def save(self, local_state: LocalState, tensors: Tensors, round_number: int) -> None:
         """Store the trained ones of `tensors`, from which a restart continues once `round_number` is merged."""
+        local_state.check_storable()
         if self._dry_run:
             return
         self._stored_names |= local_state.trained_names
@@ -155,21 +178,88 @@ class LocalTensorKeeper:
         self._may_have_lost_tensors = False
         # A hook may write the first file, which must cover the updates that needed none.
         self._stored_round = max(self._stored_round, self._study["last_merged_round"], round_number)
+        self._trained_round = max(self._trained_round, round_number)
         # An empty file records that nothing is trained, for a later restart in which something is.
         has_local_tensors = bool(self._selection.matched_names or local_state.snapshot)
         if not self._stored_names and not (has_local_tensors and self._is_writable()):
             return
         path = self._get_writable_path()
         metadata = {"study_id": self._study["study_id"], "round": str(self._stored_round)}
+        metadata |= {TRAINED_ROUND_KEY: str(self._trained_round), _REVERT_ROUND_KEY: str(self._revert_round)}
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
         metadata |= self._extra_state.create_metadata()
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
         trained_tensors = {name: tensors[name] for name in self._stored_names & tensors.keys()}
+        self._keep_untrained_values(local_state, trained_tensors.keys() - self._file_names)
+        self._back_up_reverted_file(path)
         write_tensor_file(path, trained_tensors, metadata)
+        self._file_names, self._backup_path = set(trained_tensors), None
+        local_state.untrained_values.clear()
         for suffix in (_RESET_SUFFIX, _ACCEPT_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
         if self._initial_layers:
             self._initial_layers.remove_files(self._stored_names)
+
+    def _keep_untrained_values(self, local_state: LocalState, new_names: set[str]) -> None:
+        values = local_state.snapshot | local_state.untrained_values
+        if self._files is not None and (names := (new_names & values.keys()) - self._unset_buffers.keys()):
+            self._files.add_untrained_values({name: values[name] for name in names})
+            # A retry on a full disk need not repeat this write.
+            self._file_names |= names
+
+    def _back_up_reverted_file(self, path: Path) -> None:
+        if self._backup_path is not None and path.exists() and not self._backup_path.exists():
+            write_file(self._backup_path, path.read_bytes(), SECRET_MODE, overwrite=True)
+
+    def follow_revert(
+        self, ranks: RankGroup, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges
+    ) -> None:
+        """Load the local tensors that belong to the revert's `model_hash`. The next `record_score` stores them."""
+        tensors: Tensors = {}
+        result = ranks.run_on_rank_zero(
+            lambda: self._read_revert_target(tensors, revert_round, model_hash, reverted_ranges)
+        )
+        if result is not None:
+            metadata, unset_names = result
+            load_tensors(self._module, ranks.broadcast_tensors(tensors), allow_resize=True)
+            for name in unset_names:
+                self._unset_buffers[name]()
+            self._extra_state.load_metadata(metadata)
+        self._revert_round = max(revert_round, self._revert_round)
+
+    def _read_revert_target(
+        self, tensors: Tensors, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges
+    ) -> tuple[dict[str, str], set[str]] | None:
+        """Fill `tensors`, and return their metadata and the buffers that were None. None means that nothing changes."""
+        has_trained_state = bool(self._file_names or self._extra_state.create_metadata())
+        if self._files is None or revert_round <= self._revert_round or not has_trained_state:
+            return None
+        path, is_undone = self._files.path, is_training_undone(self._trained_round, reverted_ranges)
+        record = self._files.read_history(model_hash, self._stored_metadata)
+        if record is None and is_undone:
+            record = read_last_valid_record(self._files, reverted_ranges)
+        values = {} if record is None else self._files.read_untrained_values(self._stored_metadata) | record[0]
+        unset_names = self._file_names - values.keys()
+        if record is None or unset_names - self._unset_buffers.keys():
+            if not is_undone or self._is_accepted(path):
+                return None
+            raise SwarmLedgerError(
+                f"round {revert_round} has undone the training of this site's local tensors, and "
+                f"{self._files.history_directory} lacks their earlier values; restore it from a backup, or create the "
+                f"empty file {path.with_suffix(_ACCEPT_SUFFIX)} to keep that training, or {_describe_reset(path)}"
+            )
+        tensors.update({name: values[name] for name in (self._file_names | self._unset_buffers.keys()) & values.keys()})
+        self._stored_names |= tensors.keys()
+        target_round = max(first_round for first_round, number in reverted_ranges if number == revert_round) - 1
+        self._trained_round = int(record[1].get(TRAINED_ROUND_KEY, target_round))
+        self._backup_path = path.with_suffix(f".reverted-{revert_round}")
+        logger.warning(
+            "round %d reverts the local tensors to round %d; their later values move to %s",
+            revert_round,
+            target_round,
+            self._backup_path,
+        )
+        return record[1], unset_names
 
     def confirm_round(self, local_state: LocalState, round_number: int) -> None:
         """Record that the file is current as of the last round, for a successor that continues from it."""
@@ -182,6 +272,8 @@ class LocalTensorKeeper:
         self, local_state: LocalState, model_hash: str, round_number: int, metrics: dict[str, float]
     ) -> dict[str, float]:
         """Keep the local tensors that were scored with a committed model. Return the metrics for the ledger."""
+        if self._backup_path is not None:
+            self.save(local_state, local_state.get_current_tensors() | local_state.snapshot, 0)
         buffer_names = self._selection.matched_names - self._selection.parameter_names
         if self._may_have_lost_tensors and metrics and buffer_names - list_frozen_names(self._selection):
             logger.warning(
@@ -196,14 +288,14 @@ class LocalTensorKeeper:
         names = self._stored_names & local_state.snapshot.keys()
         if self._files is None or self._dry_run or not (names or self._has_untrained_history()):
             return metrics
-        if model_hash == self.reverted_model_hash and self._files.read_history(model_hash) is None:
-            return {} if names or self._extra_state.create_metadata() else metrics
         tensors = {name: local_state.snapshot[name] for name in names}
         hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256} - self._differing_names
         other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
         digests = hash_tensors(local_state.snapshot, other_names)
         extra_state = self._extra_state.create_full_metadata()
-        return self._files.record_score(model_hash, round_number, tensors, metrics, digests, extra_state)
+        return self._files.record_score(
+            model_hash, round_number, tensors, metrics, digests, extra_state, self._trained_round
+        )
 
     @property
     def has_history(self) -> bool:
@@ -276,11 +368,9 @@ class LocalTensorKeeper:
 
     def _read_stored_tensors(self, shared_names: Collection[str]) -> Tensors:
         """A missing file raises now if the site is known to have had one, and else once a tensor changes."""
-        is_always_written = self._study["format_version"] >= FIRST_REQUIRED_FILE_FORMAT_VERSION
-        # An earlier release wrote a file only for trained tensors, such as those that were trainable for the founder.
-        founder_names = list_founder_trainable_names(self._selection, self._catalog)
-        expected_names = self._selection.matched_names if is_always_written else founder_names
-        needs_file = bool(list_trainable_names(self._selection) or (expected_names and self._is_writable()))
+        needs_file = bool(
+            list_trainable_names(self._selection) or (self._selection.matched_names and self._is_writable())
+        )
         path = None if self._files is None else self._files.path
         if needs_file:
             path = self._get_writable_path()
@@ -298,6 +388,11 @@ class LocalTensorKeeper:
         self._history_names = self._files.list_history_names(metadata)
         # The file is written before each submission. One of a predecessor study precedes every round of this study.
         self._stored_round = int(metadata["round"]) if metadata.get("study_id") == self._study["study_id"] else 0
+        is_own_study = metadata.get("study_id") == self._study["study_id"]
+        # A file of 0.4.0 has neither key. Its training after a revert is kept.
+        self._trained_round = int(metadata.get(TRAINED_ROUND_KEY, self._stored_round)) if is_own_study else 0
+        self._revert_round = int(metadata.get(_REVERT_ROUND_KEY, self._stored_round - 1)) if is_own_study else 0
+        self._file_names = set(tensors)
         if (problem := self._describe_outdated_file(metadata)) and not self._is_accepted(path):
             if tensors or needs_file:
                 raise SwarmLedgerError(

@@ -24,6 +24,7 @@ from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files,
 from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
 from swarmledger.site.model_file import ModelFile
 from swarmledger.text import format_list
+from swarmledger.torch.base_weights import ComparableState
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.extra_state import ExtraState, select_extra_state
 from swarmledger.torch.frozen_tensors import (
@@ -62,6 +63,7 @@ logger = logging.getLogger("swarmledger.torch")
 
 # Transformers 4 refuses a file that has metadata without this key.
 _FORMAT_METADATA = {"format": "pt"}
+_GENESIS_ADVICE = ". If forward passes had rounded it before save_model, pass genesis_path=SITE_DIR/genesis.json"
 _KEEP_ADVICE = "pass keep_local_tensors=True to leave the module's own values in them"
 
 
@@ -162,7 +164,8 @@ def load_model(
                 set() if keep_local_tensors else list_comparable_names(selection)
             )
             frozen_names -= compared_names
-            check_frozen_tensors(module, selection, catalog, frozen_names - missing_names - trained_tensors.keys())
+            frozen_names -= missing_names | trained_tensors.keys()
+            check_frozen_tensors(module, selection, catalog, frozen_names, "" if genesis else _GENESIS_ADVICE)
             if missing_names and not keep_local_tensors:
                 raise SwarmLedgerError(
                     f"the file lacks the trained local tensors {format_list(sorted(missing_names))}, and {advice}; "
@@ -174,7 +177,7 @@ def load_model(
         if problem := describe_unrecorded_tensors(selection, catalog, sources):
             logger.warning("%s", problem)
         verified_names = list_frozen_names(selection) if catalog.list_frozen_tensors() else set()
-        unknown_names = omitted_names - verified_names
+        unknown_names = omitted_names - verified_names - selection.quantized_names
         if unknown_names and files is None and not keep_local_tensors:
             logger.warning(
                 "%s lacks the local tensors %s, so they keep the module's values; to load those that a site has "
@@ -182,25 +185,10 @@ def load_model(
                 checkpoint_path,
                 format_list(sorted(unknown_names)),
             )
-        _report_skipped_loss_parameters(module, selection, match.constants)
         selection.load_file(match, trained_tensors)
         load_tensors(module, trained_tensors, allow_resize=True)
         if record is not None:
             ExtraState(module, selection).load_metadata(record[1])
-
-
-def _report_skipped_loss_parameters(module: torch.nn.Module, selection: TensorSelection, constants: Tensors) -> None:
-    state, names = (
-        get_state(module),
-        (selection.loss_buffer_names & selection.parameter_names) - selection.matched_names,
-    )
-    for file_name, name in selection.resolve_names(constants).items():
-        if name in names and not are_identical(state[name], constants[file_name]):
-            logger.warning(
-                "%r is a frozen parameter of a loss, so it keeps the module's values although the file has others; "
-                "if the study has trained it, freeze it after load_model",
-                name,
-            )
 
 
 def _report_missing_site_file(site_directory: Path, genesis: Genesis, checkpoint_path: Path) -> None:
@@ -228,9 +216,9 @@ def _check_untrained_tensors(
     metadata: dict[str, str],
 ) -> None:
     """The site first trained `names` after it had scored the model, so the history's file has only their hashes."""
-    state, digests = get_state(module), json.loads(metadata.get(DIGESTS_KEY, "{}"))
+    state, digests = ComparableState(module), json.loads(metadata.get(DIGESTS_KEY, "{}"))
     results = compare_with_catalog(module, selection, catalog, names)
-    current_digests = hash_tensors(state, names & digests.keys() & state.keys())
+    current_digests = hash_tensors(state, names & digests.keys() & set(state))
     results |= {name: digest == digests[name] for name, digest in current_digests.items()}
     if differing_names := sorted(name for name, is_equal in results.items() if not is_equal):
         raise SwarmLedgerError(
@@ -248,6 +236,7 @@ def _extract_site_tensors(
     """
     names = selection.resolve_names(sources)
     site_names = selection.matched_names - selection.backbone_names - selection.loss_buffer_names
+    site_names -= selection.quantized_names
     if genesis is not None:
         site_names -= set(selection.resolve_names([name for name, _, _ in genesis.tensors], "the study").values())
     tensors = {name: sources[file_name] for file_name, name in names.items() if name in site_names}

@@ -226,6 +226,7 @@ class Replica:
         """A loss's constants, and a local cache that was resized or removed since the snapshot, keep their state."""
         if not self._is_holding:
             self.local_state.compare_disk_copies()
+            self.local_state.check_restorable()
         state = get_state(self._module)
         snapshot = {} if self._is_holding else self.local_state.snapshot
         names = (snapshot.keys() & state.keys()) - self.selection.loss_buffer_names

@@ -21,11 +21,13 @@ class PatternMatch(NamedTuple):
     """The local names whose last matching pattern starts with `~`."""
     literal_names: set[str]
     """The names that a pattern spells out in full."""
+    shared_names: set[str]
+    """The names whose last matching pattern starts with `!`."""
 
 
 def match_patterns(groups: list[list[str]], patterns: Patterns) -> PatternMatch:
     """Apply glob patterns in order. One that starts with `!` makes its matches shared again."""
-    match = PatternMatch(set(), set(), set())
+    match = PatternMatch(set(), set(), set(), set())
     spellings = [{*aliases, *map(remove_wrapper_components, aliases)} for aliases in groups]
     for pattern in [patterns] if isinstance(patterns, str) else patterns:
         glob = pattern[1:] if pattern.startswith(("!", "~")) else pattern
@@ -41,7 +43,10 @@ def match_patterns(groups: list[list[str]], patterns: Patterns) -> PatternMatch:
             raise SchemaError(f"the local_tensors pattern {pattern!r} matches no tensor; names look like {examples}")
         match.local_names.difference_update(names)
         match.site_specific_names.difference_update(names)
-        if not pattern.startswith("!"):
+        match.shared_names.difference_update(names)
+        if pattern.startswith("!"):
+            match.shared_names.update(names)
+        else:
             match.local_names.update(names)
             match.literal_names.update(names & {glob})
         if pattern.startswith("~"):

@@ -10,7 +10,7 @@ from typing import Any
 
 import torch
 
-from swarmledger.torch.state import get_class_names, group_aliases, normalize_name
+from swarmledger.torch.state import get_class_names, group_aliases, is_dense_tensor, normalize_name
 
 _PRETRAINED_CLASSES = {"PeftModel", "PreTrainedModel"}
 
@@ -36,13 +36,18 @@ def find_random_parameter_names(module: torch.nn.Module) -> set[str]:
     """Return the parameters that `from_pretrained` did not find in its checkpoint, and so drew at random.
 
     Transformers 5 marks those that it loaded. A model without any mark has another origin, and gives no result.
+    Quantizing or offloading a parameter removes its mark too, so only dense ones count.
     """
     names = set()
     for path, model in _iterate_outermost_modules(module, {"PreTrainedModel"}):
         parameters = dict(model.named_parameters(path, remove_duplicate=False))
         unmarked_names = {name for name, value in parameters.items() if not hasattr(value, "_is_hf_initialized")}
         if len(unmarked_names) < len(parameters):
-            names |= {normalize_name(name) for name in unmarked_names if parameters[name].is_floating_point()}
+            names |= {
+                normalize_name(name)
+                for name in unmarked_names
+                if parameters[name].is_floating_point() and is_dense_tensor(parameters[name])
+            }
     return names
 
 

@@ -220,6 +220,7 @@ class StudySchedule:
 
         `round_end` is the `progress` at the end of the open round, or without an end, its `step_count`.
         """
+        self._refuse_rates_without_position()
         self._watch_new_schedulers(round_end)
         self._round_end = round_end
         self._advance_past_checkpoint(has_end=progress is not None)
@@ -228,6 +229,25 @@ class StudySchedule:
             group.pop(_LOADED_RATE_KEY, None)
         for track in self._tracks:
             track.loaded_position = 0
+
+    def _refuse_rates_without_position(self) -> None:
+        """Without its position, an added group's loaded rate would decay twice, and a plateau reduction be lost."""
+        if not self._tracks or any(track.loaded_position for track in self._tracks):
+            return
+        for index, group in enumerate(self._get_groups()):
+            has_unknown_origin = group.get(_LOADED_RATE_KEY) not in (None, group.get("initial_lr"))
+            if has_unknown_origin and (self.metric_tracks or self._is_added_group(index)):
+                raise SwarmLedgerError(
+                    f"parameter group {index} has a loaded learning rate of {group[_LOADED_RATE_KEY]:g} without its "
+                    "position in the schedule; load the scheduler's state_dict from the same checkpoint, or set that "
+                    "group's 'lr' and 'initial_lr' in the checkpoint to its rate at the start of the schedule"
+                )
+
+    def _is_added_group(self, index: int) -> bool:
+        """A plateau scheduler gives `initial_lr` to an added group too, which then has no origin."""
+        parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
+        has_origin = bool(self._tracks) and _ORIGIN_KEY in self._get_groups()[index]
+        return has_origin or any(index >= len(part.base_lrs) for part in parts if hasattr(part, "base_lrs"))
 
     def _advance_past_checkpoint(self, has_end: bool) -> None:
         """A restart repeats the open round, but a checkpoint's rates can only be compared at its own position."""
@@ -292,11 +312,7 @@ class StudySchedule:
         for index, group in enumerate(self._get_groups()):
             if (rate := group.pop(_LOADED_RATE_KEY, None)) is None or math.isclose(rate, group["lr"]):
                 continue
-            # A plateau scheduler gives `initial_lr` to an added group too, which then has no origin.
-            parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
-            is_added = any(index >= len(part.base_lrs) for part in parts if hasattr(part, "base_lrs"))
-            is_added |= bool(self._tracks) and _ORIGIN_KEY in group
-            if is_added or (self.metric_tracks and rate < float(group["lr"])):
+            if self._is_added_group(index) or (self.metric_tracks and rate < float(group["lr"])):
                 logger.warning(
                     "group %d continues from its checkpoint's learning rate of %g, although the ledger gives "
                     "%g; the sites' rates are equal only if their checkpoints' rates are",
@@ -486,6 +502,12 @@ class _Track:
         for group, rate in zip(scheduler.optimizer.param_groups, getattr(scheduler, "_last_lr", ()), strict=False):
             # The script has loaded the optimizer from the same checkpoint.
             if self.loaded_position > 0 and group["lr"] == rate:
+                _record_loaded_rate(group)
+        groups = scheduler.optimizer.param_groups
+        rates = zip(groups, getattr(scheduler, "_last_lr", ()), strict=False)
+        # The script has loaded the optimizer, and not the scheduler.
+        if not self.loaded_position and any(group["lr"] != rate for group, rate in rates):
+            for group in groups:
                 _record_loaded_rate(group)
 
     def get_scale(self, has_end: bool) -> float:

@@ -19,10 +19,12 @@ from typing import Any, NamedTuple
 import torch
 
 from swarmledger.merge.schema import SchemaError, describe_tensor
+from swarmledger.torch.base_weights import group_quantized_names
 from swarmledger.torch.roles import Patterns, list_bare_parameters, list_loss_constants, match_patterns
 from swarmledger.torch.saved_names import find_random_parameter_names, find_saved_names, has_pretrained_model
 from swarmledger.torch.state import (
     Tensors,
+    are_identical,
     get_class_names,
     get_state,
     group_aliases,
@@ -68,6 +70,7 @@ class TensorSelection:
         self.trainable_names = {name for name in self.parameter_names if parameters[name].requires_grad}
         pattern_match = match_patterns(self.groups, local_tensors)
         self.matched_names = pattern_match.local_names
+        self._explicitly_shared_names = pattern_match.shared_names
         self.literal_names = pattern_match.literal_names
         self.constant_parameter_names = (list_bare_parameters(module) & self.parameter_names) - self.trainable_names
         """The frozen parameters outside any layer, which serve as buffers."""
@@ -108,6 +111,11 @@ class TensorSelection:
             if all("original_module" in name.split(".") for name in aliases):
                 self.unused_names.update(self.matched_names.intersection(aliases))
         self.site_specific_names |= self.unused_names
+        self.quantized_names: set[str] = set()
+        """The local entries of frozen, quantized layers. They are never copied, stored or restored."""
+        for layer_names in group_quantized_names(module):
+            self.quantized_names |= self.matched_names.intersection(layer_names)
+            self.site_specific_names |= self.matched_names.intersection(layer_names[1:])
         self.backbone_names = (self.matched_names & self.parameter_names) - self.trainable_names
         self.backbone_names -= self.site_specific_names
         self.random_backbone_names = self.backbone_names & find_random_parameter_names(module)
@@ -162,6 +170,8 @@ class TensorSelection:
                     f"{describe_tensor(name)} matches local_tensors, but the model file has it; every site must pass "
                     "the local_tensors with which save_model wrote the study's initial model"
                 )
+            if name in self.loss_buffer_names and name in self.parameter_names and name not in self.matched_names:
+                self._classify_loss_parameter(name, sources[file_name])
             if name in self.matched_names or name in self.loss_buffer_names:
                 match.constants[file_name] = sources[file_name].clone()
             else:
@@ -216,6 +226,17 @@ class TensorSelection:
                 raise SchemaError(f"{describe_tensor(file_name)} of {subject} does not exist in the module{advice}")
             names[file_name] = matches[0]
         return names
+
+    def _classify_loss_parameter(self, name: str, file_value: torch.Tensor) -> None:
+        """A frozen one in the file may have the study's trained values, or the founder's class weights."""
+        value = self._get_dense_tensor(name)
+        if name in self._explicitly_shared_names:
+            self.loss_buffer_names.remove(name)
+        elif not are_identical(value, file_value.to(value.dtype)):
+            raise SchemaError(
+                f"{describe_tensor(name)} is a frozen parameter of a loss, and the model file has other values; append "
+                f"'!{name}' to local_tensors to load the study's values, or '{name}' to keep this site's"
+            )
 
     def _check_tied_values(self, names: list[str], values: Tensors) -> None:
         """Separate rounding by a lossy encoding and separate training give the same values, so the script decides."""

@@ -2,8 +2,10 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import ml_dtypes
@@ -19,6 +21,7 @@ Tensors = dict[str, torch.Tensor]
 
 _SAMPLE_LENGTH = 64
 _HASH_THREAD_COUNT = 4
+_LOAD_METHOD = "_load_from_state_dict"
 _COMPILE_ATTRIBUTE = "_orig_mod"
 _IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, "_checkpoint_wrapped_module")
 # Classes are matched by name, so that their packages need not be installed.
@@ -69,7 +72,10 @@ def get_state(module: torch.nn.Module) -> dict[str, Any]:
 
 
 def is_dense_tensor(value: object) -> bool:
-    return isinstance(value, torch.Tensor) and value.layout == torch.strided and not (value.is_meta or value.is_nested)
+    """Return whether `value` has its elements in its own strided storage. A wrapper subclass has none."""
+    if not isinstance(value, torch.Tensor) or hasattr(value, "__tensor_flatten__"):
+        return False
+    return value.layout == torch.strided and not (value.is_meta or value.is_nested or value.is_quantized)
 
 
 def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
@@ -83,22 +89,21 @@ def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
     return values[0].equal(values[1])
 
 
-def hash_tensors(state: Mapping[str, Any], names: Collection[str]) -> dict[str, str]:
+def hash_tensors(state: Mapping[str, torch.Tensor], names: Collection[str]) -> dict[str, str]:
     def hash_tensor(name: str) -> str:
         return hash_tensor_bytes([_get_bytes(state[name]).numpy().data])
 
-    dense_names = [name for name in names if is_dense_tensor(state[name])]
     with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
         try:
-            digests = executor.map(hash_tensor, dense_names)
+            digests = executor.map(hash_tensor, names)
         except RuntimeError:
             # An executor refuses work once the main thread has returned.
-            digests = map(hash_tensor, dense_names)
-        return dict(zip(dense_names, digests, strict=True))
+            digests = map(hash_tensor, names)
+        return dict(zip(names, digests, strict=True))
 
 
 def _get_bytes(tensor: torch.Tensor) -> torch.Tensor:
-    values = (tensor.int_repr() if tensor.is_quantized else tensor.detach()).cpu().contiguous()
+    values = tensor.detach().cpu().contiguous()
     # A contiguous tensor with one element or none may have any stride, which `view` refuses.
     return values.as_strided((values.numel(),), (1,)).view(torch.uint8)
 
@@ -173,16 +178,9 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *
         if not tensors:
             # A module's own `load_state_dict` may read a key.
             return
-        state_dict = replace_values(module.state_dict(), tensors)
-        # PyTorch's quantized layers require their keys even without `strict`, so they load their own values.
-        quantized_prefixes = tuple(
-            f"{path}."
-            for path, layer in module.named_modules(remove_duplicate=False)
-            if type(layer).__module__.startswith("torch.ao.nn.") and ".quantized." in type(layer).__module__
-        )
-        for key in [
-            key for key in state_dict if normalize_name(key) not in tensors and not key.startswith(quantized_prefixes)
-        ]:
+        current_state = module.state_dict()
+        state_dict = replace_values(current_state, tensors)
+        for key in [key for key in state_dict if normalize_name(key) not in tensors]:
             del state_dict[key]
         # Only parameters and buffers are copied. `set_extra_state` may keep its argument, and later modify it.
         members = (*module.named_parameters(remove_duplicate=False), *module.named_buffers(remove_duplicate=False))
@@ -190,12 +188,42 @@ def load_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Tensor], *
         for key in state_dict:
             if normalize_name(key) not in member_names and is_dense_tensor(state_dict[key]):
                 state_dict[key] = state_dict[key].clone()
-        result = module.load_state_dict(state_dict, strict=False)
+        trainable_names = {normalize_name(name) for name, value in members if value.requires_grad}
+        unchanged_keys = {
+            key
+            for key, value in state_dict.items()
+            if normalize_name(key) not in trainable_names
+            and is_dense_tensor(current_state[key])
+            and are_identical(current_state[key], value)
+        }
+        with _skip_unchanged_layers(module, unchanged_keys):
+            result = module.load_state_dict(state_dict, strict=False)
     if ignored_names := getattr(result, "unexpected_keys", None):
         raise SwarmLedgerError(
             f"the module's state_dict has {describe_tensor(ignored_names[0])}, but its load_state_dict ignores that "
             "name, so the merged model cannot be loaded; use the same names in both"
         )
+
+
+@contextmanager
+def _skip_unchanged_layers(module: torch.nn.Module, unchanged_keys: set[str]) -> Iterator[None]:
+    """A quantized layer may require all of its keys even without `strict`, or refuse some that it has saved."""
+
+    def load_layer(load: Callable[..., None], state_dict: dict[str, Any], prefix: str, *arguments: object) -> None:
+        if any(key.startswith(prefix) and key not in unchanged_keys for key in state_dict):
+            load(state_dict, prefix, *arguments)
+
+    # A layer's hooks may rename the keys, such as those of a wrapper.
+    layers = [layer for layer in module.modules() if not layer._load_state_dict_pre_hooks or not layer._modules]
+    own_methods = {layer: vars(layer).get(_LOAD_METHOD) for layer in layers}
+    try:
+        for layer in layers:
+            vars(layer)[_LOAD_METHOD] = partial(load_layer, getattr(layer, _LOAD_METHOD))
+        yield
+    finally:
+        for layer, method in own_methods.items():
+            vars(layer).pop(_LOAD_METHOD, None)
+            vars(layer).update({} if method is None else {_LOAD_METHOD: method})
 
 
 def convert_to_array(name: str, tensor: torch.Tensor) -> NDArray[Any]:
