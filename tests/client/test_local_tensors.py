@@ -229,7 +229,9 @@ def test_site_specific_parameters_are_kept_or_reported(
     founder_model, model = create_weighted_model(1.0), create_weighted_model(30.0)
     whole_state = safetensors.torch.save(founder_model.state_dict())
     peer = start_fake_peer(whole_state if has_whole_state else serialize_model(founder_model, patterns))
-    SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors=patterns).on_train_begin()
+    # The whole state has the founder's values of the loss's frozen parameter.
+    site_patterns = ([patterns] if patterns else []) + (["1.alpha"] if has_whole_state else [])
+    SwarmCallback(model, peer.site_directory, sample_count=1, local_tensors=site_patterns).on_train_begin()
     assert (model[1].alpha, model[1].prior, model[1].temperature) == (30, 30, 1)
     assert model.class_weight == (30 if patterns else 1)
     assert ("(class_weight)" in caplog.text) == (not patterns)

@@ -213,8 +213,12 @@ def _skip_unchanged_layers(module: torch.nn.Module, unchanged_keys: set[str]) ->
         if any(key.startswith(prefix) and key not in unchanged_keys for key in state_dict):
             load(state_dict, prefix, *arguments)
 
-    # A layer's hooks may rename the keys, such as those of a wrapper.
-    layers = [layer for layer in module.modules() if not layer._load_state_dict_pre_hooks or not layer._modules]
+    # A container's hooks may rename its children's keys, such as those of a wrapper.
+    layers = [
+        layer
+        for layer in module.modules()
+        if not (layer._modules and (layer._load_state_dict_pre_hooks or layer._state_dict_hooks))
+    ]
     own_methods = {layer: vars(layer).get(_LOAD_METHOD) for layer in layers}
     try:
         for layer in layers:
