@@ -27,6 +27,7 @@ from swarmledger.protocol.messages import (
     ModelChunkRequest,
     ModelManifestRequest,
     ModelSurveyRequest,
+    ProposalRecords,
     ProposalSyncRequest,
     Request,
     RoundRequest,
@@ -117,6 +118,9 @@ class Gateway:
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
             model_hash = departure.model_hash
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)
+        if isinstance(request, ProposalRecords):
+            is_handover = all(item.round <= departure.round for item in request.evaluations)
+            return is_handover and bool(request.evaluations) and not (request.approval_records or request.proposals)
         return isinstance(request, EntriesRequest)
 
     async def _refuse_on_error(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
