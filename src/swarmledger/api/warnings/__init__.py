@@ -23,13 +23,9 @@ def find_warnings(view: PeerView) -> list[Alert]:
     if view.state_name == "forked":
         return [*ledger.check_fork(view)]
     if view.state_name == "removed":
-        return [*site.check_former_member(view)]
+        return []
     if view.state_name == "finished":
-        return [
-            *members.check_stalled_disks(view),
-            *models.check_replicas(view),
-            *exclusions.check_unmerged_founders(view),
-        ]
+        return [*members.check_stalled_disks(view), *models.check_replicas(view)]
     unreachable = members.find_unreachable_neighbors(view)
     return [
         *members.check_quorum(view, unreachable),
