@@ -51,12 +51,8 @@ def get_ready_members(machine: Machine) -> list[Site]:
 
 
 async def retire_site(machine: Machine, site: Site) -> None:
-    """Stop a former member, after it has had time to submit as a non-member.
-
-    The manual requires a `leaving` peer to keep running, because a minority's disks may hold a model's other copies.
-    """
+    """Stop a former member, after it has had time to submit as a non-member."""
     await machine.wait_for_rounds(3)
-    await poll_until(lambda: site.status.get("state") != "leaving", machine.settings.stall_limit_seconds)
     if await poll_until(lambda: site.fault_kind is None, 10 * machine.settings.stall_limit_seconds):
         site.fault_kind = "retired"
         await site.kill_process()

@@ -149,7 +149,7 @@ def _is_removed(leaver: Site) -> bool:
 
 
 def _has_no_known_member(study: Study, leaver: Site) -> bool:
-    """A leaver believes only the members that it knows, so it stays `leaving` if all of them are gone."""
+    """A leaver believes only the members that it knows, so it may not learn of its removal once they are gone."""
     known_keys = study.checker.member_keys[study.checker.history.departures[leaver.key].round]
     return not any(site.key in known_keys for site in study.active_sites)
 

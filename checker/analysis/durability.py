@@ -52,8 +52,8 @@ def check_final_copies(timeline: Timeline, report: Report) -> None:
     retained_hashes = RequiredModels(timeline, last_round).hashes[-1]
     for event in timeline.get_events("final_scores"):
         for answer in event["best"]:
-            if get_model_hash(timeline, answer["round"]) in retained_hashes:
-                if answer["best_retained_round"] != answer["round"]:
+            for number in {answer["round"], answer.get("better_pruned_round")} - {None, answer["best_retained_round"]}:
+                if get_model_hash(timeline, number) in retained_hashes:
                     report.add_violation("pruned", event["time"], f"{event['site']} has pruned the model of {answer}")
     for round_number, first in timeline.first_reports.items():
         if round_number > latest_round:

@@ -109,9 +109,9 @@ def check_best_models(timeline: Timeline, report: Report) -> None:
         for answer in event["best"]:
             report.coverage["best models compared"] += 1
             expected = list_best_rounds(collect_values(timeline, event["scores"], answer["metric"], answer["mode"]))
-            if (
-                answer["round"] not in expected
-                or answer["model_hash"] != timeline.entries[answer["round"]]["model_hash"]
-            ):
+            pruned_round = answer.get("better_pruned_round")
+            if (answer["round"] if pruned_round is None else pruned_round) not in expected or answer[
+                "model_hash"
+            ] != timeline.entries[answer["round"]]["model_hash"]:
                 message = f"{event['site']} names {answer}; expected one of the rounds {expected}"
                 report.add_violation("best_model", event["time"], message)

@@ -37,9 +37,11 @@ def format_change(change: Mapping[str, Any]) -> str:
         return "set " + " ".join(f"{key}={text}" for key, text in texts.items())
     if change["type"] == "revert":
         return f"revert to round {change['round']}"
-    if change["type"] == "replace":
-        return f"replace {change['member']} by {change['replacement']} ({change['fingerprint']})"
-    return f"{change['type']} {change['member']} ({change['fingerprint']})" if "member" in change else change["type"]
+    if "member" not in change:
+        return str(change["type"])
+    replacement = f" by {change['replacement']}" if "replacement" in change else ""
+    site = f" as site {change['site_id']}" if "site_id" in change else ""
+    return f"{change['type']} {change['member']}{replacement} ({change['fingerprint']}){site}"
 
 
 def format_bytes(byte_count: float) -> str:

@@ -68,12 +68,9 @@ def test_second_replacement_inherits_the_last_merged_round_of_the_first_key(crea
     assert Client(replacement.path).get_tensor_catalog()["has_contributed"]
 
 
-SUBSTITUTE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a misspelled name has the same entries")
-
-
 @pytest.mark.parametrize(
     ("is_replaced", "is_same_site"),
-    [(True, True), (False, False), pytest.param(True, False, marks=SUBSTITUTE_MARK)],
+    [(True, True), (False, False), (True, False)],
     ids=["misspelled_name", "unrelated_site", "substitute"],
 )
 def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replacement(
@@ -92,15 +89,16 @@ def test_returning_name_inherits_the_last_merged_round_only_from_its_own_replace
 
     cluster.start_trainers()
     wait_until(lambda: first.get_status()["last_merged_round"], "an update of the first key")
+    site_option = "--site-id", first.request("GET", "/v1/members")["members"][2]["site_id"]
     if is_replaced:
-        second = admit_site("second", "replace", first.name)
+        second = admit_site("second", "replace", first.name, *(site_option if is_same_site else ()))
     else:
         run_command("member", "remove", first.path, first.name)
         first.wait_for_state("removed")
         second = admit_site("second", "add")
     cluster.start_trainers([second])
     second_round = wait_until(lambda: second.get_status()["last_merged_round"], "an update of the second key")
-    third = admit_site(first.name, "replace", second.name)
+    third = admit_site(first.name, "replace", second.name, *site_option)
     inherited_round = Client(third.path).get_tensor_catalog()["last_merged_round"]
     assert inherited_round >= second_round if is_same_site else 0 < inherited_round < second_round
 

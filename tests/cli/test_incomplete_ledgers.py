@@ -184,7 +184,10 @@ def test_audit_continues_to_the_entry_that_links_two_scoring_keys(cli):
     def create_entries():
         yield study.create_entry([study.create_update(1)])
         for change, evaluations in (
-            (ReplaceMember("site-0", study.keys[0], study.records[5]), (study.create_evaluation(0, 1, auc=0.99),)),
+            (
+                ReplaceMember("site-0", study.keys[0], study.records[5], site_id=study.keys[0]),
+                (study.create_evaluation(0, 1, auc=0.99),),
+            ),
             (RemoveMember("site-5", study.keys[5]), ()),
             (AddMember(replace(study.records[5], name="site-0")), ()),
         ):

@@ -74,8 +74,8 @@ def test_reading_commands_report_the_ledger_and_change_nothing(cli, entries):
 def test_best_round_is_the_one_that_the_next_round_measured(cli, entries, mode, select):
     scores = {entry["round"] - 1: entry["updates"][0]["base_model_metrics"]["mean"] for entry in entries[1:]}
     result = cli.get_json("log", "site", "--best", "mean", "--mode", mode)
-    assert result["round"] == select(scores, key=scores.get)
-    assert result["best_retained_round"] == select([2, 3, 4], key=scores.get)
+    assert result["better_pruned_round"] == (best_round if (best_round := select(scores, key=scores.get)) < 2 else None)
+    assert result["round"] == result["best_retained_round"] == select([2, 3, 4], key=scores.get)
     assert "the recorded ones are mean" in cli.get_error("log", "site", "--best", "loss", "--mode", mode)
 
 

@@ -97,8 +97,8 @@ def test_newest_model_is_requested_again_if_it_was_pruned_meanwhile(peer, client
         client.get_model(1)
 
 
-def test_leaving_site_without_a_model_requests_that_of_its_last_round(peer, client, monkeypatch):
-    status = peer.get_status() | {"state": "leaving", "model_round": None}
+def test_removed_site_without_a_model_requests_that_of_its_last_round(peer, client, monkeypatch):
+    status = peer.get_status() | {"state": "removed", "model_round": None}
     monkeypatch.setattr(peer, "get_status", lambda: status)
     assert client.get_model().round == 0
 
@@ -197,7 +197,7 @@ def test_poll_task_returns_a_task_only_while_the_peer_needs_an_update(peer, clie
     assert client.poll_task() is None
 
 
-@pytest.mark.parametrize("state", ["finished", "leaving", "removed"])
+@pytest.mark.parametrize("state", ["finished", "removed"])
 def test_terminal_states_end_the_loop(peer, client, state):
     peer.state = state
     assert list(client.iter_tasks()) == []

@@ -5,10 +5,12 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from swarmledger import Client
 from swarmledger.ledger.entry import ExclusionReason
 from tests.dashboard.pages import BROWSER_MARKS, get_login_url, get_row
 from tests.dashboard.test_large_study import open_modified_page
 from tests.operations.ledgers import write_large_study
+from tests.support.cluster import run_command
 
 pytestmark = BROWSER_MARKS
 
@@ -41,7 +43,10 @@ def test_every_score_with_an_estimate_is_marked(cluster, page):
             ["trainer_lost", "offline", "offline", "trainer_lost"],
             "missing since round 42: trainer lost; since round 43: offline; since round 45: trainer lost",
         ),
-        (["offline", "deadline_missed"] * 3, "missing since round 40 for several causes; since round 41: deadline"),
+        (
+            ["offline", "deadline_missed"] * 3,
+            "missing since round 40: offline; since round 41: deadline missed; since round 45: deadline missed",
+        ),
         (["training_ended"] * 2, "training ended since round 44"),
     ],
 )
@@ -119,3 +124,27 @@ def test_slow_answer_is_not_stale(create_cluster, page):
     assert page.locator("#state").text_content() == "ready"
     page.clock.run_for(1000)
     assert page.locator("#state").text_content().startswith("stale")
+
+
+def test_charts_cover_all_rounds_and_the_ranking_survives_a_reload(cluster, page):
+    (peer := write_large_study(cluster, 70, round_count=230)).start()
+    page.goto(get_login_url(peer))
+    expect(page.get_by_label("auc by round").locator("circle").first).to_have_attribute("data-round", "0")
+    page.get_by_label("Rank the rounds by").select_option(label="lowest auc")
+    page.reload()
+    expect(page.locator("#best")).to_contain_text("the lowest auc")
+
+
+def test_metric_without_a_known_direction_has_no_best_round_and_details_list_changes(create_cluster, page):
+    (peer,) = create_cluster(1)
+    Client(peer.path).submit_evaluation(0, metrics={"calibration": 0.2}, sample_count=10)
+    run_command("study", "pause", peer.path)
+    page.goto(get_login_url(peer))
+    expect(page.locator("#best")).to_contain_text("Choose a metric")
+    expect(page.locator("#details")).to_contain_text("Changespause")
+
+
+def test_page_reports_a_first_request_that_hangs(create_cluster, page):
+    page.add_init_script("window.fetch = () => new Promise(() => {})")
+    page.goto(get_login_url(create_cluster(1)[0]))
+    expect(page.locator("#notice")).to_contain_text("does not answer")

@@ -15,6 +15,7 @@ from swarmledger.ledger.history import History, Snapshot
 from swarmledger.ledger.keep_best import MAX_SCORE_TIMEOUT_MERGES, SCORE_TIMEOUT_MERGES
 from swarmledger.ledger.ranking import Candidate, find_best_candidate, find_winner, is_outranked
 from swarmledger.ledger.settings import KeepBest, Retention
+from swarmledger.ledger.views import describe_best_round
 from tests.ledger.builders import SITE_COUNT, Study
 from tests.ledger.test_format_3_keep_best import commit_evaluations
 from tests.ledger.test_retention import KEEP_BEST, commit_round
@@ -50,7 +51,6 @@ def test_correction_within_the_timeout_finds_the_best_model_retained(corrected_r
     assert commit_rounds(study, 5, 0.5, 0.5) == [0] == [find_best_round(study)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only keeping every model covers every late score")
 def test_correction_after_the_timeout_finds_the_best_model_retained():
     study = Study(2, retention={"keep_best": KEEP_BEST})
     commit_round(study, 0.7, 0.7)
@@ -58,7 +58,9 @@ def test_correction_after_the_timeout_finds_the_best_model_retained():
     commit_rounds(study, SCORE_TIMEOUT_MERGES, 0.5, 0.5)
     evaluations = tuple(study.create_evaluation(index, 0, auc=1.0) for index in range(2))
     commit_round(study, 0.5, 0.5, evaluations=evaluations)
-    assert find_best_round(study) in study.history.retained.model_hashes
+    best = describe_best_round(study.history, study.history.scoreboard, "auc", "max")
+    assert (best["round"], best["better_pruned_round"]) == (1, 0)
+    assert best["round"] in study.history.retained.model_hashes
 
 
 @pytest.mark.parametrize(

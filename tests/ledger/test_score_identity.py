@@ -7,9 +7,12 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, apply_change
 from swarmledger.ledger.history import History, Snapshot
+from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.ledger.sites import SiteRegistry
 from swarmledger.ledger.views import describe_best_round, describe_evaluations
+from swarmledger.protocol.admissions import assign_site, check_single_key
 from swarmledger.site.site_rounds import iterate_site_rounds
 from tests.ledger.builders import Study
 from tests.ledger.test_retention import commit_round
@@ -77,7 +80,6 @@ def test_new_key_corrects_and_extends_the_scores_of_its_site():
     assert history.scoreboard.find_best_round("auc", "max") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the sequence numbers of release 0.3.0 do not order the scores of two keys")
 def test_return_to_a_former_key_keeps_a_correction_of_the_previous_release():
     study = Study(2)
     commit_round(study, 0.5, 0.5, evaluations=(study.create_evaluation(0, 0, 9, auc=0.4),))
@@ -100,13 +102,13 @@ def test_replaced_key_stays_with_its_site_after_a_readmission_under_another_name
     assert study.history.scoreboard.get_values(0, "auc") == {study.keys[7]: (100, 0.9)}
 
 
-def admit_key(study, index, name, replaced_index=None):
-    record = replace(study.records[index], name=name)
+def admit_key(study, index, name, replaced_index=None, site_index=None):
+    record, site_id = replace(study.records[index], name=name), b"" if site_index is None else study.keys[site_index]
     if replaced_index is None:
-        study.commit_change(AddMember(record))
+        study.commit_change(AddMember(record, site_id))
     else:
         key = study.keys[replaced_index]
-        study.commit_change(ReplaceMember(study.history.find_name(key), key, record))
+        study.commit_change(ReplaceMember(study.history.find_name(key), key, record, site_id))
 
 
 def remove_key(study, index):
@@ -147,7 +149,7 @@ def test_return_under_the_name_of_an_intermediate_key_keeps_the_newest_key():
     study = Study()
     replace_key(study, 0, 5)
     remove_key(study, 5)
-    admit_key(study, 6, "site-0")
+    admit_key(study, 6, "site-0", site_index=0)
     remove_key(study, 6)
     admit_key(study, 6, "renamed")
     commit_score(study, 6, 0.1)
@@ -156,31 +158,26 @@ def test_return_under_the_name_of_an_intermediate_key_keeps_the_newest_key():
     assert get_scores(study) == {0: 0.1}
 
 
-AMBIGUOUS_NAME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="both cases have the same membership changes"
-)
-
-
-@pytest.mark.parametrize("correcting_index", [6, pytest.param(5, marks=AMBIGUOUS_NAME)])
+@pytest.mark.parametrize("correcting_index", [6, 5])
 def test_removed_key_is_corrected_after_two_keys_have_taken_its_name(correcting_index):
     study = Study()
     commit_score(study, 0, 0.99)
     remove_key(study, 0)
-    admit_key(study, 5, "site-0")
+    admit_key(study, 5, "site-0", site_index=0 if correcting_index == 5 else None)
     remove_key(study, 5)
     admit_key(study, 5, "site-5")
-    admit_key(study, 6, "site-0")
+    admit_key(study, 6, "site-0", site_index=0 if correcting_index == 6 else None)
     commit_score(study, correcting_index, 0.1)
     assert get_scores(study) == {correcting_index: 0.1}
 
 
-@pytest.mark.parametrize("is_same_site", [False, pytest.param(True, marks=AMBIGUOUS_NAME)])
+@pytest.mark.parametrize("is_same_site", [False, True])
 def test_removed_key_returns_after_the_next_holder_of_its_name(is_same_site):
     study = Study()
     commit_score(study, 0, 0.99)
     remove_key(study, 0)
     for name in ("site-0", "site-5"):
-        admit_key(study, 5, name)
+        admit_key(study, 5, name, site_index=0 if is_same_site else None)
         commit_score(study, 5, 0.1)
         remove_key(study, 5)
     admit_key(study, 0, "site-0")
@@ -190,12 +187,12 @@ def test_removed_key_returns_after_the_next_holder_of_its_name(is_same_site):
 @settings(max_examples=200, deadline=None, derandomize=True, database=None)
 @given(st.data())
 def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
-    """Sites 0 and 1 change keys and names. A known key or the last name identifies each admission.
+    """Sites 0 and 1 change keys and names.
 
     Key 7 is another site, which takes an absent site's name by mistake and then returns under its own.
     """
-    study, expected, removal_names = Study(), {}, {}
-    key_indices, used_indices, last_indices = [(0, 3, 4), (1, 5, 6)], {0, 1}, [0, 1]
+    study, expected = Study(), {}
+    key_indices, last_indices = [(0, 3, 4), (1, 5, 6)], [0, 1]
     for step in range(8):
         site = data.draw(st.integers(0, 1))
         last_index, index = last_indices[site], data.draw(st.sampled_from(key_indices[site]))
@@ -203,21 +200,15 @@ def test_each_site_counts_once_with_its_last_score_across_keys_and_names(data):
         name = data.draw(st.sampled_from([f"site-{site}", f"second-{site}", f"third-{site}"]))
         operation = data.draw(st.sampled_from(["replace", "add", "add_after_mistake"]))
         if operation == "replace" and index != last_index:
-            admit_key(study, index, name if index in used_indices else last_name, last_index)
+            admit_key(study, index, name, last_index, site)
         else:
             remove_key(study, last_index)
-            removal_names[last_index] = last_name
-            if removal_names.get(index) == name:
-                # `test_removed_key_returns_after_the_next_holder_of_its_name` shows that `name` is ambiguous.
-                name = last_name
             if operation == "add_after_mistake":
                 for other_name in (last_name, "other"):
                     if study.keys[7] in study.state.members:
                         remove_key(study, 7)
                     admit_key(study, 7, other_name)
-            admit_key(study, index, name if operation == "add" and index in used_indices else last_name)
-        used_indices.add(index)
-        removal_names.pop(index, None)
+            admit_key(study, index, name, site_index=site)
         last_indices[site] = index
         if data.draw(st.booleans()):
             expected[site] = step / 8
@@ -245,26 +236,49 @@ def test_sites_without_a_score_are_current_members():
     ]
 
 
-def test_history_from_a_checkpoint_links_the_same_keys():
-    study = Study(2)
-    replace_key(study, 0, 5)
-    replace_key(study, 5, 6)
-    history = History(study.genesis)
-    history.start_at_state(study.state, study.history.departures)
-    expected = [(study.keys[0], study.keys[6]), (study.keys[5], study.keys[6])]
-    for scoreboard in (history.scoreboard, study.history.scoreboard):
-        assert list(scoreboard.index.successor_keys.items()) == expected
+def test_site_that_format_4_linked_by_name_continues_in_format_5():
+    study, sites, departures = Study(), SiteRegistry(), {}
+    changes = [RemoveMember("site-0", study.keys[0]), AddMember(replace(study.records[5], name="site-0"))]
+    changes += [RemoveMember("site-0", study.keys[5]), AddMember(replace(study.records[6], name="site-0"))]
+    for change, format_version in zip(changes, (4, 4, 5, 5), strict=True):
+        study.commit_change(change)
+        departures = study.history.departures
+        sites.add_entry(
+            replace(study.history.last_entry, format_version=format_version), departures, study.state.members
+        )
+    assert sites.find_successor_keys(departures, study.state.members.keys) == {study.keys[0]: study.keys[5]}
 
 
-def test_snapshot_is_restored_only_with_its_key_links():
+def test_snapshot_restores_the_site_ids():
     study = Study(2)
     replace_key(study, 0, 5)
     history, snapshot = History(study.genesis), msgspec.msgpack.decode(study.history.encode_snapshot(), type=Snapshot)
     history.restore_snapshot(snapshot, study.history.last_entry)
-    assert history.scoreboard.index.key_links == {study.keys[0]: (study.keys[5], None)}
-    snapshot.scores.key_links.clear()
-    with pytest.raises(LedgerError, match="key_links"):
-        History(study.genesis).restore_snapshot(snapshot, study.history.last_entry)
+    assert history.scoreboard.index.sites.get_site_id(study.keys[5]) == study.keys[0]
+
+
+def test_reused_name_requires_a_choice_of_the_site():
+    study = Study()
+    remove_key(study, 0)
+    change, site_id = AddMember(replace(study.records[5], name="site-0")), format_fingerprint(study.keys[0])
+    with pytest.raises(LedgerError, match=f"--site-id {site_id}"):
+        assign_site(study.history, change, None)
+    with pytest.raises(LedgerError, match="neither 'new' nor"):
+        assign_site(study.history, change, "site-0")
+    assert assign_site(study.history, change, "new") == change
+    assert assign_site(study.history, AddMember(study.records[0]), None).site_id == b""
+    study.commit_change(assign_site(study.history, change, site_id))
+    assert study.history.scoreboard.get_site_key(study.keys[0]) == study.keys[5]
+    with pytest.raises(LedgerError, match="belongs permanently"):
+        assign_site(study.history, change, "new")
+
+
+def test_site_cannot_be_a_member_with_two_keys():
+    study = Study()
+    replace_key(study, 0, 5)
+    change = AddMember(replace(study.records[0], name="other"))
+    with pytest.raises(LedgerError, match="'other' and the member 'site-0' are both the site"):
+        check_single_key(study.history, change, apply_change(study.state.configuration, change).members, [])
 
 
 def test_round_that_restored_a_model_is_reverted_by_a_later_round():

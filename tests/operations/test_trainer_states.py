@@ -152,12 +152,14 @@ def test_site_that_only_evaluates_needs_no_declaration(create_cluster):
 
 def test_trainer_without_a_lease_is_awaited_again_after_a_refused_update(create_cluster):
     cluster = create_cluster(3, close_early=True, round_interval_seconds=1.5)
-    for round_number in range(1, 4):
+    submit_updates(cluster[::-1], 1)
+    cluster.wait_for_round(1)
+    for round_number in range(2, 5):
         submit_updates(cluster[:2], round_number)
         reasons = get_reasons(cluster, round_number)
     assert reasons == ["trainer_lost"]
-    with pytest.raises(HttpStatusError, match="round 3 is committed"):
-        cluster[2].submit_update(3)
+    with pytest.raises(HttpStatusError, match="round 4 is committed"):
+        cluster[2].submit_update(4)
     assert cluster[2].get_status()["trainer"] == "training"
 
 

@@ -30,6 +30,7 @@ STATUS = {
     "is_link_too_slow": False,
     "is_disk_stalled": False,
     "trainer_state": TrainerState.TRAINING,
+    "has_had_trainer": True,
 }
 PROGRESS = {
     "submit_seconds": 1.2,

@@ -50,7 +50,7 @@ def test_non_member_that_claims_a_later_round_does_not_delay_commits():
 
         async def claim_later_round():
             while True:
-                notice = LeaverNotice(10**6)
+                notice = LeaverNotice(10**6, is_confirmed=True)
                 non_member.peer.rpc.send_message([site.key for site in study.members], notice)
                 await asyncio.sleep(0.1)
 

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from simulator.disk import SimulatedDisk
-from simulator.operators import apply_change
 from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.ledger.governance import AddMember
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.replica import voter
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_for_more_rounds, wait_until
+from tests.simulator.test_proposal_requests import propose_at_sites
 
 
 def suspend_entry_backfill():
@@ -62,12 +62,12 @@ def test_join_waits_until_a_majority_of_the_next_members_has_all_entries():
         joiner, resume_backfill = study.sites[1], suspend_entry_backfill()
         await wait_for_more_rounds(study, 5)
         study.start_site(joiner)
-        admission = asyncio.ensure_future(apply_change(study, AddMember(joiner.member)))
+        await propose_at_sites(study, study.sites[:1], AddMember(joiner.member))
         await wait_for_checkpoint(study, joiner)
         await wait_for_more_rounds(study, 3)
-        assert not admission.done()
+        assert joiner.key not in study.checker.state.members
         resume_backfill()
-        await wait_until(study, admission.done, "the admission")
+        await wait_until(study, lambda: joiner.key in study.checker.state.members, "the admission")
 
     assert_scenario_passes(run_scenario, 1, joiner_count=1, checkpoint_round_count=2)
 

@@ -1,4 +1,4 @@
-"""A former member's use of relays and large frames, which its handover can need."""
+"""A former member has no use of relays and large frames, and does not mistake an earlier removal for its state."""
 
 import asyncio
 
@@ -7,18 +7,16 @@ import pytest
 from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
 from swarmledger.archive.backfill import Backfill
-from swarmledger.ledger.governance import AddMember, RemoveMember
+from swarmledger.ledger.governance import AddMember, RemoveMember, SetLifecycle
 from swarmledger.peer.gateway import Gateway
 from swarmledger.peer.view import get_peer_state
 from swarmledger.transport.frames import Packet, PacketKind, create_packet, encode_frame
 from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
-from tests.simulator.test_model_copies import destroy_initial_model
+from tests.simulator.test_model_copies import destroy_initial_model, list_warning_codes
 from tests.simulator.test_outdated_ledgers import split_network
 from tests.simulator.test_proposal_requests import propose_at_sites, start_joiner
 from tests.simulator.test_score_copies import restart_with_disk
-
-KEEPS_RIGHTS = pytest.mark.xfail(strict=True, reason="a handover needs relays, and the ledger does not record its end")
 
 
 def select_sites(study):
@@ -27,7 +25,7 @@ def select_sites(study):
     return leaver, relay, others
 
 
-@pytest.mark.parametrize("is_removed", [False, pytest.param(True, marks=KEEPS_RIGHTS)])
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_only_a_member_can_send_through_a_relay(monkeypatch, is_removed):
     sources, handle_request = [], Gateway.handle_request
 
@@ -52,7 +50,7 @@ def test_only_a_member_can_send_through_a_relay(monkeypatch, is_removed):
     assert_scenario_passes(run_scenario, 4, outbound_only_indices=(1, 2, 3))
 
 
-@pytest.mark.parametrize("is_removed", [False, pytest.param(True, marks=KEEPS_RIGHTS)])
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_only_a_member_can_send_a_large_frame_unrequested(is_removed):
     async def run_scenario(study):
         leaver, relay, _ = select_sites(study)
@@ -76,9 +74,9 @@ def test_outbound_only_leaver_hands_over_the_only_copy_of_a_large_model(monkeypa
     async def run_scenario(study):
         leaver, relay, others = select_sites(study)
         await destroy_initial_model(study, [relay, *others])
-        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
         await asyncio.sleep(20)
-        assert get_peer_state(leaver.peer) == "leaving"
+        assert not removal.done()
 
         def start_permitted_downloads(backfill, retry_seconds):
             if has_relay_space or backfill is not relay.peer.backfill:
@@ -101,7 +99,7 @@ def test_former_member_replaces_relays_that_have_left_and_keep_running(seed, is_
         leaver.seeds, relays = (), study.sites[:2]
         for site in (leaver, *relays):
             await apply_change(study, RemoveMember(site.name, site.key))
-            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+            await wait_until(study, lambda site=site: get_peer_state(site.peer) == "removed", "the release")
             site.stop_process(loses_power=False)
         for site in [leaver] if is_disk_lost else [*relays, leaver]:
             study.start_site(site)
@@ -122,22 +120,37 @@ def test_former_member_replaces_relays_that_have_left_and_keep_running(seed, is_
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site that was never readmitted gets the same entries")
 def test_wiped_member_that_reaches_only_a_former_member_does_not_report_its_earlier_removal():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         member, former_member, *others = study.sites
         for site in (member, former_member):
             await apply_change(study, RemoveMember(site.name, site.key))
-            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+            await wait_until(study, lambda site=site: get_peer_state(site.peer) == "removed", "the release")
         await propose_at_sites(study, others, AddMember(member.member))
         await wait_until(study, lambda: member in study.members, "the readmission")
         split_network(study, [member, former_member])
         restart_with_disk(study, member, SimulatedDisk(member.generator))
         await asyncio.sleep(30)
-        assert get_peer_state(member.peer) not in ("leaving", "removed")
+        assert get_peer_state(member.peer) == "no_quorum"
 
     assert_scenario_passes(run_scenario, 5)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_wiped_former_member_reports_its_removal_once_a_member_confirms_it(is_finished):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 2)
+        study.is_healed, site = True, study.sites[0]
+        await apply_change(study, RemoveMember(site.name, site.key))
+        if is_finished:
+            await apply_change(study, SetLifecycle("finish"))
+        restart_with_disk(study, site, SimulatedDisk(site.generator))
+        await wait_until(study, lambda: site.peer and get_peer_state(site.peer) == "removed", "the state `removed`")
+        await asyncio.sleep(60)
+        assert not list_warning_codes(site)
+
+    assert_scenario_passes(run_scenario, 3)
 
 
 def test_joiner_replaces_removed_relays_that_still_have_its_approval():
@@ -150,7 +163,7 @@ def test_joiner_replaces_removed_relays_that_still_have_its_approval():
         await propose_at_sites(study, study.sites[:8], AddMember(joiner.member))
         for site in study.sites[:2]:
             await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
-            await wait_until(study, lambda site=site: site.peer.model_handover.is_released, "the release")
+            await wait_until(study, lambda site=site: get_peer_state(site.peer) == "removed", "the release")
         await asyncio.sleep(20)
         joiner.seeds = ()
         start_joiner(study, joiner)

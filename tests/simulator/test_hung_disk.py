@@ -122,7 +122,7 @@ def test_former_member_replaces_relays_whose_disks_cannot_store_its_readmission(
         leaver = next(site for site in study.sites[3:] if int.from_bytes(site.key[:2]) % 3 != 2)
         leaver.seeds = ()
         await apply_change(study, RemoveMember(leaver.name, leaver.key))
-        await wait_until(study, lambda: leaver.peer.model_handover.is_released, "the release")
+        await wait_until(study, lambda: leaver.key in leaver.peer.history.departures, "the release")
         leaver.stop_process(loses_power=False)
         for site in study.sites[:2]:
             site.hardware.is_disk_hung = True

@@ -140,10 +140,10 @@ def test_leaver_with_the_only_copy_of_a_model_stays_until_a_majority_holds_it(mo
     async def run_scenario(study):
         leaver, *others = study.sites
         await destroy_initial_model(study, others)
-        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
         for site in others:
             await asyncio.sleep(20)
-            assert get_peer_state(leaver.peer) == "leaving"
+            assert not removal.done()
             backfilling_sites.append(site)
         await wait_until(study, lambda: get_peer_state(leaver.peer) == "removed", "the state `removed`")
         assert all(study.genesis.model_hash in site.peer.store.held for site in others)

@@ -91,9 +91,9 @@ def test_leaver_does_not_count_a_damaged_copy():
         await wait_for_more_rounds(study, 8)
         resume_backfill, (damaged, leaver, _) = suspend_backfill(), study.sites
         damage_model(study, damaged)
-        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
         await asyncio.sleep(5)
-        assert await run_check(study, leaver) == ["under_replicated"]
+        assert await run_check(study, leaver) == ["under_replicated"] and not removal.done()
         await assert_waits_for_the_backfill(study, resume_backfill, lambda: get_peer_state(leaver.peer) == "removed")
         assert await run_check(study, leaver) == []
 
@@ -351,7 +351,6 @@ def test_removal_of_the_only_holder_waits_until_it_returns_or_the_loss_is_accept
     assert_scenario_passes(run_scenario, 3, joiner_count=int(is_replaced))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one field states the copies and the acceptance")
 def test_accepted_model_loss_permits_a_replacement_while_a_member_lacks_older_models(monkeypatch):
     async def run_scenario(study):
         holder, others = await stop_only_holder(study)

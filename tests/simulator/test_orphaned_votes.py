@@ -1,6 +1,7 @@
 """A vote of a deposed leader cannot apply a change whose approvals were withdrawn since."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.approvals import withdraw_approval
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.record_quorum import NO_RECORDS
+from swarmledger.protocol import changes
 from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_until
 from tests.simulator.test_proposal_requests import (
     PAUSE,
@@ -76,7 +78,9 @@ def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores(has_
         # The leader proposes its own removal while it still counts the others as online.
         await propose_at_sites(study, [isolated], set_rate(1))
         paths = isolate_site(study, isolated)
-        await propose_at_sites(study, [isolated], RemoveMember(isolated.name, isolated.key))
+        # The others must not learn of the approval, so they cannot report verified copies for it.
+        with mock.patch.object(changes, "_check_readiness"):
+            await propose_at_sites(study, [isolated], RemoveMember(isolated.name, isolated.key))
         assert isolated.peer.replica.voter.current.accepted_entry.changes_members
         await asyncio.sleep(10)
         isolated.peer.gossip.pending.select_missing_records = lambda request: NO_RECORDS

@@ -7,10 +7,11 @@ import pytest
 from simulator import study as study_module
 from simulator.disk import SimulatedDisk
 from simulator.operators import apply_change
+from swarmledger.api.warnings import find_warnings
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SetSettings
 from swarmledger.peer.approvals import confirm_disk, propose_change
-from swarmledger.peer.view import get_peer_state
+from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 
@@ -248,19 +249,12 @@ def test_site_that_is_restored_to_its_pending_readmission_learns_of_its_second_r
     assert_scenario_passes(run_scenario, 3, **SETTINGS)
 
 
-@pytest.mark.parametrize(
-    "stop_state",
-    [
-        "removed",
-        pytest.param("leaving", marks=pytest.mark.xfail(strict=True, reason="a leaver knows no later member")),
-    ],
-)
-def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(stop_state):
+def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced():
     async def run_scenario(study):
         study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
         await wait_for_more_rounds(study, 1)
         removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
-        while get_peer_state(leaver.peer) != stop_state:
+        while get_peer_state(leaver.peer) != "removed":
             await asyncio.sleep(0.001)
         leaver.stop_process(loses_power=True)
         await removal
@@ -275,10 +269,7 @@ def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
 
 
-NO_SEED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it knows no address of a current member")
-
-
-@pytest.mark.parametrize("has_seed", [True, pytest.param(False, marks=NO_SEED_MARK)])
+@pytest.mark.parametrize("has_seed", [True, False])
 def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_were_replaced(has_seed):
     async def run_scenario(study):
         study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
@@ -295,8 +286,8 @@ def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_w
         leaver.seeds = (joiners[0].member.address,) if has_seed else ()
         study.start_site(leaver)
         await asyncio.sleep(60)
-        assert get_peer_state(leaver.peer) != "removed"
-        assert readmission.done()
+        assert (get_peer_state(leaver.peer) != "removed") == readmission.done() == has_seed
+        assert any("`seeds`" in alert.message for alert in find_warnings(create_view(leaver.peer))) != has_seed
 
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
 

@@ -1,8 +1,6 @@
-"""A leaver counts as online, and skips the verification of the models, only if it reports after the approval."""
+"""A removal relies on no model of its leaver, which may fail at any time or refuse to serve it."""
 
 import asyncio
-
-import pytest
 
 from simulator.operators import apply_change
 from simulator.stored_models import holds_model
@@ -11,7 +9,7 @@ from swarmledger.ledger.governance import RemoveMember, SetLifecycle
 from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import get_peer_state
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
+from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_model_handover import assert_waits_for_the_backfill, damage_model, suspend_backfill
 
 
@@ -38,7 +36,6 @@ def test_removal_waits_for_the_only_holder_that_fails_just_before_the_last_appro
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an online leaver's handover follows its removal")
 def test_members_keep_a_model_whose_only_holder_fails_at_the_commit_of_its_removal():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 4)
@@ -46,10 +43,27 @@ def test_members_keep_a_model_whose_only_holder_fails_at_the_commit_of_its_remov
         study.is_healed = True
         for site in others:
             damage_model(study, site)
-        await apply_change(study, RemoveMember(leaver.name, leaver.key))
+        removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
+        await assert_waits_for_the_backfill(study, resume_backfill, removal.done)
         leaver.stop_process(loses_power=True)
-        resume_backfill()
-        await asyncio.sleep(30)
-        assert any(holds_model(site.disk, study.checker.states[1].model_hash) for site in others)
+        assert all(holds_model(site.disk, study.checker.states[1].model_hash) for site in others)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+def test_accepted_loss_removes_an_online_leaver_that_does_not_deliver_its_model():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 4)
+        suspend_backfill()
+        leaver, *others = study.sites
+        study.is_healed, change = True, RemoveMember(leaver.name, leaver.key)
+        for site in others:
+            damage_model(study, site)
+        removal = asyncio.ensure_future(apply_change(study, change))
+        for site in others:
+            await asyncio.sleep(30)
+            assert not removal.done()
+            site.peer.removal_readiness.accept_model_loss(change)
+        await wait_until(study, removal.done, "the removal")
 
     assert_scenario_passes(run_scenario, 3)

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from aiohttp import web
 
-from swarmledger.api.dashboard_scores import Ranking, ScoreCache
+from swarmledger.api.dashboard_scores import Ranking, ScoreCache, sample_rounds
 from swarmledger.api.handling import PEER, create_json_response, get_view, parse_query
 from swarmledger.api.monitoring import describe_diagnostics, describe_status
 from swarmledger.api.warnings.members import find_unreachable_neighbors
@@ -17,7 +17,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
-from swarmledger.ledger.views import describe_change, describe_entry
+from swarmledger.ledger.views import describe_entry
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.queries import has_left_study
 from swarmledger.peer.view import PeerView
@@ -38,7 +38,7 @@ _SECURITY_HEADERS = {
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
 }
-# The first request decodes at most about this many updates, whatever the member count.
+# The first request decodes at most about twice this many updates, whatever the member count.
 _MAX_UPDATE_COUNT = 40_000
 _MAX_ROUND_COUNT = 200
 _MAX_CHANGE_ROUND_COUNT = 20
@@ -69,6 +69,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     is_unconfirmed = not (state.is_finished or (is_member and peer.replica.quorum.is_recovered))
     has_proposal_records = peer.gossip.may_sign if is_member else not has_left_study(peer)
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
+    earlier_rounds = sample_rounds(range(max(after_round + 1, history.first_round), round_numbers.start), round_limit)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]
     selected_rounds = [query.selected_round] if query.selected_round else []
     selected_rounds = [number for number in selected_rounds if history.first_round <= number <= state.round]
@@ -98,6 +99,9 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     def read_rounds() -> dict[str, Any]:
         return {
             "rounds": summarize_rounds(round_numbers),
+            "earlier_metrics": [
+                (number, _average_update_metrics(_read_entry(peer.database, number))) for number in earlier_rounds
+            ],
             "selected_rounds": summarize_rounds(selected_rounds),
             "changes": [_summarize_changes(history, _read_entry(peer.database, number)) for number in change_rounds],
         }
@@ -124,7 +128,7 @@ def _describe_open_round(view: PeerView) -> dict[str, Any]:
 
 
 def _list_absences(view: PeerView) -> list[dict[str, Any]]:
-    """Describe the members that the last merge excluded. An absence may be older than the page's rounds."""
+    """Describe the members that were excluded since their last merge, which may precede the page's rounds."""
     return [
         {
             "member": member.name,
@@ -155,20 +159,29 @@ def _summarize_round(history: History, committed: CommittedEntry) -> dict[str, A
         **{name: description[name] for name in ("round", "proposed_at", "leader", "model_hash", "excluded")},
         "mode": _format_mode(history.get_settings(entry.round)),
         "merged": [update["member"] for update in description["updates"]],
-        "metrics": average_metrics((get_data_size(update), update.metrics) for update in entry.updates),
+        "metrics": _average_update_metrics(committed),
+        "changes": _format_changes(description),
         "reverted_to": revert.round if (revert := find_revert(entry.proposals)) else None,
     }
 
 
+def _average_update_metrics(committed: CommittedEntry) -> dict[str, float]:
+    return average_metrics((get_data_size(update), update.metrics) for update in committed.entry.updates)
+
+
+def _format_changes(description: dict[str, Any]) -> list[str]:
+    directories = (f"new data directory at {name}" for name in description["new_incarnations"])
+    return [*map(format_change, description["changes"]), *directories]
+
+
 def _summarize_changes(history: History, committed: CommittedEntry) -> dict[str, Any]:
     description = describe_entry(history, committed)
-    texts = [format_change(describe_change(proposal.change)) for proposal in committed.entry.proposals]
     return {
         "round": description["round"],
         "proposed_at": description["proposed_at"],
         "mode": _format_mode(history.get_settings(committed.entry.round + 1)),
         "member_count": len(description["next_members"]),
-        "texts": texts + [f"new data directory at {name}" for name in description["new_incarnations"]],
+        "texts": _format_changes(description),
     }
 
 

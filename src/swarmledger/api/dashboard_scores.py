@@ -22,6 +22,7 @@ _EMPTY_FIELDS: dict[str, Any] = {
     "score_names": [],
     "reverted_by": [],
     "best": None,
+    "ranking": None,
 }
 
 _FieldFunction = Callable[[StudyState, Scoreboard], dict[str, Any]]
@@ -47,7 +48,7 @@ class ScoreCache:
     async def get_fields(
         self, peer: Peer, ranking: Ranking | None, round_count: int, selected_round: int | None
     ) -> dict[str, Any]:
-        """Return the scores of the newest `round_count` rounds and of `selected_round`, or None until they exist."""
+        """Return the scores of the newest `round_count` rounds, of a sample of the others, and of `selected_round`."""
         summarize_scores = partial(_summarize_scores, peer.history, ranking, round_count)
         requests = [self._summaries.get_fields(peer, ranking, summarize_scores)]
         if selected_round is not None:
@@ -89,24 +90,31 @@ class _FieldCache:
         self._results = dict([*other_items, (key, _Result(version, fields))][-_MAX_RESULT_COUNT:])
 
 
+def sample_rounds(rounds: range, max_count: int) -> range:
+    return rounds[:: len(rounds) // max_count + 1]
+
+
 def _summarize_scores(
     history: History, ranking: Ranking | None, round_count: int, state: StudyState, scoreboard: Scoreboard
 ) -> dict[str, Any]:
     names = sorted(scoreboard.index.metric_names)
     if names and (ranking is None or ranking.metric not in names):
         ranking = _choose_default_ranking(state, names)
-    origin_rounds = list(enumerate(scoreboard.origin_rounds))[-round_count - 1 :]
-    first_round = origin_rounds[0][0]
-    scores = dict(scoreboard.iterate_scores(state.members, first_round))
-    for origin in {origin for _, origin in origin_rounds if origin < first_round}:
-        scores.update(scoreboard.iterate_scores(state.members, origin, origin))
+    best = describe_best_round(history, scoreboard, *ranking) if ranking else None
+    rounds = range(len(scoreboard.origin_rounds))
+    numbers = {*sample_rounds(rounds[: -round_count - 1], round_count), *rounds[-round_count - 1 :]}
+    numbers.update([best["round"]] if best else [])
+    origin_rounds = [(number, scoreboard.origin_rounds[number]) for number in sorted(numbers)]
+    origins = {origin for _, origin in origin_rounds}
+    scores = {origin: table for origin, table in scoreboard.iterate_scores(state.members, 0) if origin in origins}
     tables = [(number, *_split_scores(scores[origin])) for number, origin in origin_rounds if origin in scores]
     return {
-        "reverted_by": _list_reverts(scoreboard, range(first_round, len(scoreboard.origin_rounds))),
+        "reverted_by": _list_reverts(scoreboard, sorted(numbers)),
         "scores": [(round_number, values) for round_number, values, _ in tables],
         "estimate_counts": [(round_number, counts) for round_number, _, counts in tables if counts],
         "score_names": names,
-        "best": ranking and describe_best_round(history, scoreboard, *ranking),
+        "best": best,
+        "ranking": ranking and ranking._asdict(),
     }
 
 
@@ -132,7 +140,8 @@ def _list_reverts(scoreboard: Scoreboard, round_numbers: Iterable[int]) -> list[
     return [(number, reverting) for number in round_numbers if (reverting := scoreboard.find_reverting_round(number))]
 
 
-def _choose_default_ranking(state: StudyState, names: list[str]) -> Ranking:
+def _choose_default_ranking(state: StudyState, names: list[str]) -> Ranking | None:
+    """Return None if no metric has a known direction. The user must then choose one."""
     if (keep_best := state.settings.retention.keep_best) is not None and keep_best.metric in names:
         return Ranking(keep_best.metric, keep_best.mode)
-    return Ranking(names[0], infer_mode(names[0]) or "max")
+    return next((Ranking(name, mode) for name in names if (mode := infer_mode(name))), None)

@@ -14,7 +14,8 @@ from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import has_left_study, require_membership, require_own_records
+from swarmledger.peer.queries import has_left_study, require_history, require_membership, require_own_records
+from swarmledger.protocol.admissions import assign_site
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
 
@@ -26,6 +27,7 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
     record: dict[str, Any] = {}
     settings: dict[str, Any] = {}
     accept_model_loss: bool = False
+    site_id: str | None = None
 
 
 async def list_proposals(request: web.Request) -> web.Response:
@@ -39,6 +41,11 @@ async def create_proposal(request: web.Request) -> web.Response:
     peer, body = request.app[PEER], await read_json_body(request, _ProposalBody, "invalid_proposal")
     if body.accept_model_loss and body.type not in ("remove", "replace"):
         raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove" or "replace"')
+    if body.type in ("add", "replace"):
+        # The site IDs follow from all earlier admissions.
+        await require_history(peer, 0 if peer.history.departures else peer.history.first_round)
+    elif body.site_id is not None:
+        raise RequestError("invalid_proposal", '"site_id" needs a proposal of type "add" or "replace"')
     if body.type == "revert" and body.round is not None:
         return await _run_shielded(approvals.propose_revert(peer, body.round))
     try:
@@ -83,12 +90,13 @@ async def _propose_with_model_loss(peer: Peer, change: Change) -> dict[str, Any]
 def _create_change(peer: Peer, body: _ProposalBody) -> Change:
     match body.type:
         case "add":
-            return AddMember(parse_new_member(body.record))
+            return assign_site(peer.history, AddMember(parse_new_member(body.record)), body.site_id)
         case "remove":
             return RemoveMember(*approvals.find_member(peer, body.member))
         case "replace":
             joiner = parse_new_member(body.record)
-            return ReplaceMember(*approvals.find_member(peer, body.member, joiner.key), joiner)
+            change = ReplaceMember(*approvals.find_member(peer, body.member, joiner.key), joiner)
+            return assign_site(peer.history, change, body.site_id)
         case "set":
             for dotted_key, value in body.settings.items():
                 check_depth(value, dotted_key.count(".") + 1)

@@ -3,7 +3,7 @@
 import re
 from typing import Literal
 
-_LOWER_IS_BETTER = re.compile("loss|error|perplexity|distance|hausdorff|(?<![a-z])(r?mse|mae|nll)(?![a-z])", re.I)
+_LOWER_IS_BETTER = re.compile("loss|error|perplexity|distance|hausdorff|brier|(?<![a-z])(r?mse|mae|nll)(?![a-z])", re.I)
 _HIGHER_IS_BETTER = re.compile("accuracy|(?<![a-z])(acc|auc|auroc|dice|f1|m?iou)(?![a-z])", re.I)
 
 

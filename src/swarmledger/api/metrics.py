@@ -22,7 +22,6 @@ _STATES = (
     "no_quorum",
     "learner",
     "paused",
-    "leaving",
     "removed",
     "finished",
     "forked",

@@ -9,12 +9,9 @@ from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
 from swarmledger.errors import RequestError
-from swarmledger.ledger.governance import ReplaceMember
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
-from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import read_entry
 from swarmledger.peer.view import PeerView, create_view
 from swarmledger.storage.compression_advice import describe_advice
 
@@ -60,6 +57,7 @@ def describe_members(view: PeerView) -> list[dict[str, Any]]:
             {
                 "name": member.name,
                 "fingerprint": format_fingerprint(member.key),
+                "site_id": format_fingerprint(view.history.scoreboard.index.sites.get_site_id(member.key)),
                 "address": view.pending.get_address(member.key),
                 "online": view.is_reachable(member.key),
                 "link": _describe_link(view, member.key),
@@ -111,7 +109,7 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
     history, key = request.app[PEER].history, get_view(request).key
     if not history.is_complete:
         raise RequestError("catching_up", f"this peer is fetching the entries before round {history.first_round}")
-    last_merged_round = await _find_last_merged_round(request.app[PEER])
+    last_merged_round = _find_last_merged_round(history, key)
     retained_hashes = {model_hash.hex() for model_hash in history.retained.model_hashes.values()}
     predecessor = history.genesis.predecessor
     keeps_everything = history.state.settings.retention.keeps_everything
@@ -140,29 +138,18 @@ def _is_successor_founder(history: History, key: Key) -> bool:
     return history.genesis.predecessor is not None and any(founder.key == key for founder in history.genesis.founders)
 
 
-async def _find_last_merged_round(peer: Peer) -> int:
-    """Count the keys with this site's name, and those in a chain of replacements between two of them.
+def _find_last_merged_round(history: History, key: Key) -> int:
+    """Return the last round that merged any key of the site of `key`, or 0.
 
-    If none has been merged, count all keys that they replaced, which may be another site's. 0 means none.
+    A site that was never merged counts the site that it replaced, which may be the same one under an earlier name.
     """
-    history = peer.history
-    name = history.find_name(peer.key)
-    keys = {key for key in (*history.state.members.keys, *history.departures) if history.find_name(key) == name}
-    # Each key, and the replacements that lead from it to a key with this site's name.
-    chains = {key: {key} for key in keys}
-    for round_number in sorted({departure.round for departure in history.departures.values()}, reverse=True):
-        if any(history.last_merged_rounds.get(key, 0) > round_number for key in keys):
-            break
-        next_keys = set(chains).intersection(history.get_members(round_number + 1).keys)
-        if next_keys.difference(history.get_members(round_number).keys):
-            for proposal in (await read_entry(peer, round_number)).entry.proposals:
-                if isinstance(change := proposal.change, ReplaceMember) and change.member.key in chains:
-                    if change.key in keys:
-                        keys |= chains[change.member.key]
-                    chains[change.key] = {change.key, *chains[change.member.key]}
-    if keys.isdisjoint(history.last_merged_rounds):
-        keys = set(chains)
-    return max((history.last_merged_rounds.get(key, 0) for key in keys), default=0)
+    get_site_id = history.scoreboard.index.sites.get_site_id
+    merges = sorted(history.last_merged_rounds.items(), key=lambda item: item[1])
+    last_rounds = {get_site_id(other): round_number for other, round_number in merges}
+    site_id, replaced_keys = get_site_id(key), dict(history.replaced_keys)
+    while site_id not in last_rounds and site_id in replaced_keys:
+        site_id = get_site_id(replaced_keys.pop(site_id))
+    return last_rounds.get(site_id, 0)
 
 
 async def get_metrics(request: web.Request) -> web.Response:

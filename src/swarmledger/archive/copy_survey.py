@@ -1,8 +1,7 @@
 """Asks the members for their copies. A round is *safe* once a majority has confirmed a verified, synced copy.
 
-Everything that permits erasing a disk uses this rule: a new disk's vote, a joiner's admission, a leaver's release, an
-offline site's removal and `status --check`. Heartbeats cannot replace it, because they may be older than the loss of a
-disk or of a file.
+Everything that permits erasing a disk uses this rule: a new disk's vote, a joiner's admission, a removal and
+`status --check`. Heartbeats cannot replace it, because they may be older than the loss of a disk or of a file.
 """
 
 import asyncio
@@ -23,7 +22,7 @@ _NO_COPIES = ModelCopiesReply(encode_round_set(()), is_verifying=False)
 
 
 class CopySurvey:
-    """A non-member may not know the current members, so it lets one of them survey the others."""
+    """A joiner may not know the current members, so it lets one of them survey the others."""
 
     def __init__(
         self,
@@ -58,7 +57,7 @@ class CopySurvey:
         request = ModelSurveyRequest(encode_round_set(rounds), max_age_seconds, min_copy_count)
         members, reply = self._history.state.members, _NO_COPIES
         if self._key in members:
-            reply = await self._survey_members(request, self._history.state.round, excluded_keys)
+            reply = await self._survey_members(request, excluded_keys)
         elif keys := list(filter(self._has_route, members.keys)):
             with contextlib.suppress(RpcError, TimeoutError):
                 async with asyncio.timeout(2 * self._context.get_timeout_seconds()):
@@ -76,23 +75,22 @@ class CopySurvey:
             decode_round_set(request.rounds, state.round), request.max_age_seconds
         )
 
-    async def serve_survey(self, source: Key, request: ModelSurveyRequest, last_round: int) -> ModelCopiesReply:
-        """`source` learns nothing after `last_round`, and cannot make the members read their copies repeatedly."""
+    async def serve_survey(self, source: Key, request: ModelSurveyRequest) -> ModelCopiesReply:
+        """`source` cannot make the members read their copies repeatedly."""
         members, now = self._history.state.members, self._context.get_time()
         if self._key not in members or source in members:
             raise RpcError("a survey is run by a member for a non-member")
         departure = self._history.departures.get(source)
         first_request_at = self._first_request_times.setdefault((source, departure.round if departure else 0), now)
         max_age_seconds = max(request.max_age_seconds, now - first_request_at)
-        return await self._survey_members(
-            ModelSurveyRequest(request.rounds, max_age_seconds, request.min_copy_count), last_round
-        )
+        return await self._survey_members(ModelSurveyRequest(request.rounds, max_age_seconds, request.min_copy_count))
 
     async def _survey_members(
-        self, survey: ModelSurveyRequest, last_round: int, excluded_keys: Collection[Key] = ()
+        self, survey: ModelSurveyRequest, excluded_keys: Collection[Key] = ()
     ) -> ModelCopiesReply:
         """A call without a route dials, which a large study cannot afford for every member."""
-        state, rounds = self._history.state, decode_round_set(survey.rounds, last_round)
+        state = self._history.state
+        rounds = decode_round_set(survey.rounds, state.round)
         required_count = max(state.members.majority, survey.min_copy_count)
         may_dial = len(state.members) <= tuning.MAX_PENDING_CONNECTIONS
         keys = [key for key in state.members.keys if may_dial or key == self._key or self._has_route(key)]
@@ -115,7 +113,7 @@ class CopySurvey:
                 task.cancel()
         copy_counts = collections.Counter[int]()
         for encoded, reply_count in reply_counts.items():
-            copy_counts.update(dict.fromkeys(decode_round_set(encoded, last_round), reply_count))
+            copy_counts.update(dict.fromkeys(decode_round_set(encoded, state.round), reply_count))
         safe_rounds = [number for number in rounds if copy_counts[number] >= required_count]
         return ModelCopiesReply(encode_round_set(safe_rounds), is_verifying)
 

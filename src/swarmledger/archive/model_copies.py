@@ -4,7 +4,7 @@ A peer that gets heartbeats from a majority counts the replicas itself. With sev
 and the other members use the count in its heartbeats, or in those of a neighbor that got it.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 
 import msgspec
 
@@ -18,6 +18,7 @@ from swarmledger.protocol.model_copy_count import (
     classify_missing_rounds,
     count_replicas,
     count_reports,
+    decode_missing_rounds,
     decode_rounds,
     encode_missing_rounds,
 )
@@ -68,16 +69,30 @@ class ModelCopyTracker:
             or (model_hash in self.lost_hashes and replica_state != ModelCopyState.REPLICATED)
         )
 
-    def classify_missing_rounds(self, last_round: int) -> tuple[list[int], bool]:
+    def classify_missing_rounds(
+        self, last_round: int, ignored_hashes: Set[bytes] = frozenset()
+    ) -> tuple[list[int], bool]:
         """Return the replicated rounds that this peer lacks, and whether it lacks another obtainable one."""
         self._update_report()
-        return classify_missing_rounds(self.missing_rounds, self.count, last_round)
+        report = self.missing_rounds
+        if ignored_hashes:
+            rounds = [number for number, value in self._store.missing.items() if value not in ignored_hashes]
+            report = encode_missing_rounds(self._history.state.round, rounds, self._history.first_round)
+        return classify_missing_rounds(report, self.count, last_round)
 
-    def find_unavailable_hashes(self) -> set[bytes]:
-        """Return the missing models that only an offline member may hold, except those in `lost_hashes`."""
-        states = decode_rounds(self.count.states if self.count else b"", self._history.state.round)
-        rounds, missing = (states == ModelCopyState.UNAVAILABLE).nonzero()[0].tolist(), self._store.missing
-        return {missing[number] for number in rounds if number in missing} - self.lost_hashes
+    def find_endangered_models(self, leaver: Key) -> dict[int, bytes]:
+        """Return by round the models that this peer lacks, that no majority holds, and that `leaver` may hold."""
+        missing, report = self._store.missing, self._get_online().get(leaver)
+        leaver_rounds = decode_missing_rounds(
+            report.progress.missing_rounds if report else b"", self._history.state.round
+        )
+        rounds = (number for number in self.list_under_replicated_rounds() if number not in leaver_rounds)
+        return {number: missing[number] for number in rounds if number in missing}
+
+    def find_hashes_without_other_holder(self, leaver: Key) -> set[bytes]:
+        """Return those of `find_endangered_models` that no online peer except `leaver` reports."""
+        models = self.find_endangered_models(leaver)
+        return {model_hash for number, model_hash in models.items() if set(self.list_holders(number)) <= {leaver}}
 
     def list_held_rounds(self, last_round: int) -> list[int]:
         """A pruned round counts as held, because of its entry."""

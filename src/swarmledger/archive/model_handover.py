@@ -1,10 +1,9 @@
-"""When a new disk may vote, a joiner may be admitted, and a leaver may erase its disk. `copy_survey.py` has the rule.
+"""When a new disk may vote, and when a joiner may be admitted. `copy_survey.py` has the rule.
 
 | Role | Waits until each of these rounds is safe |
 |---|---|
 | New disk | Those that it lacks, up to the one that was open when it caught up. Its former disk has no later vote. |
 | Joiner | All that it lacks, on a majority of the members including the approved joiners |
-| Leaver | Those that it holds, among the members after it |
 
 A new disk and a joiner do not wait for a model that nobody can supply.
 """
@@ -20,10 +19,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.runtime.context import TaskContext
-from swarmledger.storage.database import Database
 from swarmledger.tuning import HEARTBEATS_PER_TIMEOUT
-
-_RELEASED_NAME = "released_round"
 
 
 @dataclasses.dataclass
@@ -42,7 +38,6 @@ class ModelHandover:
         self,
         key: Key,
         history: History,
-        database: Database,
         replicas: ModelCopyTracker,
         survey: CopySurvey,
         get_pending: Callable[[], PendingProposals],
@@ -50,7 +45,6 @@ class ModelHandover:
     ) -> None:
         self._key = key
         self._history = history
-        self._database = database
         self._replicas = replicas
         self._survey = survey
         self._get_pending = get_pending
@@ -58,18 +52,6 @@ class ModelHandover:
         self._job = context.create_job()
         self._goal = _Goal((), 0, -math.inf)
         self._awaited_rounds: list[int] = []
-        self._released_round = database.read_value(_RELEASED_NAME, int)
-
-    @property
-    def is_released(self) -> bool:
-        """Whether this peer has left, and a majority of the later members has verified every copy that it holds."""
-        departure = self._history.departures.get(self._key)
-        return departure is not None and departure.round == self._released_round
-
-    @property
-    def is_leaving(self) -> bool:
-        is_participant = self._key in self._history.state.members or self._key in self._get_pending().learners
-        return self._key in self._history.departures and not is_participant and not self.is_released
 
     def may_claim_incarnation(self, incarnation: bytes) -> bool:
         """Call it only after this peer has caught up with a majority."""
@@ -87,15 +69,8 @@ class ModelHandover:
         return quorum_gained_at is None or not self._may_join(quorum_gained_at)
 
     def start_job(self) -> None:
-        """Survey the rounds that a new disk or a joiner has last waited for, or those of a leaver."""
+        """Survey the rounds that a new disk or a joiner has last waited for."""
         rounds, self._awaited_rounds = self._awaited_rounds, []
-        if self.is_leaving and self._history.is_complete:
-            departure_round = self._history.departures[self._key].round
-            self._set_goal(("leave", departure_round), self._context.get_time())
-            held_rounds = self._replicas.list_held_rounds(departure_round)
-            rounds = [number for number in held_rounds if number not in self._goal.safe_rounds]
-            if not rounds and self._job.is_idle:
-                self._job.start(self._store_release(departure_round))
         if rounds and self._job.is_idle:
             self._job.start(self._survey_rounds(self._goal, rounds))
             self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
@@ -129,14 +104,6 @@ class ModelHandover:
         replicated_rounds, has_others = self._replicas.classify_missing_rounds(self._goal.last_round)
         self._awaited_rounds = [number for number in replicated_rounds if number not in self._goal.safe_rounds]
         return not self._awaited_rounds and not has_others
-
-    async def _store_release(self, departure_round: int) -> None:
-        """The members that could repeat the release may be gone at the next start. A failing disk is released too."""
-        try:
-            await self._context.runtime.run_blocking(lambda: self._database.write({_RELEASED_NAME: departure_round}))
-        finally:
-            self._released_round = departure_round
-            self._context.on_change()
 
     async def _survey_rounds(self, goal: _Goal, rounds: list[int]) -> None:
         max_age_seconds = self._context.get_time() - goal.min_verified_at

@@ -1,13 +1,16 @@
-"""When an offline member may be removed or replaced, which permits erasing its disk. `copy_survey.py` has the rule.
+"""When a member may be removed or replaced, which permits erasing its disk. `copy_survey.py` defines a safe round.
 
-A peer is *ready* for an approved removal once it has read its own copies since the approval. A member also needs each
-model that it lacks to be safe without the leavers, lost, or accepted as lost for that removal. A joiner cannot accept
-a loss, so it is not ready while a model is unavailable. The leader waits for a ready majority of the next members, and
-checks the newest model itself.
+Each peer reads its own copies after the approval of a removal, and then reports two facts about the models that it
+lacks. The leader waits until a majority of the next members reports each, and checks the newest model itself.
+
+| Report | Meaning |
+|---|---|
+| Verified | Each is safe without the leavers, held by no online peer, or accepted as lost. |
+| Accepted | Each that the leaver may hold and no majority does is accepted as lost. A joiner cannot accept a loss. |
 """
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from swarmledger.archive.copy_survey import CopySurvey
 from swarmledger.archive.copy_verifier import CopyVerifier
@@ -31,7 +34,7 @@ class _Verification:
 
 
 class RemovalReadiness:
-    """It also verifies for an online leaver, because the leader may not hear a site that this peer hears."""
+    """A leaver stays a member until then, so the others can download its models."""
 
     def __init__(
         self,
@@ -56,17 +59,19 @@ class RemovalReadiness:
         self._accepted_losses: list[tuple[Change, set[bytes]]] = []
 
     def accept_model_loss(self, change: Change) -> None:
-        """Let `change` ignore the currently unavailable models, until this site's approval ends or it restarts."""
-        self._accepted_losses.append((change, self._replicas.find_unavailable_hashes()))
+        """Let `change` ignore the models that only its leaver may hold now.
 
-    def list_ready_prefixes(self) -> tuple[bytes, ...]:
-        if not self._removals or self._verification.unread_rounds or any(self._find_unsafe_rounds()):
-            return ()
-        unavailable_hashes = self._replicas.find_unavailable_hashes()
-        return tuple(
-            get_proposal_prefix(proposal_id)
-            for proposal_id, change in self._removals.items()
-            if not unavailable_hashes.difference(*(hashes for item, hashes in self._accepted_losses if item == change))
+        The acceptance ends with this site's approval, and at a restart.
+        """
+        if isinstance(change, RemoveMember | ReplaceMember):
+            self._accepted_losses.append((change, self._replicas.find_hashes_without_other_holder(change.key)))
+
+    def list_verified_prefixes(self) -> tuple[bytes, ...]:
+        return self._list_prefixes(lambda _, accepted_hashes: not any(self._find_unsafe_rounds(accepted_hashes)))
+
+    def list_accepted_prefixes(self) -> tuple[bytes, ...]:
+        return self._list_prefixes(
+            lambda leaver, hashes: hashes >= set(self._replicas.find_endangered_models(leaver).values())
         )
 
     def follow_approvals(self) -> None:
@@ -91,6 +96,18 @@ class RemovalReadiness:
                 self._job.start(self._verify_rounds(self._verification, unsafe_rounds))
                 self._job.delay(self._context.get_timeout_seconds() / HEARTBEATS_PER_TIMEOUT)
 
+    def _list_prefixes(self, is_ready: Callable[[Key, Set[bytes]], bool]) -> tuple[bytes, ...]:
+        """`is_ready` gets a leaver, and the hashes of the models whose loss is accepted for its removal."""
+        if self._verification.unread_rounds:
+            return ()
+        return tuple(
+            get_proposal_prefix(proposal_id)
+            for proposal_id, change in self._removals.items()
+            if is_ready(
+                change.key, {value for item, hashes in self._accepted_losses if item == change for value in hashes}
+            )
+        )
+
     @property
     def _is_member(self) -> bool:
         return self._key in self._history.state.members
@@ -98,14 +115,15 @@ class RemovalReadiness:
     def _list_held_rounds(self) -> list[int]:
         return self._replicas.list_held_rounds(self._history.state.round)
 
-    def _find_unsafe_rounds(self) -> tuple[list[int], bool]:
+    def _find_unsafe_rounds(self, accepted_hashes: Set[bytes] = frozenset()) -> tuple[list[int], bool]:
         """Return the missing rounds that await a survey, and whether another awaits its download.
 
         `model_handover.py` checks the rounds that a joiner lacks.
         """
         if not self._is_member:
             return [], False
-        replicated_rounds, has_others = self._replicas.classify_missing_rounds(max(self._history.state.round - 1, 0))
+        last_round = max(self._history.state.round - 1, 0)
+        replicated_rounds, has_others = self._replicas.classify_missing_rounds(last_round, accepted_hashes)
         return [number for number in replicated_rounds if number not in self._verification.safe_rounds], has_others
 
     async def _verify_rounds(self, verification: _Verification, unsafe_rounds: list[int]) -> None:

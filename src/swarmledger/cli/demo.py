@@ -16,9 +16,16 @@ _COMPRESSION = click.Choice(["lossless", "int8", "int4", "int2"])
 @click.option("--seed", type=_SEED, default=0, show_default=True, help="Seed of the scans, batches and initial model.")
 @click.option("--compression", type=_COMPRESSION, default="lossless", show_default=True, help="Encoding of updates.")
 @click.option("--secure-aggregation", is_flag=True, help="Let the sites see only the sum of their updates.")
+@click.option("--base-port", type=click.IntRange(1, 65534), help="Peer i gets P+2i, its API P+2i+1. Default: free.")
 @json_option
 def demo_command(
-    peer_count: int, round_count: int, seed: int, compression: str, secure_aggregation: bool, as_json: bool
+    peer_count: int,
+    round_count: int,
+    seed: int,
+    compression: str,
+    secure_aggregation: bool,
+    base_port: int | None,
+    as_json: bool,
 ) -> None:
     """Train a tumor detector on a local cluster, and compare it with each site training alone."""
     from rich.console import Console
@@ -27,7 +34,7 @@ def demo_command(
     from swarmledger.demo.study import run_demo
 
     console = Console(stderr=True, markup=False, highlight=False)
-    result = run_demo(peer_count, round_count, seed, compression, secure_aggregation, console)
+    result = run_demo(peer_count, round_count, seed, compression, secure_aggregation, console, base_port)
     if as_json:
         print_json(result.to_dict())
     else:

@@ -30,7 +30,10 @@ _EXPLANATION_BY_STATE = {
 
 _member_argument = click.argument("member_path", metavar="MEMBER_JSON", type=INPUT_FILE)
 _model_loss_option = click.option(
-    "--accept-model-loss", is_flag=True, help="Do not wait for the retained models that no online member holds."
+    "--accept-model-loss", is_flag=True, help="Do not wait for the retained models that no other online member holds."
+)
+_site_id_option = click.option(
+    "--site-id", metavar="ID", help="The site whose scores the new key continues, or `new` for another site."
 )
 
 
@@ -42,10 +45,11 @@ def member_command() -> None:
 @member_command.command("add")
 @site_argument
 @_member_argument
+@_site_id_option
 @json_option
-def add_member(site_directory: Path, member_path: Path, as_json: bool) -> None:
+def add_member(site_directory: Path, member_path: Path, site_id: str | None, as_json: bool) -> None:
     """Propose and approve the admission of a site."""
-    _propose_admission(site_directory, {"type": "add"}, member_path, as_json)
+    _propose_admission(site_directory, {"type": "add"}, member_path, site_id, as_json)
 
 
 @member_command.command("remove")
@@ -63,14 +67,17 @@ def remove_member(site_directory: Path, name: str, accept_model_loss: bool, as_j
 @site_argument
 @click.argument("name")
 @_member_argument
+@_site_id_option
 @_model_loss_option
 @json_option
-def replace_member(site_directory: Path, name: str, member_path: Path, accept_model_loss: bool, as_json: bool) -> None:
+def replace_member(
+    site_directory: Path, name: str, member_path: Path, site_id: str | None, accept_model_loss: bool, as_json: bool
+) -> None:
     """Propose and approve the replacement of a member by a site with a new key."""
     change: dict[str, Any] = {"type": "replace", "member": normalize_name(name)}
     if accept_model_loss:
         change["accept_model_loss"] = True
-    _propose_admission(site_directory, change, member_path, as_json)
+    _propose_admission(site_directory, change, member_path, site_id, as_json)
 
 
 @member_command.command("list")
@@ -200,9 +207,12 @@ def withdraw_approval(site_directory: Path, proposal_id: str, as_json: bool) -> 
     _print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json)
 
 
-def _propose_admission(site_directory: Path, change: dict[str, Any], member_path: Path, as_json: bool) -> None:
+def _propose_admission(
+    site_directory: Path, change: dict[str, Any], member_path: Path, site_id: str | None, as_json: bool
+) -> None:
     member = read_member(member_path)
-    _propose_change(site_directory, {**change, "record": format_member(member)}, as_json)
+    site = {} if site_id is None else {"site_id": site_id}
+    _propose_change(site_directory, {**change, **site, "record": format_member(member)}, as_json)
     if not as_json:
         print_line(f"The fingerprint of {member.name} is {format_fingerprint(member.key)}.")
 

@@ -237,5 +237,5 @@ def _print_best_round(best: dict[str, Any], as_json: bool) -> None:
         print_json(best)
         return
     print_fields(best | {field: format_list(best[field]) for field in ("members_without_score", "estimated_members")})
-    if best["best_retained_round"] != best["round"]:
-        print_line(f"The retention policy has pruned the model of round {best['round']}.")
+    if (pruned_round := best["better_pruned_round"]) is not None:
+        print_line(f"The retention policy has pruned the model of round {pruned_round}, which has the best score.")

@@ -20,7 +20,7 @@ from swarmledger.client.update import Metrics, create_evaluation
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 
-TERMINAL_STATES = frozenset({"finished", "leaving", "removed"})
+TERMINAL_STATES = frozenset({"finished", "removed"})
 _LONG_POLL_SECONDS = 5.0
 # The peer ends a longer wait by itself.
 _MAX_POLL_SECONDS = 300.0

@@ -38,7 +38,13 @@ seed = {seed}
 
 
 def run_demo(
-    peer_count: int, round_count: int, seed: int, compression: str, secure_aggregation: bool, console: Console
+    peer_count: int,
+    round_count: int,
+    seed: int,
+    compression: str,
+    secure_aggregation: bool,
+    console: Console,
+    base_port: int | None = None,
 ) -> DemoResult:
     start_time = time.monotonic()
     study_text = _STUDY_TEMPLATE.format(
@@ -50,7 +56,7 @@ def run_demo(
     )
     with create_workspace() as workspace:
         console.print(f"Starting {peer_count} peers and their trainers in {workspace.directory}", soft_wrap=True)
-        site_directories = _start_cluster(workspace, peer_count, study_text, seed)
+        site_directories = _start_cluster(workspace, peer_count, study_text, seed, base_port)
         site_names = [directory.name for directory in site_directories]
         workspace.start_process("trainer", "swarmledger.demo.pool", *site_directories)
         options = ("--rounds", round_count, "--seed", seed)
@@ -79,13 +85,16 @@ def run_demo(
     )
 
 
-def _start_cluster(workspace: Workspace, peer_count: int, study_text: str, seed: int) -> list[Path]:
+def _start_cluster(
+    workspace: Workspace, peer_count: int, study_text: str, seed: int, base_port: int | None
+) -> list[Path]:
     study_path, model_path = workspace.directory / "study.toml", workspace.directory / "initial.safetensors"
     cluster_directory = workspace.directory / "cluster"
     study_path.write_text(study_text)
     save_initial_model(model_path, seed)
     options = ("--peers", peer_count, "--study", study_path, "--model", model_path)
-    workspace.start_process("init", "swarmledger", "cluster", "init", cluster_directory, *options)
+    port_option = () if base_port is None else ("--base-port", base_port)
+    workspace.start_process("init", "swarmledger", "cluster", "init", cluster_directory, *options, *port_option)
     workspace.wait_for_output("init")
     workspace.start_process("cluster", "swarmledger", "cluster", "up", cluster_directory, "--stop-on-failure")
     return sorted(path.parent for path in cluster_directory.glob("site-*/peer.toml"))

@@ -19,6 +19,8 @@ from swarmledger.ledger.signing import Key, SignedRecord
 
 class AddMember(Record, frozen=True, tag="add_member"):
     member: Member
+    site_id: Key = b""
+    """See `ledger/sites.py`."""
 
 
 class RemoveMember(Record, frozen=True, tag="remove_member"):
@@ -30,6 +32,7 @@ class ReplaceMember(Record, frozen=True, tag="replace_member"):
     name: str
     key: Key
     member: Member
+    site_id: Key = b""
 
 
 class SetSettings(Record, frozen=True, tag="set_settings"):

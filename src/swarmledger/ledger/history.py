@@ -12,7 +12,7 @@ from swarmledger.ledger.checkpoint import Departure, record_departures
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.entry import Decision, Entry, Evaluation, ExclusionReason, UpdateHeader
 from swarmledger.ledger.genesis import Genesis
-from swarmledger.ledger.governance import Change, MembershipChange, compute_proposal_id, find_revert
+from swarmledger.ledger.governance import Change, MembershipChange, ReplaceMember, compute_proposal_id, find_revert
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.outliers import Divergence, find_divergences
 from swarmledger.ledger.reports import get_data_size
@@ -33,18 +33,20 @@ from swarmledger.ledger.state import (
 )
 
 RECENT_MERGE_COUNT = 6
-_MAX_CAUSE_COUNT = 5
+# These describe a round without a merge, and not the member.
+_ROUND_REASONS = ExclusionReason.NO_MERGE, ExclusionReason.PAUSED, ExclusionReason.SUM_UNRECOVERABLE
 
 
 class Absence(NamedTuple):
     first_round: int
     causes: tuple[tuple[int, ExclusionReason], ...]
-    """The last few changes of the reason, each with its round."""
+    """The first round of each reason, and then that of the latest change if it repeats a reason."""
 
     def add_exclusion(self, round_number: int, reason: ExclusionReason) -> "Absence":
         if self.causes and self.causes[-1][1] is reason:
             return self
-        return Absence(self.first_round, (*self.causes, (round_number, reason))[-_MAX_CAUSE_COUNT:])
+        first_causes = self.causes[: len({cause for _, cause in self.causes})]
+        return Absence(self.first_round, (*first_causes, (round_number, reason)))
 
 
 class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
@@ -58,6 +60,7 @@ class Snapshot(msgspec.Struct, forbid_unknown_fields=True):
     # The other fields equal the attributes of the same names.
     model_hashes: list[bytes]
     departures: dict[Key, Departure]
+    replaced_keys: dict[Key, Key]
     last_merged_rounds: dict[Key, int]
     absences: dict[Key, Absence]
     applied_proposal_rounds: dict[bytes, int]
@@ -98,10 +101,11 @@ class History:
         self.retained = RetainedModels(state.round, state.model_hash, self.scoreboard)
         self._is_retention_known = self.is_complete or state.settings.retention.keep_best is None
         self.departures = dict(departures)
-        self.scoreboard.link_keys(self.departures, self.state.members)
+        self.replaced_keys: dict[Key, Key] = {}
+        """For each key that was first admitted as a replacement, the key that it replaced."""
         self.last_merged_rounds: dict[Key, int] = {}
         self.absences: dict[Key, Absence] = {}
-        """For each member that the last merge excluded, its consecutive exclusions."""
+        """Each member's exclusions since its last merged update."""
         self.applied_proposal_rounds: dict[bytes, int] = {}
         self.change_rounds: list[int] = []
         """The rounds whose entries carry a proposal or an incarnation claim."""
@@ -142,8 +146,6 @@ class History:
 
     def restore_snapshot(self, snapshot: Snapshot, entry: Entry) -> None:
         """Advance an empty history to `entry`, the last one that `snapshot` includes."""
-        if snapshot.scores.key_links.keys() != snapshot.scores.successor_keys.keys():
-            raise LedgerError("the snapshot has `successor_keys` without `key_links`")
         self.previous_state = restore_state(snapshot.checkpoint, entry.decisions)
         self.state = apply_entry(self.previous_state, entry)
         self.last_entry = entry
@@ -236,10 +238,11 @@ class History:
         if entry.updates:
             self.last_updates = entry.updates
             self.recent_exclusions.append({members[index].key: reason for index, reason in entry.excluded})
-            self.absences = {
-                key: self.absences.get(key, Absence(entry.round, ())).add_exclusion(entry.round, reason)
-                for key, reason in self.recent_exclusions[-1].items()
-            }
+            self.absences = {key: item for key, item in self.absences.items() if key in self.recent_exclusions[-1]}
+        for index, reason in entry.excluded:
+            if entry.updates or reason not in _ROUND_REASONS:
+                absence = self.absences.get(key := members[index].key, Absence(entry.round, ()))
+                self.absences[key] = absence.add_exclusion(entry.round, reason)
 
     def _record_proposals(self, entry: Entry, previous: StudyState) -> None:
         for proposal in entry.proposals:
@@ -252,6 +255,9 @@ class History:
         if entry.changes_members:
             self.rows.set_row(f"checkpoint/{entry.round}", encode_value(create_checkpoint(previous)))
             self.membership_rounds.append(entry.round)
+            for change in (proposal.change for proposal in entry.proposals):
+                if isinstance(change, ReplaceMember) and change.member.key not in self.departures:
+                    self.replaced_keys[change.member.key] = change.key
             record_departures(self.departures, entry, previous.members, self.state.members)
             self.scoreboard.link_keys(self.departures, self.state.members, entry)
 

@@ -152,7 +152,7 @@ class BestModels:
         self._policy: KeepBest | None = None
         self._candidates: dict[int, Candidate] = {}
         """A cache of the scoreboard's values, by origin round."""
-        self._known_size_count = self._entry_round = 0
+        self._known_size_count = self._entry_round = self._format_version = 0
         self._first_incomplete_round = math.inf
         """An entry lists the evaluations by round. If it has the maximum number, it may omit any from this round on."""
 
@@ -165,6 +165,8 @@ class BestModels:
             state.last_format_3_round = entry.round
         if entry.updates:
             state.merge_rounds = [*state.merge_rounds, entry.round][-MAX_SCORE_TIMEOUT_MERGES - 1 :]
+        if entry.format_version != self._format_version:
+            self._format_version, self._candidates = entry.format_version, {}
         if entry.changes_members or (policy, known_size_count) != (self._policy, self._known_size_count):
             self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
         is_full = len(entry.evaluations) == MAX_ENTRY_EVALUATION_COUNT
@@ -189,7 +191,9 @@ class BestModels:
 
         def load_candidate(number: int) -> Candidate:
             candidate = self._candidates.get(number) or cached_candidates.get(number)
-            self._candidates[number] = candidate or Candidate(number, scoreboard.get_values(number, policy.metric))
+            self._candidates[number] = candidate or Candidate(
+                number, scoreboard.get_values(number, policy.metric, self._format_version)
+            )
             return self._candidates[number]
 
         reporting_keys = {

@@ -29,6 +29,8 @@ class Report(NamedTuple):
     is_count_stated: bool
     metrics: dict[str, float]
     signed_weight: int
+    position: int = 0
+    """The order in which the ledger recorded one model's evaluations of release 0.3.0."""
 
     @property
     def version(self) -> tuple[int, bytes]:
@@ -37,6 +39,10 @@ class Report(NamedTuple):
     @property
     def is_evaluation(self) -> bool:
         return self.sequence != _UPDATE_SEQUENCE
+
+    @property
+    def is_unreserved(self) -> bool:
+        return self.is_evaluation and self.sequence < FIRST_RESERVED_SEQUENCE
 
     @property
     def sample_count(self) -> int | None:
@@ -75,11 +81,22 @@ def compact_reports(reports: Iterable[Report]) -> list[Report]:
     return kept[::-1]
 
 
-def order_site_reports(reports: Sequence[Report]) -> list[Report]:
-    """Return the ascending reports of a site's keys, the oldest key's first, in the order of `index_reports`."""
-    updates = sorted((item for item in reports if not item.is_evaluation), key=lambda item: item.version, reverse=True)
-    evaluations = (item for item in reports if item.is_evaluation)
-    return [*updates, *sorted(evaluations, key=lambda item: max(item.sequence, FIRST_RESERVED_SEQUENCE))]
+def order_site_reports(reports_by_key: Iterable[Sequence[Report]], *, uses_positions: bool) -> list[Report]:
+    """Merge the ascending reports of each key of a site, the oldest key first, into the order of `index_reports`.
+
+    Two keys' sequence numbers of release 0.3.0 are unrelated. Their positions order them, or else the keys do.
+    """
+    updates, evaluations = [], []
+    for reports in reports_by_key:
+        position = 0
+        for report in reports:
+            position = max(position, report.position) if uses_positions else 0
+            if report.is_evaluation:
+                evaluations.append((max(report.sequence, FIRST_RESERVED_SEQUENCE), position, report))
+            else:
+                updates.append(report)
+    updates.sort(key=lambda item: item.version, reverse=True)
+    return [*updates, *(report for _, _, report in sorted(evaluations, key=lambda item: item[:2]))]
 
 
 def index_reports(reports: Iterable[Report]) -> dict[str, Report]:

@@ -1,7 +1,7 @@
 """What the sites measured on each model, and the one definition of a model's score.
 
-A model is identified by the round that produced it, its origin round. A site is represented by its newest key, which
-`key_links.py` defines.
+A model is identified by the round that produced it, its origin round. A site is represented by its newest key
+(`sites.py`).
 """
 
 import bisect
@@ -20,7 +20,6 @@ from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Entry, Evaluation, UpdateHeader
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import find_revert
-from swarmledger.ledger.key_links import KeyLink, find_site_key, infer_links, list_former_keys, update_links
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.ranking import Candidate, compute_mean, find_best_candidate
 from swarmledger.ledger.reports import (
@@ -36,6 +35,7 @@ from swarmledger.ledger.reports import (
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.rows import RowStore
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.sites import SiteRegistry
 
 SCORE_TIMEOUT_MERGES = 20
 """How long any score or correction is awaited. That covers an outage of three hours at the default round interval."""
@@ -75,8 +75,7 @@ class ScoreIndex(msgspec.Struct):
 
     `keep_best` may have decided on the models before that round, so their weights must not change.
     """
-    key_links: dict[Key, KeyLink] = {}
-    """The direct links, from which `successor_keys` is derived."""
+    sites: SiteRegistry = msgspec.field(default_factory=SiteRegistry)
 
 
 class Scoreboard:
@@ -94,15 +93,11 @@ class Scoreboard:
     def copy_index(self) -> ScoreIndex:
         return ScoreIndex(*map(copy.copy, msgspec.structs.astuple(self.index)))
 
-    def link_keys(self, departures: Mapping[Key, Departure], members: MemberSet, entry: Entry | None = None) -> None:
-        """Link each site's keys after `entry`, or without one at a checkpoint."""
+    def link_keys(self, departures: Mapping[Key, Departure], members: MemberSet, entry: Entry) -> None:
+        """Link each site's keys. `departures` and `members` are those after `entry`."""
         index = self.index
-        if entry is None:
-            index.key_links = infer_links(departures, members)
-        else:
-            update_links(index.key_links, entry.proposals, departures, members)
-        links = index.key_links
-        index.successor_keys = {key: find_site_key(links, key) for key in list_former_keys(departures) if key in links}
+        index.sites.add_entry(entry, departures, members)
+        index.successor_keys = index.sites.find_successor_keys(departures, members.keys)
         for key, newest_key in reversed(index.successor_keys.items()):
             if key in index.data_sizes:
                 index.data_sizes.setdefault(newest_key, index.data_sizes[key])
@@ -132,12 +127,14 @@ class Scoreboard:
         if not new_reports:
             return
         row = dict(self._get_row(origin_round))
+        positions = itertools.count(1 + max((item.position for items in row.values() for item in items), default=0))
         for site_index, report in new_reports:
             for name in report.metrics:
                 first_round, last_round = index.metric_spans.get((site_index, name), (origin_round, origin_round))
                 index.metric_spans[site_index, name] = min(first_round, origin_round), max(last_round, origin_round)
             index.metric_names.update(report.metrics)
-            row[site_index] = compact_reports([*row[site_index], report]) if site_index in row else [report]
+            stored = report._replace(position=next(positions)) if report.is_unreserved else report
+            row[site_index] = compact_reports([*row[site_index], stored]) if site_index in row else [stored]
         self._rows.set_row(f"scores/{origin_round}", msgspec.msgpack.encode(row))
         if not self._is_scored(origin_round):
             bisect.insort(index.scored_rounds, origin_round)
@@ -177,10 +174,17 @@ class Scoreboard:
                 key: index_reports(items if rules.combines_evaluations else select_format_2_reports(items))
                 for key, items in reports.items()
             }
+        site_reports = {key: [items] for key, items in reports.items()}
         for key, newest_key in reversed(successors.items()):
-            if key in reports:
-                reports[newest_key] = reports.pop(key) + reports.get(newest_key, [])
-        return {key: index_reports(order_site_reports(items) if items[1:] else items) for key, items in reports.items()}
+            if key in site_reports:
+                site_reports[newest_key] = site_reports.pop(key) + site_reports.get(newest_key, [])
+        uses_positions = get_format_rules(format_version).has_site_ids
+        return {
+            key: index_reports(
+                order_site_reports(items, uses_positions=uses_positions) if items[1:] or items[0][1:] else items[0]
+            )
+            for key, items in site_reports.items()
+        }
 
     def get_values(self, round_number: int, metric: str, format_version: int = LEDGER_FORMAT_VERSION) -> _SiteValues:
         """Return the weight and the value of each site that reported `metric` for a round's model."""

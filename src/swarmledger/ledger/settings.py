@@ -79,6 +79,8 @@ class StudySettings(_Table, frozen=True):
     max_sample_count_ratio: Annotated[float, Meta(ge=0, le=1e100)] | None = None
     """None stands for DEFAULT_MAX_SAMPLE_COUNT_RATIO."""
     preprocessing_fingerprint: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
+    min_ready_trainers: Count | None = None
+    """The first merge waits until this many online members have had a trainer."""
 
     @property
     def effective_clip_distance(self) -> float:

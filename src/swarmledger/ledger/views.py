@@ -12,6 +12,7 @@ from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
+    JoinChange,
     RemoveMember,
     ReplaceMember,
     Revert,
@@ -107,14 +108,15 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
 
 
 def describe_change(change: Change) -> dict[str, Any]:
+    site = {"site_id": format_fingerprint(change.site_id)} if isinstance(change, JoinChange) and change.site_id else {}
     match change:
         case AddMember(member):
-            return {"type": "add", "member": member.name, "fingerprint": format_fingerprint(member.key)}
+            return {"type": "add", "member": member.name, "fingerprint": format_fingerprint(member.key), **site}
         case RemoveMember(name, key):
             return {"type": "remove", "member": name, "fingerprint": format_fingerprint(key)}
         case ReplaceMember(name, _, member):
             fingerprint = format_fingerprint(member.key)
-            return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint}
+            return {"type": "replace", "member": name, "replacement": member.name, "fingerprint": fingerprint, **site}
         case SetSettings(values):
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):
@@ -152,13 +154,18 @@ def describe_best_round(
     mode: str,
     first_round: int = 0,
 ) -> dict[str, Any] | None:
-    """Describe the best model since `first_round`, if one that is not reverted has `metric`."""
+    """Describe the best retained model since `first_round` that has `metric` and is not reverted.
+
+    If all such models are pruned, describe the best of them, with None as `best_retained_round`.
+    """
     round_numbers = range(first_round, len(scoreboard.origin_rounds))
-    if (best_round := scoreboard.find_best_round(metric, mode, round_numbers)) is None:
+    if (overall_round := scoreboard.find_best_round(metric, mode, round_numbers)) is None:
         return None
-    scoring_keys = scoreboard.get_values(best_round, metric)
     retained_rounds = (number for number in round_numbers if history.model_hashes[number] in history.retained)
-    is_retained = history.model_hashes[best_round] in history.retained
+    is_pruned = history.model_hashes[overall_round] not in history.retained
+    retained_round = scoreboard.find_best_round(metric, mode, retained_rounds) if is_pruned else overall_round
+    best_round = overall_round if retained_round is None else retained_round
+    scoring_keys = scoreboard.get_values(best_round, metric)
     estimated_keys = scoreboard.find_estimated_keys(history.state.members, best_round, metric)
     return {
         "round": best_round,
@@ -168,7 +175,8 @@ def describe_best_round(
         "members_without_score": [member.name for member in history.state.members if member.key not in scoring_keys],
         "estimated_members": [member.name for member in history.state.members if member.key in estimated_keys],
         "model_hash": history.model_hashes[best_round].hex(),
-        "best_retained_round": best_round if is_retained else scoreboard.find_best_round(metric, mode, retained_rounds),
+        "best_retained_round": retained_round,
+        "better_pruned_round": overall_round if is_pruned else None,
     }
 
 

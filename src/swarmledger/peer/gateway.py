@@ -6,6 +6,8 @@
 | Learner (an approved joiner) | all | all | reads proposals |
 | Former member | up to its last round | that of its last round | none |
 | Any other | none | none | none |
+
+Only members and learners may use relays and send large frames.
 """
 
 import functools
@@ -61,10 +63,7 @@ class Gateway:
 
     def is_authorized(self, key: Key) -> bool:
         """The votes for a proposed entry may need a link to its joiner, even if an approval was withdrawn since."""
-        return self._is_known(key) or self._is_next_member(key)
-
-    def _is_known(self, key: Key) -> bool:
-        return self._replica.is_participant(key) or key in self._history.departures
+        return self._replica.is_participant(key) or self._is_next_member(key)
 
     def may_relay(self, key: Key) -> bool:
         return key in self._history.state.members
@@ -111,7 +110,7 @@ class Gateway:
         if source in members:
             return not isinstance(request, ForwardedRequest) or request.caller in members
         if isinstance(request, ModelSurveyRequest):
-            return self._is_known(source)
+            return self._replica.is_participant(source)
         if self._may_read_all(source):
             return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:

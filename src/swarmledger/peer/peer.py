@@ -184,13 +184,7 @@ class Peer:
         verifier = CopyVerifier(history, stored.database, self.store, context)
         self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
         self.model_handover: ModelHandover = ModelHandover(
-            signer.key,
-            history,
-            stored.database,
-            self.model_replicas,
-            self.copy_survey,
-            lambda: self.gossip.pending,
-            context,
+            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.gossip.pending, context
         )
         self.removal_readiness: RemovalReadiness = RemovalReadiness(
             signer.key, history, self.model_replicas, verifier, self.copy_survey, lambda: self.gossip.pending, context
@@ -278,8 +272,7 @@ class Peer:
     def _is_relaying_refused(self, key: Key) -> bool:
         """Return whether the link to `key` is older than a failure timeout, and `key` sends this site no heartbeats.
 
-        That member may be unable to store this site's admission. Its list of neighbors proves nothing, because a
-        former member gets one too.
+        That member may be unable to store this site's admission.
         """
         link = self.links.by_key.get(key)
         if link is None or key in self.replica.detector.observations:
@@ -384,7 +377,6 @@ class Peer:
             self.own_records.get_deadline(),
             self._disk_watchdog.get_deadline(),
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
-            -math.inf if self.model_handover.is_leaving else math.inf,
         )
 
     def _maintain_links(self) -> None:
@@ -459,6 +451,7 @@ class Peer:
             can_store_model=self.maintenance.can_store_model,
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
             trainer_state=self.get_trainer_state(),
+            has_had_trainer=self.trainer.has_started,
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             is_disk_stalled=self.is_disk_stalled,
@@ -466,9 +459,10 @@ class Peer:
             awaits_model_copies=self.model_handover.is_awaiting_copies(
                 replica.quorum.gained_at if replica.quorum.is_recovered else None
             ),
-            ready_removal_prefixes=self.removal_readiness.list_ready_prefixes(),
             degraded_links=self.data.health.list_degraded_members(),
             non_serving_members=self.data.health.list_degraded_members(is_unserved=True),
+            verified_removal_prefixes=self.removal_readiness.list_verified_prefixes(),
+            accepted_removal_prefixes=self.removal_readiness.list_accepted_prefixes(),
         )
 
     def _create_progress(self) -> DataProgress:
@@ -509,9 +503,7 @@ class Peer:
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():
-                departure = None if self.replica.is_participant(source) else self.history.departures.get(source)
-                last_round = departure.round if departure else self.history.state.round
-                return await self.copy_survey.serve_survey(source, request, last_round)
+                return await self.copy_survey.serve_survey(source, request)
             case ForwardedRequest() if request.destination != self.key:
                 return await self.data.client.forward_request(request)
             case ForwardedRequest():

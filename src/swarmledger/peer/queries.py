@@ -7,7 +7,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.view import get_peer_state, is_replaying_removal
+from swarmledger.peer.view import get_peer_state, is_removal_unconfirmed
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
 
@@ -41,7 +41,7 @@ def require_known_end(peer: Peer) -> None:
     The members send a former member nothing after its last round, so it never catches up with them.
     """
     has_left = peer.key in peer.history.departures and peer.key not in peer.history.state.members
-    if not has_left or is_replaying_removal(peer):
+    if not has_left or is_removal_unconfirmed(peer):
         require_recovery(peer)
 
 
@@ -55,7 +55,7 @@ async def require_own_records(peer: Peer) -> None:
 
 def has_left_study(peer: Peer) -> bool:
     """Return whether this site is a former member that gets no further entries or records."""
-    return get_peer_state(peer) in ("leaving", "removed")
+    return get_peer_state(peer) == "removed"
 
 
 def require_membership(peer: Peer) -> None:

@@ -6,6 +6,7 @@ A *lease* is a connection that a trainer keeps open, and that the kernel closes 
 |---|---|
 | The site has declared the end of its training, and has not trained since | ENDED |
 | A lease is open, however long the trainer takes | TRAINING |
+| The site is a founder whose trainer has yet to start | TRAINING |
 | The last lease has closed, or the site has missed `MISSED_MERGE_COUNT` merges without a sign of training | LOST |
 | Otherwise | TRAINING |
 
@@ -46,6 +47,7 @@ class TrainerTracker:
         self._database = database
         self._context = context
         self._has_ended = bool(database.read_value(_ENDED_NAME, bool))
+        self._is_founder = any(founder.key == key for founder in history.genesis.founders)
         self._write_lock = asyncio.Lock()
         self._leases: list[_Lease] = []
         self._is_lease_lost = False
@@ -58,9 +60,15 @@ class TrainerTracker:
         if self._has_ended:
             return TrainerState.ENDED
         is_idle = self._history.state.round + 1 - self._active_round >= tuning.MISSED_MERGE_COUNT
-        if not self._leases and (self._is_lease_lost or (is_idle and self.has_missed_merges)):
+        is_awaited = self._is_founder and self._history.is_complete and not self.has_started
+        if not self._leases and (self._is_lease_lost or (is_idle and self.has_missed_merges and not is_awaited)):
             return TrainerState.LOST
         return TrainerState.TRAINING
+
+    @property
+    def has_started(self) -> bool:
+        """Whether a trainer has taken a task or sent an update since the peer's start, or was ever merged."""
+        return bool(self._active_round) or self._key in self._history.last_merged_rounds
 
     @property
     def has_missed_merges(self) -> bool:
@@ -78,8 +86,11 @@ class TrainerTracker:
 
     async def record_evaluation(self) -> None:
         """A site that reports scores, but has never trained, only evaluates."""
-        has_trained = self._active_round or self._key in self._history.last_merged_rounds
-        if self.state is TrainerState.LOST and self._history.is_complete and not has_trained:
+        if (
+            (self._is_lease_lost or self.has_missed_merges)
+            and self._history.is_complete
+            and not (self.has_started or self._leases)
+        ):
             await self.end_training()
 
     async def end_training(self) -> None:

@@ -51,6 +51,7 @@ class PeerView:
     has_lost_majority: bool
     list_possible_originals: Callable[[], list[Key]]
     thin_quorum_since: float | None
+    removal_confirmed_at: float | None
     leader: Key | None
     leader_suspensions: Mapping[Key, Suspension]
     directive: Directive | None
@@ -137,6 +138,7 @@ def create_view(peer: Peer) -> PeerView:
         has_lost_majority=quorum.has_lost_majority,
         list_possible_originals=replica.table.counter.list_possible_originals,
         thin_quorum_since=quorum.thin_since,
+        removal_confirmed_at=replica.removal_confirmed_at,
         leader=replica.election.expected_leader if has_leader else None,
         leader_suspensions=replica.election.overdue.list_suspensions(),
         directive=replica.election.directive,
@@ -168,9 +170,19 @@ def create_view(peer: Peer) -> PeerView:
     )
 
 
-def is_replaying_removal(peer: Peer) -> bool:
-    """Return whether members that are ahead of this former member send it heartbeats, as after a readmission."""
-    return not peer.replica.quorum.is_recovered and peer.replica.quorum.is_behind
+def is_removal_unconfirmed(peer: Peer) -> bool:
+    """Return whether this former member's ledger may lack a readmission.
+
+    Members that are ahead send heartbeats only after one. A replaced or restored disk may have lost it.
+    """
+    replica, quorum = peer.replica, peer.replica.quorum
+    voter = replica.voter.current
+    # A former member's ledger ends with its removal.
+    was_trusted = peer.history.previous_state.is_trusted(peer.key, voter.incarnation)
+    is_unconfirmed = (
+        (voter.has_lost_state or voter.is_copy) and not was_trusted and replica.removal_confirmed_at is None
+    )
+    return not quorum.is_recovered and (quorum.is_behind or is_unconfirmed)
 
 
 def get_peer_state(peer: Peer) -> str:
@@ -181,9 +193,9 @@ def get_peer_state(peer: Peer) -> str:
     if peer.key not in state.members:
         if peer.key not in peer.history.departures or peer.key in peer.gossip.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
-        if is_replaying_removal(peer):
-            return "recovering"
-        return "removed" if peer.model_handover.is_released and peer.gossip.handover.is_complete else "leaving"
+        if is_removal_unconfirmed(peer):
+            return "recovering" if _is_starting(peer) or quorum.is_behind else "no_quorum"
+        return "removed"
     if state.is_finished:
         return "finished" if has_model else "catching_up"
     if not quorum.is_recovered:

@@ -31,6 +31,8 @@ class MemberTable:
         """The members that can still announce an update."""
         self.training: set[Key] = set()
         """Those of `expected` whose trainers work on one."""
+        self.started: set[Key] = set()
+        """The members that have reported a trainer, even if they are offline now."""
         self.submitting: set[Key] = set()
         self.streaming: dict[Key, Announcement] = {}
         """The unsigned updates of `submitting` that the owners can already pull."""
@@ -90,6 +92,8 @@ class MemberTable:
             self.recovering.add(key)
         if key not in self._state.members:
             return
+        if status.has_had_trainer:
+            self.started.add(key)
         is_current = status.committed_round == self._state.round
         if is_current and status.update and status.update.signer == key and self._is_valid(status.update):
             self.announced[key] = status.update

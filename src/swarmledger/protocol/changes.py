@@ -28,6 +28,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
+from swarmledger.protocol.admissions import check_single_key
 from swarmledger.protocol.conflicts import is_contradiction
 from swarmledger.protocol.messages import Status, get_proposal_prefix
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
@@ -78,11 +79,14 @@ def _select_changes(
     protected_ids: Collection[bytes],
 ) -> tuple[ChangeSet, list[bytes]]:
     """Return also the IDs of the deferred proposals that a later entry can apply."""
-    state, selected, reasons = history.state, {}, {}
+    state, selected, reasons = history.state, dict[bytes, Proposal](), {}
     configuration, waiting_ids = state.configuration, list[bytes]()
     for proposal_id, proposal in sorted(pending.approved.items(), key=lambda item: _get_order(state, item[1].change)):
         try:
             next_configuration = _apply_checked_proposal(history, configuration, proposal)
+            if isinstance(proposal.change, JoinChange):
+                admissions = [item.change for item in selected.values() if isinstance(item.change, JoinChange)]
+                check_single_key(history, proposal.change, next_configuration.members, admissions)
             if needs_repetition(history, proposal):
                 raise LedgerError(REPETITION_REASON)
         except LedgerError as error:
@@ -207,15 +211,15 @@ def _check_readiness(
     # A member's status may precede the last commit.
     if sum(key in members and status.has_entries(state.round - 1) for key, status in online.items()) < members.majority:
         raise LedgerError("a majority of the next members does not have all entries yet")
-    # An online leaver hands its models over afterwards, so the removal of a stolen key that is in use never waits.
-    if isinstance(change, RemoveMember | ReplaceMember) and change.key not in online:
-        prefix = get_proposal_prefix(proposal_id)
-        ready_keys = [key for key, status in online.items() if prefix in status.ready_removal_prefixes]
+    if isinstance(change, RemoveMember | ReplaceMember):
+        prefix, statuses = get_proposal_prefix(proposal_id), [item for item in online.items() if item[0] in members]
+        verified_keys = {key for key, status in statuses if prefix in status.verified_removal_prefixes}
+        accepting_keys = {key for key, status in statuses if prefix in status.accepted_removal_prefixes}
         # A joiner without a count of the copies does not know which models are unavailable.
-        has_ready_member = any(key in state.members for key in ready_keys)
-        if not has_ready_member or sum(key in members for key in ready_keys) < members.majority:
+        has_ready_member = any(key in state.members for key in verified_keys & accepting_keys)
+        if not has_ready_member or min(len(verified_keys), len(accepting_keys)) < members.majority:
             raise LedgerError(
-                "a majority of the next members has not verified all retained models yet; if no online member has "
+                "a majority of the next members has not verified all retained models yet; if no other member has "
                 f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority; a member "
                 "that lacks models may need disk space"
             )

@@ -91,12 +91,14 @@ class DataStatus(Record, frozen=True):
     """Whether a joiner lacks an older model that too few members hold. See `archive/model_handover.py`."""
     has_disk_failed: bool = False
     """Whether the stalled disk refuses its writes. Unlike a slow one, it cannot store a vote that the quorum needs."""
-    ready_removal_prefixes: tuple[bytes, ...] = ()
+    verified_removal_prefixes: tuple[bytes, ...] = ()
+    accepted_removal_prefixes: tuple[bytes, ...] = ()
     """The approved removals and replacements that may rely on this peer. See `archive/removal_readiness.py`."""
     degraded_links: tuple[int, ...] = ()
     """The indices of the members whose direct links to this peer carry no chunks. See `transfer/health.py`."""
     non_serving_members: tuple[int, ...] = ()
     """Those of `degraded_links` from which no chunk has arrived on any route since an earlier round."""
+    has_had_trainer: bool = False
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
@@ -319,6 +321,8 @@ class LeaverNotice(Record, frozen=True, tag=3):
     """What a former member gets instead of heartbeats."""
 
     committed_round: int
+    is_confirmed: bool
+    """Whether the sender is a member that has caught up with a majority, and would know of a readmission."""
 
 
 class ForkNotice(Record, frozen=True, tag=5):

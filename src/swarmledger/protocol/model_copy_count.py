@@ -31,7 +31,7 @@ class ModelCopyState(enum.IntEnum):
     UNAVAILABLE = 3
     """No online peer holds it, and a majority with intact disks lacks it: no recent disk loss explains that."""
     LOST = 4
-    """Every member lacks it, and so does every online leaver."""
+    """Every member lacks it, and so does every online joiner."""
 
 
 def encode_missing_rounds(last_round: int, missing_rounds: Iterable[int], first_round: int = 0) -> bytes:
@@ -52,6 +52,10 @@ def decode_rounds(encoded: bytes, last_round: int) -> NDArray[np.uint8]:
         return np.frombuffer(zlib.decompressobj().decompress(encoded, last_round + 1), np.uint8)
     except zlib.error:
         return np.zeros(0, np.uint8)
+
+
+def decode_missing_rounds(encoded: bytes, last_round: int) -> set[int]:
+    return set(np.flatnonzero(decode_rounds(encoded, last_round) == _MISSING).tolist())
 
 
 def encode_round_set(rounds: Collection[int]) -> bytes:

@@ -1,13 +1,13 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
 import math
-from collections.abc import Container, Iterable, Set
+from collections.abc import Container, Set
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Decision, Entry, ExclusionReason
-from swarmledger.ledger.governance import Proposal, RemoveMember, ReplaceMember, Revert
+from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.planner import Planner
@@ -71,14 +71,9 @@ class EntryBuilder:
         self._revert_started_at: float | None = None
         self._claims_seen_at: float | None = None
         self._entry_ready_at: float | None = None
-        self._removal_seen_at: dict[Key, float] = {}
 
     def build_value(self, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
-        self._removal_seen_at = {
-            key: self._removal_seen_at.get(key, now)
-            for key in _list_leavers(self._environment.get_pending().approved.values())
-        }
         if self._is_comparing:
             self._compare_approvals()
         if list_blocking_ids(self._history, self._environment.get_pending()):
@@ -99,7 +94,7 @@ class EntryBuilder:
         if entry is None and (self.planner.plan.stall or not state.is_training):
             self.waited_at = now
         self._entry_ready_at = None if entry is None else self._entry_ready_at or now
-        is_ready = entry and self._have_leavers_reported(entry) and self._has_live_storing_majority(entry)
+        is_ready = entry and self._has_live_storing_majority(entry)
         return entry if is_ready else self._build_decision(now)
 
     def record_approval_source(self, key: Key) -> None:
@@ -138,15 +133,6 @@ class EntryBuilder:
 
     def _can_majority_store(self, model_hash: bytes) -> bool:
         return self._table.can_majority_store(self._get_voter_keys(), model_hash)
-
-    def _have_leavers_reported(self, entry: Entry) -> bool:
-        """An online leaver's removal verifies no model, so it needs a heartbeat from after the approval.
-
-        The leaver may have failed without being detected yet, and would then hand no model over.
-        """
-        online = self._detector.online
-        keys = (key for key in _list_leavers(entry.proposals) if key in online and key != self._detector.key)
-        return all(online[key].received_at > self._removal_seen_at[key] for key in keys)
 
     def _has_live_storing_majority(self, entry: Entry) -> bool:
         """If a voter's disk is full, the voters with space must have reported since `entry` became ready.
@@ -334,7 +320,3 @@ class EntryBuilder:
             membership_hash=state.membership_hash,
             pending_proposals=waiting_proposals if changes.changes_members else (),
         )
-
-
-def _list_leavers(proposals: Iterable[Proposal]) -> list[Key]:
-    return [item.change.key for item in proposals if isinstance(item.change, RemoveMember | ReplaceMember)]

@@ -97,7 +97,9 @@ class Heartbeats:
             report = self._update_report(status, _remove_transfer_progress(progress), is_for_coordinators=False)
             self._send_report(others, heartbeat, report)
         if leavers := sorted(unauthorized_keys & self._history.departures.keys()):
-            self._actions.append(Send(leavers, LeaverNotice(status.committed_round)))
+            is_current = self._history.state.is_finished or (status.is_recovered and status.has_quorum)
+            notice = LeaverNotice(status.committed_round, is_confirmed=is_current and detector.key in members)
+            self._actions.append(Send(leavers, notice))
 
     def _list_reachable_members(self) -> Sequence[Key]:
         """In a large study, leave out the members that their groups do not hear. A message without a route dials.

@@ -111,6 +111,8 @@ class Replica:
         self.election = Election(history, table, self.quorum, self.voter, environment, self._create_leader)
         self.clock = RoundClock(history, table, now)
         self.latest_round = LatestRound(self.detector, table, environment.has_route, self._actions)
+        self.removal_confirmed_at: float | None = None
+        """When a member with a quorum last confirmed that this site has left."""
         self._heartbeats = Heartbeats(history, table, environment, self.is_participant, self._actions)
         self._heartbeat_count = 0
         self._examined_statuses: dict[Key, Status] = {}
@@ -137,6 +139,9 @@ class Replica:
                 return True
             case LeaverNotice() if self.key not in self.history.departures or self.is_participant(self.key):
                 return self.replication.record_source(source, LedgerHead((message.committed_round + 1, 0)), now)
+            case LeaverNotice(is_confirmed=True) if message.committed_round >= self.history.state.round:
+                is_first, self.removal_confirmed_at = self.removal_confirmed_at is None, now
+                return is_first
             case ForkNotice() if self.is_participant(source) or source in self.history.departures:
                 self.replication.record_fork(find_fork(self.history, message.evidence.list_records()))
                 return True
@@ -330,11 +335,9 @@ class Replica:
         status, progress = report
         if self._examined_statuses.get(source) is status:
             return self.detector.record_heartbeat(source, heartbeat, status, progress, now)
-        departure = self.history.departures.get(source)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)
         is_source = self.replication.record_source(source, head, now)
-        # A former member gets nothing after its last round. Its claim of more would suspend elections here.
-        if not self.is_participant(source) and (departure is None or head.position > (departure.round + 1, 0)):
+        if not self.is_participant(source):
             return is_source
         self.voter.record_witness(source, status.voter)
         if not is_source and source in self.history.state.members:

@@ -262,6 +262,9 @@ class Links:
                 if previous_keys not in headers:
                     headers[previous_keys] = encode_frame(create_neighbors(previous_keys, keys))
                 link.connection.send_frame(headers[previous_keys])
+            elif link.announced_neighbors and not link.is_authorized:
+                link.announced_neighbors = None
+                link.connection.send_frame(encode_frame(create_neighbors(None, frozenset())))
 
     def _record_change(self) -> None:
         self.version += 1

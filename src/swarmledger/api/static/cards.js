@@ -8,7 +8,6 @@ const CARD_BY_STATE = {
   forked: ["Forked", "bad", "Two conflicting entries are certified. This peer neither votes nor serves models."],
   finished: ["Finished", "good", "The study has committed its last round."],
   learner: ["Joining", "active", "This site takes part once a majority has approved it and it has caught up."],
-  leaving: ["Leaving", "caution", "Keep this peer running until the members hold its models."],
   removed: ["Removed", "neutral", "This site has left the study and no longer follows its rounds."],
   paused: ["Paused", "caution", "A majority can resume the study."],
   no_quorum: ["No leader", "bad", "This peer does not reach a majority."],

@@ -5,12 +5,12 @@ import { createElement, createNote, createSvgElement, formatEstimateCount, forma
 const WIDTH = 320, HEIGHT = 130, RIGHT = 312, TOP = 8, BOTTOM = 110, CHARACTER_WIDTH = 6;
 const MAX_METRIC_CHART_COUNT = 11, MIN_DIGIT_COUNT = 3, MAX_DIGIT_COUNT = 17;
 
-export function createCharts({ scores, rounds, best, commit_times: commitTimes, reverted_by: revertedBy, estimate_counts: estimateCounts }) {
+export function createCharts({ scores, localMetrics, best, commit_times: commitTimes, reverted_by: revertedBy, estimate_counts: estimateCounts }) {
   const scoreSeries = collectSeries(scores ?? [], "Merged model on the sites' validation data")
     .map((series) => ({ ...series, estimateCounts: collectEstimateCounts(estimateCounts, series.title) }))
     .map((series) => (series.title === best?.metric ? { ...series, bestRound: best.round } : series))
     .sort((a, b) => ("bestRound" in b) - ("bestRound" in a));
-  const localSeries = collectSeries(rounds.map(({ round, metrics }) => [round, metrics]), "Local models, weighted by sample count");
+  const localSeries = collectSeries(localMetrics, "Local models, weighted by sample count");
   const allSeries = [...scoreSeries, ...localSeries], omittedCount = allSeries.length - MAX_METRIC_CHART_COUNT;
   const commitSeries = { title: "Commit time", caption: "End of collection to commit, at this site", unit: " s" };
   return [

@@ -22,7 +22,7 @@ function renderPage() {
   getElement("notice").hidden = !problem;
   getElement("content").hidden = !data;
   getElement("content").classList.toggle("stale", Boolean(problem));
-  if (!data) return;
+  if (!data) return renderSection("state", problem ? "" : createElement("span", { class: "badge neutral" }, "connecting"));
   const { status, diagnostics: { warnings } } = data;
   const { label, tone } = problem ? { label: `stale since ${formatTime(receivedAt)}`, tone: "bad" } : getHealth(data);
   document.title = `${warnings.length && !problem ? `(${warnings.length}) ` : ""}${label} · ${status.name} · ${data.study_name}`;

@@ -7,19 +7,20 @@ import {
 const ADJECTIVE_BY_MODE = { max: "highest", min: "lowest" };
 const DIGIT_COUNT = 6;
 
-export function createRankingOptions({ score_names: names, best }) {
-  return names.flatMap((metric) => Object.entries(ADJECTIVE_BY_MODE).map(([mode, adjective]) => {
-    const selection = metric === best?.metric && mode === best.mode ? { selected: "" } : {};
+export function createRankingOptions({ score_names: names, ranking }) {
+  const options = names.flatMap((metric) => Object.entries(ADJECTIVE_BY_MODE).map(([mode, adjective]) => {
+    const selection = metric === ranking?.metric && mode === ranking.mode ? { selected: "" } : {};
     return createElement("option", { value: JSON.stringify({ metric, mode }), ...selection }, `${adjective} ${metric}`);
   }));
+  return ranking ? options : [createElement("option", { selected: "", disabled: "" }, "Choose a ranking"), ...options];
 }
 
-export function createBestRound({ best, scores, score_names: names, may_lack_rounds: mayLackRounds }) {
+export function createBestRound({ best, ranking, scores, score_names: names, may_lack_rounds: mayLackRounds }) {
   if (!best && mayLackRounds) return createNote("Not known yet: this site may lack rounds.");
   if (!scores) return createNote("The peer is computing the scores.");
+  if (!ranking && names.length) return createNote("Choose a metric above, and whether its highest or its lowest value is best.");
   if (!best && names.length) return createNote("Only reverted models have this score.");
   if (!best) return createNote("No model has a score yet. Trainers report one with base_model_metrics or submit_evaluation.");
-  const retainedText = best.best_retained_round === null ? "" : `; the best retained round is ${best.best_retained_round}`;
   return [
     createElement("div", { class: "figure" }, createRoundLink(best.round, `Round ${best.round}`)),
     createFields([
@@ -27,9 +28,10 @@ export function createBestRound({ best, scores, score_names: names, may_lack_rou
       best.estimated_members.length > 0 && ["Estimated for", createNameList(best.estimated_members),
         ". These sites never scored this model, so the score includes their results on other models."],
       ["Model hash", createHash(best.model_hash)],
-      best.best_retained_round === best.round
-        ? ["Export", createElement("code", {}, `swarmledger export SITE_DIR --round ${best.round} --output best.safetensors`)]
-        : ["Pruned", `The retention policy has dropped this model${retainedText}.`],
+      best.best_retained_round !== null
+        && ["Export", createElement("code", {}, `swarmledger export SITE_DIR --round ${best.round} --output best.safetensors`)],
+      best.better_pruned_round !== null && ["Pruned", "The retention policy has dropped the model of ",
+        createRoundLink(best.better_pruned_round, `round ${best.better_pruned_round}`), ", which has the best score."],
       best.members_without_score.length > 0 && ["Not scored by", createNameList(best.members_without_score)],
     ]),
     createNote("Models are compared on the sites that scored both, so the chart may show a better value for another round."),
@@ -53,6 +55,7 @@ export function createRoundDetails(data, roundNumber) {
     [`Round ${round.round}`, formatDateTime(round.proposed_at), " · led by ", createName(round.leader), commitText],
     ["Model hash", createHash(round.model_hash)],
     ["Mode", round.mode],
+    round.changes.length > 0 && ["Changes", ...round.changes.map((text) => createElement("div", {}, text))],
     round.reverted_to !== null && ["Reverted", `to the model of round ${round.reverted_to}`],
     revertingRound && ["Reverted by", createRoundLink(revertingRound, `round ${revertingRound}`), ". The study did not continue from this model."],
     ["Merged", `${round.merged.length} of ${round.merged.length + round.excluded.length} sites`],

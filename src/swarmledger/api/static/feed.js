@@ -9,7 +9,7 @@ export class Feed {
   data = null;
   receivedAt = null;
   // The query parameters that select the best round, or none for the peer's default.
-  ranking = {};
+  #ranking = JSON.parse(sessionStorage.getItem("ranking"));
   // The round whose details the page shows, which may be older than `data.rounds`, or null for the newest.
   selectedRound = null;
   #failure = null;
@@ -21,10 +21,15 @@ export class Feed {
     this.#onChange = onChange;
   }
 
+  set ranking(ranking) {
+    this.#ranking = ranking;
+    sessionStorage.setItem("ranking", JSON.stringify(ranking));
+  }
+
   get problem() {
     // A peer that is always slow is not stale between its answers.
     const isOverdue = this.#requestedAt !== null && Date.now() - this.#requestedAt >= Math.max(MAX_AGE_MILLISECONDS, 2 * this.#lastLatency);
-    return this.#failure ?? (this.data && isOverdue ? NO_ANSWER : null);
+    return this.#failure ?? (isOverdue ? NO_ANSWER : null);
   }
 
   async poll() {
@@ -44,7 +49,7 @@ export class Feed {
     const token = readToken(), previous = this.data, afterRound = previous?.status.committed_round ?? 0;
     if (!token) return LOGIN_HELP;
     const selection = this.selectedRound === null ? {} : { selected_round: this.selectedRound };
-    const query = new URLSearchParams({ after_round: afterRound, ...this.ranking, ...selection });
+    const query = new URLSearchParams({ after_round: afterRound, ...this.#ranking, ...selection });
     const response = await fetchWithToken(`v1/dashboard?${query}`, token);
     if (!response) return `This peer refused the token. ${LOGIN_HELP}`;
     const data = await response.json();
@@ -55,9 +60,17 @@ export class Feed {
     }
     const rounds = [...previous?.rounds ?? [], ...data.rounds].slice(-data.round_limit);
     const changes = [...previous?.changes ?? [], ...data.changes].slice(-data.change_limit);
-    [this.data, this.receivedAt] = [{ ...data, rounds, changes }, new Date()];
+    const points = [...previous?.localMetrics ?? [], ...data.earlier_metrics, ...data.rounds.map(({ round, metrics }) => [round, metrics])];
+    const localMetrics = [...samplePoints(points.slice(0, -data.round_limit), data.round_limit), ...points.slice(-data.round_limit)];
+    [this.data, this.receivedAt] = [{ ...data, rounds, changes, localMetrics }, new Date()];
     return null;
   }
+}
+
+// Keeps the first [round, value] of each of at most about `maxCount` intervals, whose width is a power of two.
+function samplePoints(points, maxCount) {
+  const width = 2 ** Math.ceil(Math.log2((points.at(-1)?.[0] ?? 1) / maxCount));
+  return [...Map.groupBy(points, ([round]) => Math.floor(round / width)).values()].map(([first]) => first);
 }
 
 // `first_round` changes when the peer starts from a checkpoint, and when it has fetched the rounds before it.

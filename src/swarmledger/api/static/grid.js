@@ -145,8 +145,6 @@ function describeExclusions(site) {
   return [isMissing(site) ? "missing since " : "online again; not merged since ", ...describeCauses(absence), offlineText, last ? ` (${counts})` : ""];
 }
 
-// `causes` are the last few, so the absence may have begun before the first.
-function describeCauses({ first_round: firstRound, causes }) {
-  const parts = causes.flatMap(([round, reason]) => ["; since ", createRoundLink(round, `round ${round}`), `: ${formatCode(reason)}`]);
-  return causes[0][0] === firstRound ? parts.slice(1) : [createRoundLink(firstRound, `round ${firstRound}`), " for several causes", ...parts];
+function describeCauses({ causes }) {
+  return causes.flatMap(([round, reason]) => ["; since ", createRoundLink(round, `round ${round}`), `: ${formatCode(reason)}`]).slice(1);
 }

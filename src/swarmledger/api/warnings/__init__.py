@@ -23,9 +23,13 @@ def find_warnings(view: PeerView) -> list[Alert]:
     if view.state_name == "forked":
         return [*ledger.check_fork(view)]
     if view.state_name == "removed":
-        return []
+        return [*site.check_former_member(view)]
     if view.state_name == "finished":
-        return [*members.check_stalled_disks(view), *models.check_replicas(view)]
+        return [
+            *members.check_stalled_disks(view),
+            *models.check_replicas(view),
+            *exclusions.check_unmerged_founders(view),
+        ]
     unreachable = members.find_unreachable_neighbors(view)
     return [
         *members.check_quorum(view, unreachable),

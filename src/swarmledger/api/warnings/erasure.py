@@ -9,7 +9,7 @@ from swarmledger.api.warnings.alert import Alert
 from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.record_quorum import Reports
-from swarmledger.peer.view import PeerView, create_view
+from swarmledger.peer.view import PeerView, create_view, get_peer_state
 from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.runtime.tasks import RETRY_SECONDS
 from swarmledger.text import format_list
@@ -24,6 +24,8 @@ class CheckResult(NamedTuple):
 
 async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
     """Wait for about one failure timeout until every round is safe, with copies read at most `max_age_seconds` ago."""
+    if get_peer_state(peer) == "removed":
+        return CheckResult([])
     started_at, timeout_seconds = peer.now, peer.replica.detector.timeout_seconds
     # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
     is_erasing = max_age_seconds < math.inf
@@ -79,11 +81,6 @@ def _count_required_copies(view: PeerView) -> int:
 
 
 def _check_state(view: PeerView) -> Alert | None:
-    if view.state_name == "leaving":
-        return Alert(
-            "under_replicated",
-            f"{view.name} is still handing its models and scores over; keep its peer running until it is `removed`",
-        )
     if view.state.is_finished:
         return None
     if not view.has_quorum or view.state_name == "recovering":

@@ -8,6 +8,7 @@ from swarmledger.api.warnings.site import DISK_REMEDY, END_TRAINING_REMEDY, get_
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
+from swarmledger.protocol.messages import TrainerState
 from swarmledger.text import format_list, format_rate
 
 SLOW_LINK_REMEDY = "the link needs more than {rate}, or the study a longer round_interval_seconds"
@@ -75,6 +76,26 @@ def check_exclusions(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
         message = f"{subject} {count} of the last {len(recent)} merges{qualifier} ({reason.name.lower()}): "
         is_back = reason is ExclusionReason.OFFLINE and all(key in view.online for key in keys)
         yield Alert("excluded", message + (_RETURNED_REMEDY if is_back else describe_remedy(view, reason)), names)
+
+
+def check_unmerged_founders(view: PeerView) -> Iterator[Alert]:
+    """Warn if a finished study has merged updates, but none of a founder whose peer was online."""
+    history, names = view.history, []
+    merged_sites = set(map(history.scoreboard.get_site_key, history.last_merged_rounds))
+    for founder in history.genesis.founders if history.is_complete and merged_sites else ():
+        key = history.scoreboard.get_site_key(founder.key)
+        reasons = [reason for _, reason in history.absences[key].causes] if key in history.absences else []
+        has_ended = key in view.online and view.online[key].status.trainer_state is TrainerState.ENDED
+        is_expected = key in view.state.members and not has_ended and ExclusionReason.TRAINING_ENDED not in reasons
+        if is_expected and key not in merged_sites and set(reasons) - {ExclusionReason.OFFLINE}:
+            names.append(view.get_name(key))
+    if names:
+        yield Alert(
+            "never_merged",
+            f"the study finished without any update of {format_list(names)}; continue it in a successor with "
+            "min_ready_trainers, or if a site is not meant to train, run `swarmledger end-training SITE_DIR` there",
+            names,
+        )
 
 
 def _find_main_cause(reasons: list[ExclusionReason]) -> tuple[ExclusionReason, str]:

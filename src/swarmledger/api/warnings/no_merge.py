@@ -70,6 +70,8 @@ def _create_alert(view: PeerView, subject: str, report: NoMergeReport) -> Alert:
         remedy = "weights that hardly differ from the base model do not count; check that the trainer takes steps"
         causes["unchanged update"] = [*report.unchanged_indices], remedy
     parts = [f"{name} at {_format_names(state, indices)}: {remedy}" for name, (indices, remedy) in causes.items()]
+    if (count := state.settings.min_ready_trainers) and view.history.is_complete and not view.history.last_updates:
+        parts.append(f"the first merge needs trainers at {count} sites, which is min_ready_trainers")
     message = "; ".join([subject + _describe_shortfall(state, report), *parts, *_suggest_settings(state, report)])
     return Alert("no_merge", message, list(causes))
 

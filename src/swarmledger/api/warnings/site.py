@@ -51,6 +51,17 @@ def check_admission(view: PeerView) -> Iterator[Alert]:
         )
 
 
+def check_former_member(view: PeerView) -> Iterator[Alert]:
+    confirmed_at = view.removal_confirmed_at
+    is_confirmed = confirmed_at is not None and view.now - confirmed_at < tuning.STALL_TIMEOUTS * view.timeout_seconds
+    if not (is_confirmed or view.is_starting or view.get_online_members()):
+        yield Alert(
+            "members_unknown",
+            f"{view.name} is removed and reaches no current member, so it cannot learn of a readmission; to rejoin, "
+            "add a current member's address to `seeds` in peer.toml and restart the peer",
+        )
+
+
 def check_trainer(view: PeerView) -> Iterator[Alert]:
     status = view.status
     if status.trainer_state is TrainerState.REFUSED and view.key in view.state.members:

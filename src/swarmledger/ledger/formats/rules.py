@@ -36,6 +36,9 @@ class FormatRules:
         self.has_reported_sample_counts = version >= 4
         self.audits_incomplete_ledgers = version >= 4
 
+        self.has_site_ids = version >= 5
+        """An admission fixes its key's site, and the order of the entries decides between two keys' scores of 0.3.0."""
+
 
 @functools.cache
 def get_format_rules(version: int) -> FormatRules:

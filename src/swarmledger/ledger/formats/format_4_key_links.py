@@ -1,4 +1,4 @@
-"""Which keys are one site.
+"""Which keys are one site up to format 4, whose admissions have no `site_id`.
 
 Each member is its own site, and a former key belongs to the site of its successor. That is its replacement, if this
 had its name or was a former key of its site. Otherwise it is the last key that was admitted under its name, or that
@@ -18,19 +18,6 @@ class KeyLink(NamedTuple):
     successor_key: Key
     name: str | None
     """The name whose next admission changes the successor, or None for a replaced key."""
-
-
-def list_former_keys(departures: Mapping[Key, Departure]) -> list[Key]:
-    """Return the keys in the order of their departures."""
-    return sorted(departures, key=lambda key: (departures[key].round, key))
-
-
-def infer_links(departures: Mapping[Key, Departure], members: MemberSet) -> dict[Key, KeyLink]:
-    """Link the keys by their last names. A checkpoint has nothing else, until the earlier entries are replayed."""
-    newest_keys = {departures[key].name: key for key in list_former_keys(departures)}
-    newest_keys |= {member.name: member.key for member in members}
-    links = {key: KeyLink(newest_keys[item.name], item.name) for key, item in departures.items()}
-    return {key: link for key, link in links.items() if link.successor_key != key}
 
 
 def update_links(

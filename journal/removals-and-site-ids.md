@@ -1,0 +1,17 @@
+# Removals and site IDs
+
+## Removals
+
+An online leaver handed its models over after its removal, so its failure could lose the only copy. That handover was also the reason why former keys kept relays and large frames.
+
+Every removal now waits for `RemovalReadiness`, and the handover and the state `leaving` are deleted. The cost is that a stolen key can delay its removal by withholding a model that only it holds. It could do that before by going offline, and `--accept-model-loss` now covers both cases. The added wait was not measured.
+
+- One field used to report both verified copies and an accepted loss. A joiner cannot accept, and a full disk cannot download, so a majority was sometimes impossible. The leader now counts the two separately.
+- A wrong guess: the first version let any unavailable model block every removal. `test_concurrent_replacement_does_not_permit_the_replacement_of_the_only_holder` failed, because an online site that lacked the model could not be replaced. Only the models that the leaver may hold count now.
+- Requiring a confirmation for every `removed` would strand a site whose known members have all left. Only a replaced or restored disk can have lost a readmission, so only that waits for one.
+
+## Site IDs
+
+Two histories with the same names can mean different sites, so no rule over names is right. A site's ID is now its first key, and an admission may name one. A field in each member record would have added 32 bytes per member to each checkpoint, so the ID is in the admission. A replacement under the same name needs none, which keeps the pending proposals of 0.4.0 valid.
+
+A history that starts at a checkpoint no longer guesses links from names. It gets them with the earlier entries.
