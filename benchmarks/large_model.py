@@ -1,0 +1,171 @@
+"""Workload K: how long a round of a large model blocks the training, and the memory and disk space that it needs.
+
+All sites run on loopback and submit at the same instant. Each site's module must have the ledger's hash after every
+round, and a sample of its values must be the weighted mean of the updates, within the encoding's noise. Prints one JSON
+object per interface. Memory and disk space are peaks in model sizes, and a trainer's excludes its module.
+"""
+
+import argparse
+import contextlib
+import multiprocessing
+import os
+import statistics
+import tempfile
+import time
+from multiprocessing.connection import Connection
+from multiprocessing.synchronize import Barrier
+from pathlib import Path
+
+import numpy as np
+import torch
+
+from benchmarks import run_benchmark
+from benchmarks.large_trainers import TRAINERS, WEIGHT_SCALE, NoiseModel, SiteRecord, TimedSite, import_interface
+from benchmarks.report import print_json
+from benchmarks.resources import read_anonymous_bytes, read_shared_memory_bytes
+from benchmarks.scenario import parse_positive_float, parse_positive_integer
+from harness import HarnessError
+from harness.cluster import StudyDirectory
+from harness.site import Site
+from swarmledger.torch import save_model
+
+_SAMPLING_INTERVAL_SECONDS = 0.025
+# The root mean square of the error, relative to that of the merged step. A model that has not moved has 1.
+_MAX_STEP_ERRORS = {"lossless": 0.001, "int8": 0.05, "int4": 0.3, "int2": 0.7, "secure": 0.2}
+
+
+def read_memory_bytes(process_id: int) -> int:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+        return read_anonymous_bytes(process_id) + read_shared_memory_bytes(process_id)
+    return 0
+
+
+def read_disk_bytes(site: Site) -> int:
+    """Include the deleted files that the peer holds open."""
+    device, block_counts = site.path.stat().st_dev, {}
+    for path in (*site.path.rglob("*"), *Path(f"/proc/{site.process.pid}/fd").iterdir()):
+        with contextlib.suppress(OSError):
+            if (status := path.stat()).st_dev == device:
+                block_counts[status.st_ino] = status.st_blocks
+    return 512 * sum(block_counts.values())
+
+
+def run_trainer(
+    interface: str, index: int, directory: Path, options: argparse.Namespace, barrier: Barrier, pipe: Connection
+) -> None:
+    torch.set_num_threads(options.threads)
+    import_interface(interface)
+    site = TimedSite(index, directory, options, barrier)
+    site.record.module_bytes = read_memory_bytes(os.getpid())
+    TRAINERS[interface](site)
+    pipe.send(site.record)
+
+
+def create_sites(directory: Path, options: argparse.Namespace) -> tuple[list[Site], int]:
+    """Return the sites and the model's size in bytes."""
+    study, model = StudyDirectory(directory), NoiseModel(options)
+    model.add_noise(WEIGHT_SCALE, [0])
+    save_model(model, study.model_path)
+    del model
+    encoding = "secure_aggregation = true" if options.encoding == "secure" else f'compression = "{options.encoding}"'
+    settings = ['name = "benchmark"', "round_interval_seconds = 900", "close_early = true", encoding]
+    settings += [f"max_rounds = {options.rounds}", f"min_updates = {options.sites}", "retention.keep_last = 1"]
+    study.study_path.write_text("\n".join(settings))
+    paths = study.create_loopback_sites(directory / "sites", options.sites, options.base_port)
+    model_bytes = study.model_path.stat().st_size
+    study.model_path.unlink()
+    return [Site(path) for path in paths], model_bytes
+
+
+def check_models(records: list[SiteRecord], entries: list[dict], options: argparse.Namespace) -> float:
+    """Return the largest error of a round's step, beyond the rounding of the dtype."""
+    if any(record.model_hashes != [entry["model_hash"] for entry in entries] for record in records):
+        raise HarnessError("a trainer's module differs from the ledger's model")
+    sample_counts, errors = [record.sample_count for record in records], []
+    for index, entry in enumerate(entries[1:]):
+        if len(entry["updates"]) != len(records):
+            raise HarnessError(f"round {entry['round']} merged {len(entry['updates'])} of {len(records)} updates")
+        base, merged = records[0].models[index : index + 2]
+        expected = np.average([record.updates[index] for record in records], axis=0, weights=sample_counts)
+        rounding_error = torch.finfo(getattr(torch, options.dtype)).eps / 2 * np.linalg.norm(expected)
+        errors.append(max(0, np.linalg.norm(merged - expected) - rounding_error) / np.linalg.norm(expected - base))
+        if not errors[-1] <= _MAX_STEP_ERRORS[options.encoding]:
+            raise HarnessError(f"the step of round {entry['round']} has a relative error of {errors[-1]:.3f}")
+    return max(errors)
+
+
+def measure_interface(
+    interface: str, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack
+) -> dict:
+    sites, model_bytes = create_sites(directory, options)
+    context = multiprocessing.get_context("spawn")
+    barrier, trainers, pipes = context.Barrier(len(sites)), [], []
+    for site in sites:
+        site.start(wait=False)
+        stack.callback(site.kill)
+    for index, site in enumerate(sites):
+        site.wait_for_api()
+        pipe, child_pipe = context.Pipe(duplex=False)
+        trainer = context.Process(target=run_trainer, args=(interface, index, site.path, options, barrier, child_pipe))
+        trainer.start()
+        stack.callback(trainer.join)
+        stack.callback(trainer.kill)
+        trainers.append(trainer)
+        pipes.append(pipe)
+    peaks, deadline = np.zeros(3), time.monotonic() + options.timeout_seconds
+    while not all(pipe.poll() for pipe in pipes):
+        for site in sites:
+            site.check_process()
+        if any(trainer.exitcode for trainer in trainers) or time.monotonic() > deadline:
+            raise HarnessError(f"a trainer has failed, or has not finished in {options.timeout_seconds:g} s")
+        process_ids = trainers[0].pid, sites[0].process.pid
+        peaks = np.maximum(peaks, [*map(read_memory_bytes, process_ids), read_disk_bytes(sites[0])])
+        time.sleep(_SAMPLING_INTERVAL_SECONDS)
+    records = [pipe.recv() for pipe in pipes]
+    entries = [sites[0].get_entry(round_number) for round_number in range(options.rounds + 1)]
+    blocked_seconds = np.max([record.blocked_seconds for record in records], axis=0).tolist()
+    return {
+        "interface": interface,
+        "encoding": options.encoding,
+        "dtype": options.dtype,
+        "model_bytes": model_bytes,
+        "step_error": float(check_models(records, entries, options)),
+        "disk_models": float(peaks[2] / model_bytes),
+        "blocked_seconds": blocked_seconds,
+        "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
+        "trainer_memory_models": float((peaks[0] - records[0].module_bytes) / model_bytes),
+        "peer_memory_models": float(peaks[1] / model_bytes),
+    }
+
+
+def measure_interfaces(options: argparse.Namespace) -> bool:
+    for interface in options.interfaces:
+        with (
+            tempfile.TemporaryDirectory(prefix="swarmledger-benchmark-", dir=options.directory) as directory,
+            contextlib.ExitStack() as stack,
+        ):
+            print_json(measure_interface(interface, options, Path(directory), stack))
+    return True
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m benchmarks.large_model", description=__doc__)
+    add = parser.add_argument
+    add("--parameters", type=lambda text: parse_positive_integer(str(int(float(text)))), default=1_070_000_000)
+    add("--dtype", choices=["bfloat16", "float32"], default="bfloat16")
+    add("--tensors", type=parse_positive_integer, help="this many small tensors instead of a transformer's")
+    add("--encoding", choices=_MAX_STEP_ERRORS, default="int2")
+    add("--interfaces", choices=TRAINERS, nargs="+", default=["callback"])
+    add("--sites", type=parse_positive_integer, default=4)
+    add("--rounds", type=parse_positive_integer, default=3, help="the median omits the first")
+    add("--threads", type=parse_positive_integer, default=4, help="PyTorch's threads in each trainer")
+    add("--step-scale", type=parse_positive_float, default=0.03, help="a step's size relative to the weights")
+    add("--training-seconds", type=parse_positive_float, default=3, help="the least time between two blocked times")
+    add("--timeout-seconds", type=parse_positive_float, default=900)
+    add("--base-port", type=int, default=7000)
+    add("--directory", type=Path, help="parent of the temporary site directories; default: the system's")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    run_benchmark(lambda: measure_interfaces(parse_options()))
