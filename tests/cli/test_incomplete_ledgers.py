@@ -178,16 +178,16 @@ def test_audit_omits_the_corrected_score_of_a_renamed_site(cli):
     assert audit_newest_model(cli, study, create_entries) == {"site-5": 0.9}
 
 
-def test_audit_continues_to_the_entry_that_links_two_scoring_keys(cli):
-    study = Study()
+@pytest.mark.parametrize(("format_version", "expected_name"), [(4, "site-0"), (5, "site-5")])
+def test_audit_continues_to_the_entry_that_links_two_scoring_keys(cli, format_version, expected_name):
+    """Format 4 links the keys when the second takes the name of the first, and format 5 at its first admission."""
+    study = Study(format_version=format_version)
+    replacement = ReplaceMember("site-0", study.keys[0], study.records[5], study.keys[0] if format_version > 4 else b"")
 
     def create_entries():
         yield study.create_entry([study.create_update(1)])
         for change, evaluations in (
-            (
-                ReplaceMember("site-0", study.keys[0], study.records[5], site_id=study.keys[0]),
-                (study.create_evaluation(0, 1, auc=0.99),),
-            ),
+            (replacement, (study.create_evaluation(0, 1, auc=0.99),)),
             (RemoveMember("site-5", study.keys[5]), ()),
             (AddMember(replace(study.records[5], name="site-0")), ()),
         ):
@@ -195,7 +195,8 @@ def test_audit_continues_to_the_entry_that_links_two_scoring_keys(cli):
             yield replace(entry, evaluations=evaluations)
         yield replace(study.create_entry(), evaluations=(study.create_evaluation(5, 1, 2, auc=0.1),))
 
-    assert audit_newest_model(cli, study, create_entries) == {"site-0": 0.1}
+    versioned_entries = (replace(entry, format_version=format_version) for entry in create_entries())
+    assert audit_newest_model(cli, study, lambda: versioned_entries) == {expected_name: 0.1}
 
 
 def test_audit_and_csv_state_the_reported_count_of_a_reweighted_update(cli):

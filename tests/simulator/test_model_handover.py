@@ -126,6 +126,22 @@ def test_new_key_waits_until_a_majority_holds_the_models(is_copy_damaged, is_rem
     assert_scenario_passes(run_scenario, 3, joiner_count=2)
 
 
+@pytest.mark.parametrize("member_count", [1, 2])
+def test_replacement_of_every_member_does_not_count_the_copies_of_the_leavers(member_count):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 8)
+        study.is_healed, resume_backfill = True, suspend_backfill()
+        replacements = asyncio.gather(
+            *(
+                start_join(study, joiner, ReplaceMember(leaver.name, leaver.key, joiner.member))
+                for leaver, joiner in zip(study.sites[:member_count], study.sites[member_count:], strict=True)
+            )
+        )
+        await assert_waits_for_the_backfill(study, resume_backfill, replacements.done)
+
+    assert_scenario_passes(run_scenario, member_count, joiner_count=member_count)
+
+
 def test_removal_of_an_offline_holder_waits_until_a_majority_holds_the_models():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 8)

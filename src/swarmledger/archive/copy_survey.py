@@ -9,6 +9,8 @@ import collections
 import contextlib
 from collections.abc import Callable, Collection
 
+import msgspec
+
 from swarmledger import tuning
 from swarmledger.archive.copy_verifier import CopyVerifier
 from swarmledger.ledger.history import History
@@ -52,12 +54,12 @@ class CopySurvey:
         """Return the safe ones of `rounds`, and whether a member is still verifying. This takes up to two timeouts.
 
         A copy counts if it was read at most `max_age_seconds` ago. `min_copy_count` may demand more than a majority.
-        Only a member can pass `excluded_keys`, whose copies do not count.
+        The copies of `excluded_keys` do not count.
         """
-        request = ModelSurveyRequest(encode_round_set(rounds), max_age_seconds, min_copy_count)
+        request = ModelSurveyRequest(encode_round_set(rounds), max_age_seconds, min_copy_count, tuple(excluded_keys))
         members, reply = self._history.state.members, _NO_COPIES
         if self._key in members:
-            reply = await self._survey_members(request, excluded_keys)
+            reply = await self._survey_members(request)
         elif keys := list(filter(self._has_route, members.keys)):
             with contextlib.suppress(RpcError, TimeoutError):
                 async with asyncio.timeout(2 * self._context.get_timeout_seconds()):
@@ -83,18 +85,16 @@ class CopySurvey:
         departure = self._history.departures.get(source)
         first_request_at = self._first_request_times.setdefault((source, departure.round if departure else 0), now)
         max_age_seconds = max(request.max_age_seconds, now - first_request_at)
-        return await self._survey_members(ModelSurveyRequest(request.rounds, max_age_seconds, request.min_copy_count))
+        return await self._survey_members(msgspec.structs.replace(request, max_age_seconds=max_age_seconds))
 
-    async def _survey_members(
-        self, survey: ModelSurveyRequest, excluded_keys: Collection[Key] = ()
-    ) -> ModelCopiesReply:
+    async def _survey_members(self, survey: ModelSurveyRequest) -> ModelCopiesReply:
         """A call without a route dials, which a large study cannot afford for every member."""
         state = self._history.state
         rounds = decode_round_set(survey.rounds, state.round)
         required_count = max(state.members.majority, survey.min_copy_count)
         may_dial = len(state.members) <= tuning.MAX_PENDING_CONNECTIONS
         keys = [key for key in state.members.keys if may_dial or key == self._key or self._has_route(key)]
-        keys = [key for key in keys if key not in excluded_keys]
+        keys = [key for key in keys if key not in survey.excluded_keys]
         if len(keys) < required_count:
             return _NO_COPIES
         request = ModelCopiesRequest(encode_round_set(rounds), survey.max_age_seconds, state.membership_hash)

@@ -108,20 +108,14 @@ class RemovalReadiness:
             )
         )
 
-    @property
-    def _is_member(self) -> bool:
-        return self._key in self._history.state.members
-
     def _list_held_rounds(self) -> list[int]:
         return self._replicas.list_held_rounds(self._history.state.round)
 
     def _find_unsafe_rounds(self, accepted_hashes: Set[bytes] = frozenset()) -> tuple[list[int], bool]:
         """Return the missing rounds that await a survey, and whether another awaits its download.
 
-        `model_handover.py` checks the rounds that a joiner lacks.
+        Without a count of the copies, every missing model awaits its download.
         """
-        if not self._is_member:
-            return [], False
         last_round = max(self._history.state.round - 1, 0)
         replicated_rounds, has_others = self._replicas.classify_missing_rounds(last_round, accepted_hashes)
         return [number for number in replicated_rounds if number not in self._verification.safe_rounds], has_others
@@ -133,6 +127,6 @@ class RemovalReadiness:
             verification.unread_rounds.difference_update(decode_round_set(reply.rounds, self._history.state.round))
             verification.unread_rounds.intersection_update(self._list_held_rounds())
         else:
-            leavers = {change.key for change in self._removals.values()}
+            leavers = [change.key for change in self._removals.values()]
             safe_rounds, _ = await self._survey.find_safe_rounds(unsafe_rounds, max_age_seconds, excluded_keys=leavers)
             verification.safe_rounds |= safe_rounds

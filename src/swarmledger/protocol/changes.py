@@ -212,12 +212,10 @@ def _check_readiness(
     if sum(key in members and status.has_entries(state.round - 1) for key, status in online.items()) < members.majority:
         raise LedgerError("a majority of the next members does not have all entries yet")
     if isinstance(change, RemoveMember | ReplaceMember):
-        prefix, statuses = get_proposal_prefix(proposal_id), [item for item in online.items() if item[0] in members]
-        verified_keys = {key for key, status in statuses if prefix in status.verified_removal_prefixes}
-        accepting_keys = {key for key, status in statuses if prefix in status.accepted_removal_prefixes}
-        # A joiner without a count of the copies does not know which models are unavailable.
-        has_ready_member = any(key in state.members for key in verified_keys & accepting_keys)
-        if not has_ready_member or min(len(verified_keys), len(accepting_keys)) < members.majority:
+        prefix, statuses = get_proposal_prefix(proposal_id), [online[key] for key in online if key in members]
+        verified_count = sum(prefix in status.verified_removal_prefixes for status in statuses)
+        accepting_count = sum(prefix in status.accepted_removal_prefixes for status in statuses)
+        if min(verified_count, accepting_count) < members.majority:
             raise LedgerError(
                 "a majority of the next members has not verified all retained models yet; if no other member has "
                 f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority; a member "

@@ -452,6 +452,8 @@ class ModelSurveyRequest(Record, frozen=True, tag=41):
     rounds: bytes
     max_age_seconds: float
     min_copy_count: int
+    excluded_keys: tuple[Key, ...] = ()
+    """The members whose copies do not count."""
 
 
 class ModelCopiesReply(Record, frozen=True):
