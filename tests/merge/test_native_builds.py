@@ -18,8 +18,7 @@ spec = importlib.util.spec_from_file_location("swarmledger.merge._native", sys.a
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
 from swarmledger.merge import native
 assert native.kernels.__file__ == sys.argv[1]
-paths = [f"tests/merge/test_{name}.py" for name in ("codecs", "delta", "int2", "ring")]
-sys.exit(pytest.main(["-x", "-q", "-s", *paths]))
+sys.exit(pytest.main(["-x", "-q", "-s", sys.argv[2]]))
 """
 
 
@@ -27,8 +26,9 @@ sys.exit(pytest.main(["-x", "-q", "-s", *paths]))
 @pytest.mark.timeout(1200)
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 @pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
+@pytest.mark.parametrize("test_name", ["codecs", "delta", "int2", "ring"])
 @pytest.mark.long_running
-def test_kernels_pass_under_sanitizers(flags, tmp_path):
+def test_kernels_pass_under_sanitizers(test_name, flags, tmp_path):
     extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
     (extension,) = (item for item in extensions if item["name"] == "swarmledger.merge._native")
     module_path = tmp_path / "_native.so"
@@ -44,4 +44,5 @@ def test_kernels_pass_under_sanitizers(flags, tmp_path):
     subprocess.run([*command, *extension["sources"], "-o", module_path], cwd=ROOT, check=True)
     runtime_path = subprocess.check_output(["gcc", "-print-file-name=libasan.so"], text=True).strip()
     environment = os.environ | {"LD_PRELOAD": runtime_path, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
-    subprocess.run([sys.executable, "-c", RUN_TESTS, str(module_path)], cwd=ROOT, env=environment, check=True)
+    test_path = f"tests/merge/test_{test_name}.py"
+    subprocess.run([sys.executable, "-c", RUN_TESTS, module_path, test_path], cwd=ROOT, env=environment, check=True)

@@ -14,7 +14,7 @@ from simulator.schedule import STALLING_FAULT_KINDS, STALLING_FAULT_SEEDS
 
 def assert_seeds_pass(seeds):
     """Return the sum of the coverage counters."""
-    results = list(run_seeds(seeds))
+    results = list(run_seeds(seeds, job_count=4))
     assert [f"seed {result.seed}: {result.invariant}: {result.message}" for result in results if result.invariant] == []
     return sum((result.counters for result in results), collections.Counter())
 
