@@ -271,7 +271,9 @@ class SiteClient:
             body = await asyncio.to_thread(encode_body, tensors, kind)
             full_hash = await asyncio.to_thread(hash_bytes, body)
         update_hash = full_hash[:HASH_PREFIX_LENGTH]
-        blinded_hash = blind_update_hash(self.site.private_key, round_number, bytes.fromhex(full_hash))
+        blinded_hash = blind_update_hash(
+            self.site.private_key, self.site.study_id, round_number, bytes.fromhex(full_hash)
+        )
         self.record(
             "submit",
             round=round_number,

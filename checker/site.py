@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import functools
 import json
 import signal
 from pathlib import Path
@@ -15,6 +16,7 @@ from harness.polling import poll_until
 from harness.processes import run_json_command
 from harness.rendezvous import get_listen_host
 from harness.site import format_site_name
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.site import directory
 
 PR_SET_PDEATHSIG = 1
@@ -55,6 +57,10 @@ class Site(harness.site.Site):
         # The latest answers of the current process.
         self.status: dict[str, Any] = {}
         self.reported_round = -1
+
+    @functools.cached_property
+    def study_id(self) -> bytes:
+        return hash_value(directory.Site(self.path).read_genesis())
 
     @property
     def is_started(self) -> bool:

@@ -3,6 +3,6 @@
 import hmac
 
 
-def blind_update_hash(private_key: bytes, round_number: int, update_hash: bytes) -> bytes:
+def blind_update_hash(private_key: bytes, study_id: bytes, round_number: int, update_hash: bytes) -> bytes:
     """`private_key` is the site's 32-byte Ed25519 key, and `update_hash` the SHA-256 of its submitted file."""
-    return hmac.digest(private_key, f"swarmledger update {round_number} ".encode() + update_hash, "sha256")
+    return hmac.digest(private_key, f"swarmledger update {round_number} ".encode() + study_id + update_hash, "sha256")

@@ -22,8 +22,6 @@ _CERTAIN_CANCELLING_RATIO, _POSSIBLE_CANCELLING_RATIO = 1.24, 1.26
 _CERTAIN_DEVIATION_RATIO, _ROUNDING_DISTANCE = 256, 2.0**-22
 # A masked header rounds its distances up to 8 bits.
 _DISTANCE_TOLERANCE = 0.01
-# A plain round with more members times tensors has no digests of single matrices.
-_MAX_PLAIN_DIGEST_COUNT = 2**15
 
 
 class EarlierRound(NamedTuple):
@@ -63,6 +61,7 @@ class Repeats:
         self._update_pairs: dict[str, tuple[Mapping[str, Array], Mapping[str, Array]]] = {}
         self._distances: dict[str, float] = {}
         self._weight_ratios: dict[str, float] = {}
+        self._equal_matrix_sites: set[str] = set()
         self.assumed: set[str] = set()
         """The sites that may have a new key, and a distance of an earlier update."""
         earlier_fields = earlier.entry["updates"]
@@ -85,12 +84,11 @@ class Repeats:
         self.possible = self._select_sites(_POSSIBLE_REPEAT_DISTANCE) | self.assumed
 
     def select_matrix(self, matrix_name: str) -> "Repeats":
-        """Return a copy in which a site that repeats only the matrix `matrix_name` is a possible repeat too.
+        """Return a copy in which a site that repeats only the masked matrix `matrix_name` is a possible repeat too.
 
-        The repeat of a plain matrix is certain if all of its elements change, because a sketch samples them.
+        The repeat is certain if the site has the same key, and all elements change, because a sketch samples them.
         """
-        members = self.earlier.entry.get("members", self.earlier.entry["updates"])
-        if not self.is_masked and len(members) * len(self._base_model) > _MAX_PLAIN_DIGEST_COUNT:
+        if not self.is_masked:
             return self
         matrices = {
             name: new[matrix_name]
@@ -99,9 +97,9 @@ class Repeats:
         }
         selected = copy.copy(self)
         selected.possible = self.possible | matrices.keys()
-        if not self.is_masked:
-            base = self._base_model[matrix_name]
-            selected.certain = self.certain | {name for name, values in matrices.items() if np.all(values != base)}
+        if self.earlier.has_same_members:
+            names = {name for name, values in matrices.items() if np.all(values != self._base_model[matrix_name])}
+            selected.certain, selected._equal_matrix_sites = self.certain | names, set(matrices)
         return selected
 
     def is_exact_multiple(self, new: Contributors, old: Contributors) -> bool:
@@ -141,12 +139,13 @@ class Repeats:
         ratios = [self._weight_ratios[name] for name in common]
         if not common & self.certain:
             return False
-        negligible_distance = max(self._distances[name] for name in common) / _CERTAIN_DEVIATION_RATIO
+        unequal = common - self._equal_matrix_sites
+        negligible_distance = max((self._distances[name] for name in unequal), default=0) / _CERTAIN_DEVIATION_RATIO
         deviating_count = len((new.possible | old.possible) - self._select_sites(negligible_distance))
         has_remainder = bool(
             new.certain - old.possible
             or old.certain - new.possible
-            or common - self._select_sites(_DISSIMILAR_DISTANCE)
+            or unequal - self._select_sites(_DISSIMILAR_DISTANCE)
             or (negligible_distance > _ROUNDING_DISTANCE and deviating_count < min_count)
             or max(ratios) > (1 + 2 * _DISTANCE_TOLERANCE) * min(ratios)
         )

@@ -110,6 +110,8 @@ async def _revert_study(study: Study) -> None:
     target = study.checker.states[next(iter(history.retained.model_hashes))]
 
     def is_abandoned() -> bool:
+        if target.settings.secure_aggregation != history.state.settings.secure_aggregation:
+            return True
         is_current = target.model_hash == history.state.model_hash
         return is_current or target.model_hash in study.destroyed_hashes or target.model_hash not in history.retained
 

@@ -140,7 +140,8 @@ class Trainer:
         if update_hash != hashlib.sha256(content).digest():
             raise Violation("outcome", f"{self._site.name} acknowledged another update for round {request.round}")
         if self._peer.history.get_settings(request.round).secure_aggregation:
-            update_hash = blind_update_hash(self._site.private_key, request.round, update_hash)
+            study_id = self._peer.history.state.study_id
+            update_hash = blind_update_hash(self._site.private_key, study_id, request.round, update_hash)
         self._checker.submissions[update_hash] = Submission(
             self._site.key, request.round, request.base_model_hash, request.sample_count, tensors
         )

@@ -173,11 +173,11 @@ def test_members_of_other_groups_are_not_shown_as_offline(create_cluster, page):
 
 
 def test_mode_and_each_cause_of_an_absence_are_shown(create_cluster, page):
-    cluster = create_cluster(4, round_interval_seconds=0.3, compression="int8", secure_aggregation=True)
+    cluster = create_cluster(4, round_interval_seconds=0.3, compression="int8")
     cluster.start_trainers()
     page.goto(get_login_url(cluster[0]))
-    expect(page.locator("#mode")).to_have_text("secure aggregation, mean")
-    expect(page.locator("#changes")).to_contain_text("Founded with 4 memberssecure aggregation, mean")
+    expect(page.locator("#mode")).to_have_text("int8, updates not masked, mean")
+    expect(page.locator("#changes")).to_contain_text("Founded with 4 membersint8, updates not masked, mean")
     row = get_row(page, cluster[3].name)
     expect(row.locator(".merged").first).to_be_visible()
     cluster.stop_trainers([cluster[3]])
@@ -189,14 +189,14 @@ def test_mode_and_each_cause_of_an_absence_are_shown(create_cluster, page):
         exclusion = {"member": cluster[3].name, "reason": reason.replace(" ", "_")}
         assert exclusion in cluster[0].get_entry(int(round_text))["excluded"]
     for peer in cluster:
-        change = {"type": "set", "settings": {"secure_aggregation": False}}
+        change = {"type": "set", "settings": {"secure_aggregation": True}}
         wait_until(lambda peer=peer, change=change: peer.request("POST", "/v1/proposals", change))
-    expect(page.locator("#mode")).to_have_text("int8, updates not masked, mean")
-    expect(page.locator("#changes")).to_contain_text("then int8, updates not masked, mean")
+    expect(page.locator("#mode")).to_have_text("secure aggregation, mean")
+    expect(page.locator("#changes")).to_contain_text("then secure aggregation, mean")
     row.locator(".link").first.click()
-    expect(page.locator("#details")).to_contain_text("Modesecure aggregation, mean")
+    expect(page.locator("#details")).to_contain_text("Modeint8, updates not masked, mean")
     for peer in cluster:
-        change = {"type": "set", "settings": {"secure_aggregation": True, "compression": "int2"}}
+        change = {"type": "set", "settings": {"compression": "int2"}}
         wait_until(lambda peer=peer, change=change: peer.request("POST", "/v1/proposals", change))
     expect(page.locator("#mode")).to_have_text("secure aggregation, int2 download, mean")
 

@@ -95,17 +95,14 @@ def test_outbound_only_joiner_and_replaced_key_are_merged(create_study):
     assert "sum_unrecoverable" not in list_reasons(check_invariants(cluster))
 
 
-def test_majority_turns_it_on_and_only_all_members_turn_it_off(create_study):
+def test_majority_turns_it_on(create_study):
     cluster = create_study(3, weights=create_matrices(30))
     first_round = cluster.apply_change(cluster[:2], "set", settings={"secure_aggregation": True})["round"] + 1
-    proposal_id = cluster.propose_change(cluster[:2], "set", settings={"secure_aggregation": False})
-    refused_round = cluster.wait_for_more_rounds(4)
-    cluster.approve_proposal(proposal_id, cluster[2:])
-    last_round = cluster.wait_for_change(proposal_id, cluster[0])["round"]
     cluster.wait_until_merged(cluster)
     cluster.stop_trainers()
     entries = check_invariants(cluster, max_recomputed_rounds=None)
-    assert last_round > refused_round
+    last_round = entries[-1]["round"]
+    assert last_round >= first_round
     assert [entry["round"] for entry in entries if entry["secure_aggregation"]] == [*range(first_round, last_round + 1)]
     wait_until(lambda: not any(any((peer.data_path / "masked").iterdir()) for peer in cluster), "no saved shares")
 

@@ -185,22 +185,6 @@ def test_membership_change_that_masking_cannot_support_is_refused():
         study.commit_change(AddMember(replace(study.records[3], key=bytes(32))))
 
 
-@pytest.mark.parametrize("off_value", [False, None])
-def test_majority_turns_it_on_and_only_all_members_turn_it_off(off_value):
-    study = Study(5)
-
-    def commit_setting(value, approver_count):
-        proposal = study.create_proposal(SetSettings({"secure_aggregation": value}))
-        study.commit_entry(study.create_entry(proposals=[proposal], approvers=range(approver_count)))
-
-    commit_setting(True, 3)
-    assert study.state.settings.secure_aggregation
-    with pytest.raises(LedgerError, match="lacks the approval of every member"):
-        commit_setting(off_value, 4)
-    commit_setting(off_value, 5)
-    assert not study.state.settings.secure_aggregation
-
-
 def test_leader_that_adopts_a_list_of_format_2_keeps_its_scale():
     """The summaries of that format have another size."""
     study = Study(3, secure_aggregation=True)

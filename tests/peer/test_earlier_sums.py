@@ -8,7 +8,6 @@ import safetensors.numpy
 
 from harness.repeated_updates import EarlierRound
 from harness.withholding import WithholdingLimits, list_withholding_errors
-from swarmledger.client.http import HttpStatusError
 from tests.operations.sites import create_patched_command, wait_for_warning
 from tests.peer.test_contributions import (
     SETTINGS,
@@ -35,11 +34,11 @@ def apply_change(cluster, members, **change):
 
 @pytest.mark.parametrize(("compression", "metadata"), [("lossless", None), ("int8", {"attempt": "2"})])
 def test_masked_sum_of_plain_repeats_does_not_expose_the_only_hidden_update(create_cluster, compression, metadata):
-    cluster = create_cluster(4, weights=WEIGHTS, compression=compression, **SETTINGS)
+    """The plain round has too few updates for a sum, but the owners have pulled them."""
+    cluster = create_cluster(4, weights=WEIGHTS, compression=compression, min_updates=4, **SETTINGS)
     cluster[3].request("POST", "/v1/trainer/end")
-    run_round(cluster, cluster[:3])
+    assert not run_round(cluster, cluster[:3])[0]["updates"]
     apply_change(cluster, cluster[:3], type="set", settings={"secure_aggregation": True})
-    revert_to_initial_model(cluster, cluster.peers)
     round_number, base_model_hash = cluster.get_committed_round() + 1, cluster[0].get_entry(0)["model_hash"]
     for peer in reversed(cluster):
         content = safetensors.numpy.save(train_deterministically(peer, round_number), metadata)
@@ -53,38 +52,6 @@ def test_masked_sum_of_plain_repeats_does_not_expose_the_only_hidden_update(crea
         submit_weights(peer, round_number + 1, compute_update(WEIGHTS, peer.name, round_number))
     cluster.wait_for_round(round_number + 1)
     assert len(cluster[0].get_entry(round_number + 1)["updates"]) == 4
-
-
-def test_plain_sum_is_compared_with_an_earlier_masked_sum(create_cluster):
-    cluster = create_cluster(5, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    run_round(cluster, cluster.peers)
-    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": False})
-    revert_to_initial_model(cluster, cluster.peers)
-    cluster[4].kill()
-    assert list_reasons(run_round(cluster, cluster[:4])[0]) == [*["repeated_update"] * 4, "offline"]
-    reweighted, _ = run_round(cluster, cluster[:4])
-    assert sorted(update["sample_count"] for update in reweighted["updates"]) == [200, 300, 500, 800]
-
-
-def test_part_of_a_masked_sum_with_a_removed_site_is_not_sent_unmasked(create_cluster):
-    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    run_round(cluster, cluster.peers)
-    cluster[3].kill()
-    members = cluster[:3]
-    apply_change(cluster, members, type="remove", member=cluster[3].name)
-    apply_change(cluster, members, type="set", settings={"secure_aggregation": False})
-    revert_to_initial_model(cluster, members)
-    round_number = cluster.get_committed_round() + 1
-    content = safetensors.numpy.save(train_deterministically(cluster[0], round_number))
-    cluster[0].wait_for_state("ready")
-    with pytest.raises(HttpStatusError, match=f"masked sum of round 1, which hides the update of {cluster[3].name}"):
-        cluster[0].put_update(
-            round_number, content, base_model_hash=cluster[0].get_entry(0)["model_hash"], sample_count=1
-        )
-    for peer in members:
-        submit_weights(peer, round_number, compute_update(WEIGHTS, peer.name, round_number))
-    cluster.wait_for_round(round_number)
-    assert len(cluster[0].get_entry(round_number)["updates"]) == 3
 
 
 @pytest.mark.parametrize("keeps_name", [True, False])
@@ -106,44 +73,6 @@ def test_repeat_under_a_new_key_counts_as_a_repeat(create_cluster, keeps_name):
     assert list_reasons(new.get_entry(round_number)) == [*["repeated_update"] * 4, "offline"]
 
 
-def test_site_that_did_not_approve_sends_no_unmasked_update_until_it_agrees(create_cluster):
-    cluster = create_cluster(4, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    members, absent = cluster[:3], cluster[3]
-    absent.stop()
-    apply_change(cluster, members, type="remove", member=absent.name)
-    apply_change(cluster, members, type="set", settings={"secure_aggregation": False})
-    absent.start()
-    for peer in members:
-        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", {"type": "add", "record": absent.record}))
-    while absent.name not in members[0].get_status()["members"]:
-        run_round(cluster, members)
-    round_number = cluster.get_committed_round(members) + 1
-    cluster.wait_for_round(round_number - 1)
-    absent.wait_for_state("ready")
-    assert absent.get_status()["trainer"] == "refused"
-    with pytest.raises(HttpStatusError, match="without this site's approval"):
-        absent.submit_update(round_number)
-
-    study_path = cluster[0].path.with_name("successor.toml")
-    study_path.write_text('name = "successor"\nround_interval_seconds = 600\nmin_updates = 3\n')
-    arguments = "genesis", study_path, "--continue-from", cluster[0].path, "--round", round_number - 1
-    arguments += "--output", study_path.with_suffix(".json"), *(peer.path / "member.json" for peer in members)
-    refusal = run_command(*arguments, absent.path / "member.json", check=False)
-    assert f"unmasked updates of {absent.name}, who did not approve" in refusal.stderr
-    run_command(*arguments)
-    study_path.write_text('name = "successor"\nround_interval_seconds = 600\nmin_updates = 1\n')
-    for options in ([], ["--allow-setting-changes"]):
-        study_path.with_suffix(".json").unlink(missing_ok=True)
-        result = run_command(*arguments, absent.path / "member.json", *options, check=False)
-        assert f"unmasked updates of {absent.name}, who did not" in (result.stdout if options else result.stderr)
-
-    absent.stop()
-    with (absent.path / "peer.toml").open("a") as file:
-        file.write("\nrequire_secure_aggregation = false\n")
-    absent.start()
-    assert wait_until(lambda: absent.submit_update(round_number))
-
-
 def test_second_reweighting_merges_one_site_more_than_k(create_cluster):
     cluster = create_cluster(8, weights=WEIGHTS, secure_aggregation=True, min_updates=6, **SETTINGS)
     cluster[7].kill()
@@ -162,14 +91,6 @@ def submit_sign_steps(cluster, peers, seeds, sample_counts, learning_rate=0.01):
         submit_weights(peer, round_number, WEIGHTS | {"weight": WEIGHTS["weight"] + step}, sample_count)
     cluster.wait_for_round(round_number, peers)
     return peers[0].get_entry(round_number)
-
-
-def test_new_plain_steps_of_the_same_length_are_no_repeats(create_cluster):
-    cluster = create_cluster(3, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
-    submit_sign_steps(cluster, cluster.peers, [0, 1, 2], [100] * 3)
-    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": False})
-    revert_to_initial_model(cluster, cluster.peers)
-    assert len(submit_sign_steps(cluster, cluster.peers, [3, 4, 5], [100] * 3)["updates"]) == 3
 
 
 def test_added_keys_with_ambiguous_distances_count_as_repeats_at_any_weight(create_cluster):
@@ -208,15 +129,6 @@ def test_audit_credits_no_site_for_a_round_that_withheld_every_tensor(create_clu
         "audit", cluster[0].path, "--model", model_path, "--output", tmp_path / "bundle.json", "--json"
     )
     assert [item["update_count"] for item in json.loads(result.stdout)["contributors"]] == [1, 1, 1]
-
-
-def test_plain_repeats_are_not_merged_alone_in_a_secure_round(create_cluster):
-    """Their model would nearly equal the plain round's, and so hide the next round's repeats."""
-    cluster = create_cluster(3, weights=WEIGHTS, min_updates=3, **SETTINGS)
-    run_round(cluster, cluster.peers)
-    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": True})
-    revert_to_initial_model(cluster, cluster.peers)
-    assert list_reasons(run_round(cluster, cluster.peers)[0]) == ["repeated_update"] * 3
 
 
 @pytest.mark.slow
@@ -369,3 +281,21 @@ def test_three_sites_merge_new_steps_of_the_same_length_without_sketches(create_
     assert any(
         submit_sign_steps(cluster, cluster.peers, range(seed, seed + 3), [100] * 3)["updates"] for seed in (3, 6)
     )
+
+
+def test_api_refuses_the_changes_that_would_mix_plain_and_masked_sums(create_cluster):
+    cluster = create_cluster(3, weights=WEIGHTS, min_updates=3, **SETTINGS)
+
+    def get_refusal(command, *arguments):
+        return run_command("study", command, cluster[0].path, *arguments, check=False).stderr
+
+    run_round(cluster, cluster.peers)
+    revert_to_initial_model(cluster, cluster.peers)
+    assert "merge a new model first" in get_refusal("set", "secure_aggregation=true")
+    submit_sign_steps(cluster, cluster.peers, range(3), [100] * 3)
+    apply_change(cluster, cluster.peers, type="set", settings={"secure_aggregation": True})
+    change_round = cluster.get_committed_round()
+    assert run_round(cluster, cluster.peers)[0]["ring_scale"]
+    assert "cannot be turned off" in get_refusal("set", "secure_aggregation=false")
+    assert f"revert to round {change_round} or later" in get_refusal("revert", "--round", 3)
+    revert_to_initial_model(cluster, cluster.peers, change_round)

@@ -39,7 +39,8 @@ def test_entry_has_neither_the_hash_nor_the_exact_distance_of_an_update(create_c
     cluster.wait_for_round(1)
     stored_bytes = b"".join(path.read_bytes() for path in cluster[0].data_path.glob("ledger.sqlite3*"))
     for peer, update_hash, update in zip(cluster, hashes, check_invariants(cluster)[1]["updates"], strict=True):
-        listed_hash = blind_update_hash(Site(peer.path).read_private_key(), 1, bytes.fromhex(update_hash))
+        study_id = bytes.fromhex(peer.get_status()["study_id"])
+        listed_hash = blind_update_hash(Site(peer.path).read_private_key(), study_id, 1, bytes.fromhex(update_hash))
         assert update["update_hash"] == listed_hash.hex()
         assert listed_hash in stored_bytes and bytes.fromhex(update_hash) not in stored_bytes
         assert (math.frexp(update["distance"])[0] * 256).is_integer()

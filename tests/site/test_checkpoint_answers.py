@@ -3,12 +3,15 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from swarmledger.api.metrics import _PeerCollector
-from swarmledger.ledger.governance import SetSettings
+from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
+from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
 from swarmledger.site.successor import describe_missing_consent
 from tests.ledger.builders import Study
+from tests.ledger.test_secure_mode import turn_off_in_format_4
 
 
 def create_incomplete_history(study):
@@ -19,11 +22,10 @@ def create_incomplete_history(study):
 
 @pytest.mark.parametrize("has_change_entry", [False, True])
 def test_consent_is_unknown_without_the_entry_that_turned_secure_aggregation_off(has_change_entry):
-    study = Study(secure_aggregation=True)
-    study.commit_entry(study.create_entry())
+    study = Study(format_version=4, secure_aggregation=True)
+    study.commit_entry(replace(study.create_entry(), format_version=4))
     history = create_incomplete_history(study)
-    proposal = study.create_proposal(SetSettings({"secure_aggregation": False}))
-    study.commit_entry(entry := study.create_entry((), [proposal], (0, 1, 2)))
+    entry = turn_off_in_format_4(study)
     if has_change_entry:
         history.append_entry(entry)
     else:
@@ -46,3 +48,11 @@ def test_unknown_last_merged_round_has_no_sample():
 
     assert list_samples(study.history) == {"site-0": 1, "site-1": 2, "site-2": 0}
     assert list_samples(history) == {"site-1": 2}
+
+
+def test_site_that_joins_after_format_4_turned_secure_aggregation_off_has_not_consented():
+    study = Study(format_version=4, secure_aggregation=True)
+    turn_off_in_format_4(study)
+    study.commit_change(AddMember(study.records[3]))
+    assert [UnmaskingConsent(study.history).is_missing(key) for key in study.keys[:4]] == [False, False, False, True]
+    assert "unmasked updates of site-3, who did not approve" in describe_missing_consent(study.history, study.state)

@@ -37,6 +37,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "preprocessing_fingerprint": state.settings.preprocessing_fingerprint,
         "initial_max_rounds": view.history.genesis.settings.max_rounds,
         "initial_max_steps_per_round": view.history.genesis.settings.max_steps_per_round,
+        "secure_aggregation": state.settings.secure_aggregation,
         "min_updates": state.min_updates,
         "training": state.settings.training,
         "last_merged_round": view.history.last_merged_rounds.get(view.key),

@@ -6,7 +6,7 @@ them again only if their hash is unchanged: arrays that the trainer has reused a
 
 import time
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, SupportsIndex
 
@@ -51,6 +51,7 @@ class Task:
         self.weights = base_model.weights
         self.base_model_hash = base_model.model_hash
         self.site_name: str = status["name"]
+        self.is_secure: bool = status.get("secure_aggregation", False)
         self.config: dict[str, Any] = status["training"]
         self.max_rounds: int | None = status.get("max_rounds")
         self.max_steps: int | None = status.get("max_steps_per_round")
@@ -85,15 +86,24 @@ class Task:
         metrics: Metrics | None = None,
         base_model_metrics: Metrics | None = None,
         evaluation_sample_count: SupportsIndex | None = None,
+        untrained_tensors: Iterable[str] = (),
         timeout_seconds: float | None = None,
     ) -> Outcome:
         """Upload the full `weights`, and return once the peer has taken them or the round no longer can.
 
         `evaluation_sample_count` is the number of samples behind `base_model_metrics`.
+        `untrained_tensors` names the tensors that had no gradient. They are merged with the base model's values.
         An invalid update raises `RequestError`. Outages are retried, for at most `timeout_seconds` if that is given.
         """
         update = Update(
-            self._base_model, weights, sample_count, step_count, metrics, base_model_metrics, evaluation_sample_count
+            self._base_model,
+            weights,
+            sample_count,
+            step_count,
+            metrics,
+            base_model_metrics,
+            evaluation_sample_count,
+            untrained_tensors,
         )
         if self._dry_run:
             update.check_values()

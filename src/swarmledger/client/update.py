@@ -7,7 +7,7 @@ checks the values, and `check_values` applies the same rules for a dry run.
 import functools
 import hashlib
 import operator
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, SupportsFloat, SupportsIndex
 from urllib.parse import urlencode
@@ -25,6 +25,7 @@ from swarmledger.ledger.entry import check_sample_count, check_update_fields
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, NUMPY_DTYPES, SchemaError, TensorSpec, describe_tensor
+from swarmledger.merge.untrained import declare_untrained_tensors
 from swarmledger.merge.validation import check_chunk
 
 _DTYPE_NAMES = {dtype: name for name, dtype in NUMPY_DTYPES.items()}
@@ -49,6 +50,7 @@ class Update:
         metrics: Metrics | None = None,
         base_model_metrics: Metrics | None = None,
         evaluation_sample_count: SupportsIndex | None = None,
+        untrained_tensors: Iterable[str] = (),
     ) -> None:
         self.round = base_model.round + 1
         self._layout = base_model.layout
@@ -70,13 +72,16 @@ class Update:
             layout, self._parts = encode_weights(weights)
             if layout.header != self._layout.header:
                 self._layout.map_header(layout.header[HEADER_PREFIX_BYTES:])
+            if isinstance(untrained_tensors, str) or not isinstance(untrained_tensors, Iterable):
+                raise SchemaError(f"untrained_tensors must be a collection of names, got {untrained_tensors!r}")
+            self._parts[0] = memoryview(declare_untrained_tensors(layout, list(untrained_tensors)))
 
     def upload(self, connection: ApiConnection, preprocessing_fingerprint: str | None = None) -> str:
         """Make one attempt, and return the update hash."""
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
         if preprocessing_fingerprint is not None:
             path += "&" + urlencode({"preprocessing_fingerprint": preprocessing_fingerprint})
-        file_size = str(self._layout.file_size)
+        file_size = str(len(self._parts[0]) + self._layout.data_size)
         with connection.use_channel() as channel:
             if channel is None:
                 headers = {"Content-Type": "application/octet-stream", "Content-Length": file_size}

@@ -65,3 +65,11 @@ def check_masking_members(members: MemberSet) -> None:
     for member in members:
         if not is_exchange_key(member.key):
             raise LedgerError(f"secure_aggregation needs a valid Ed25519 key, which {member.name!r} does not have")
+
+
+def check_one_way_setting(was_secure: bool, is_secure: bool) -> None:
+    if was_secure and not is_secure:
+        raise LedgerError(
+            "secure_aggregation cannot be turned off; to continue without it, found a successor study with "
+            "`swarmledger genesis --continue-from SITE_DIR --allow-setting-changes`"
+        )

@@ -52,8 +52,16 @@ class Signer:
         return self._shared_secrets[key]
 
     def blind_hash(self, round_number: int, digest: bytes) -> bytes:
-        """Return a keyed hash, which no other site can test against a guess or link to another round's."""
-        return hmac.digest(bytes(self._signing_key), b"swarmledger update %d " % round_number + digest, "sha256")
+        """Return a keyed hash, which no other site can test against a guess, or link across rounds or studies."""
+        return self.derive_secret(round_number, self._study_id + digest)
+
+    def is_blinded_hash(self, blinded_hash: bytes, round_number: int, digest: bytes) -> bool:
+        """A header that was signed before format 5 omits the study ID. An entry of format 5 may still list it."""
+        return blinded_hash in (self.blind_hash(round_number, digest), self.derive_secret(round_number, digest))
+
+    def derive_secret(self, round_number: int, label: bytes) -> bytes:
+        """Return 32 bytes that only this site can compute. `label` must not recur in another study."""
+        return hmac.digest(bytes(self._signing_key), b"swarmledger update %d " % round_number + label, "sha256")
 
     def sign_value(self, message_type: str, value: object) -> bytes:
         return self._signing_key.sign(hash_value((self._study_id, message_type, value))).signature

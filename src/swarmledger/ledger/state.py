@@ -47,7 +47,7 @@ from swarmledger.ledger.governance import (
     index_approvals,
     is_approved,
 )
-from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT
+from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT, check_one_way_setting
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
 from swarmledger.ledger.outliers import (
     compute_median_distance,
@@ -338,6 +338,8 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     _check_update_list(state, entry)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
+    if entry.rules.has_one_way_secure_aggregation:
+        check_one_way_setting(state.settings.secure_aggregation, next_state.settings.secure_aggregation)
     if entry.rules.has_contribution_rule and entry.updates and not state.masked_list:
         state.contribution_rule.check_updates(f"entry {entry.round}", entry.updates)
     _check_model(state, entry)

@@ -6,9 +6,10 @@ then cancels more than a fifth of the repeated updates, or a twelfth in a second
 """
 
 import collections
+import functools
 import itertools
 import math
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -33,7 +34,6 @@ from swarmledger.masking.sketches import (
     estimate_relative_distance,
     find_changed_matrices,
     list_equal_matrices,
-    match_matrix_digests,
 )
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import decode_scale
@@ -49,13 +49,16 @@ _DISTANCE_TOLERANCE = 1e-6
 
 
 class RoundSummary(NamedTuple):
-    """What the search of one site needs from a committed entry. `unmerged_indices` is None without a masked list."""
+    """What the search of one site needs from a committed entry. `unmerged_indices` is empty without a masked list."""
 
     has_updates: bool
     keeps_matrices: bool
-    unmerged_indices: tuple[int, ...] | None
+    unmerged_indices: frozenset[int]
     has_own_sketch: bool
-    plain_digests: tuple[bytes, ...]
+
+
+# Equal summaries share one object, so a stored summary usually costs one reference.
+_create_summary = functools.lru_cache(maxsize=64)(RoundSummary)
 
 
 def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
@@ -77,9 +80,7 @@ def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
 
 def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     """Return False if `state` alone shows that `header` has no earlier sum to declare."""
-    if not ((state.settings.secure_aggregation or state.previous_masked_list) and header.distance):
-        return False
-    if header.round <= state.round:
+    if not header.distance or header.round <= state.round:
         return False
     updates = state.previous_masked_list.updates if state.previous_masked_list else ()
     is_merged_model = (
@@ -91,19 +92,15 @@ def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
     return not is_merged_model or any(update.earlier_sums for update in updates)
 
 
-def resumes_unmerged_matrix(history: History, key: Key, header: UpdateHeader, layout: ModelLayout) -> bool:
+def resumes_unmerged_matrix(state: StudyState, key: Key, header: UpdateHeader, layout: ModelLayout) -> bool:
     """Return whether `header` changes a matrix that the last masked list neither merged nor had a step of `key` in.
 
     An update with such a step has declared the site's earlier sums of that matrix, as `may_have_earlier_sums` sees.
-    It has declared a plain round only if it repeated it, so such a step is ignored if a round may have been plain.
     """
-    masked_list = history.state.previous_masked_list
+    masked_list = state.previous_masked_list
     indices = find_changed_matrices(header.sketch) & _find_unmerged_matrices(masked_list, layout)
     if not indices or masked_list is None:
         return False
-    earlier_settings = map(history.get_settings, history.settings_rounds)
-    if not (history.is_complete and all(item.secure_aggregation for item in earlier_settings)):
-        return True
     own_updates = tuple(update for update in masked_list.updates if update.signer == key)
     return not own_updates or bool(indices & _find_frozen_matrices(replace(masked_list, updates=own_updates), layout))
 
@@ -118,14 +115,14 @@ async def list_comparable_rounds(
 
     Their base is equivalent to its own, or differs only by merges that have kept the matrices (`_keeps_matrices`).
     Merges that have all frozen or withheld one of its changed matrices count too, for a round that has summed that
-    matrix and has a sketch of this site, or has received it unmasked.
+    matrix and has a sketch of this site.
     """
     hashes = history.model_hashes[: history.state.round + 1]
     originals = await _find_original_models(hashes, read_entry)
     models = [originals[item] for item in hashes]
     base = originals.get(header.base_model_hash, header.base_model_hash)
     adjacent_rounds = collections.defaultdict(list)
-    if history.state.settings.secure_aggregation and header.matrix_distance:
+    if header.matrix_distance:
         for number, pair in enumerate(itertools.pairwise(models), 1):
             for model in pair if pair[0] != pair[1] else ():
                 adjacent_rounds[model].append(number)
@@ -133,8 +130,7 @@ async def list_comparable_rounds(
     async def find_connected_rounds(matrix_indices: set[int]) -> dict[int, set[int]]:
         """Map each round to those of `matrix_indices` that its base shares with `base`.
 
-        A traversed merge is included only if it started from `base` or has a repeated plain matrix, so that headers
-        stay small.
+        A traversed merge is included only if it started from `base`, so that headers stay small.
         """
         shared_matrices, pending_models, skipped_rounds = {base: matrix_indices}, [base], set()
         while pending_models:
@@ -143,67 +139,38 @@ async def list_comparable_rounds(
                 for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
                     summary, indices = await load_summary(number), shared_matrices[model]
                     if not summary.keeps_matrices:
-                        indices = _select_kept_matrices(summary, indices, header)
+                        indices = indices & summary.unmerged_indices if summary.has_updates else set()
                     if summary.keeps_matrices or indices:
                         shared_matrices[new_model] = indices
                         pending_models.append(new_model)
-                        is_repeated = summary.unmerged_indices is None and indices != shared_matrices[model]
-                        if models[number - 1] != base and not is_repeated:
+                        if models[number - 1] != base:
                             skipped_rounds.add(number)
-        base_hashes = {item for item, original in originals.items() if original in shared_matrices}
-        numbers = set(list_rounds_with_base(history, base_hashes)) - skipped_rounds
-        return {number: shared_matrices[models[number - 1]] for number in sorted(numbers)}
+        bases = enumerate(models[:-1], 1)
+        return {
+            number: shared_matrices[model]
+            for number, model in bases
+            if model in shared_matrices and number not in skipped_rounds
+        }
 
     round_numbers = set(await find_connected_rounds(set()))
-    if not history.state.previous_masked_list:
-        # All rounds were plain and so are connected. The search would read every entry of the study.
-        indices = find_changed_matrices(header.sketch)
-        for number in _list_discarded_rounds(hashes):
-            plain_digests = (await load_summary(number)).plain_digests if indices else ()
-            if repeated_indices := indices & _find_plain_matrices(plain_digests, header):
-                round_numbers.add(number)
-                indices -= repeated_indices
     # Unless a model recurs, every connected round is a traversed merge.
-    elif len(set(models)) < len(models):
+    if len(set(models)) < len(models):
         for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
             summary = await load_summary(number)
             # Without a sketch, any step of the earlier length would count as a repeat.
-            was_summed = summary.has_own_sketch and indices.difference(summary.unmerged_indices or ())
-            if was_summed or indices & _find_plain_matrices(summary.plain_digests, header):
+            if summary.has_own_sketch and indices - summary.unmerged_indices:
                 round_numbers.add(number)
-    return sorted(round_numbers)
-
-
-def _list_discarded_rounds(hashes: Sequence[bytes]) -> list[int]:
-    """Return the rounds that merged nothing or were reverted. `hashes` has the model hash of every round from 0."""
-    first_rounds = {model_hash: number for number, model_hash in reversed(list(enumerate(hashes)))}
-    round_numbers, number = set(range(1, len(hashes))), len(hashes)
-    while number := first_rounds[hashes[number - 1]]:
-        round_numbers.remove(number)
     return sorted(round_numbers)
 
 
 def summarize_round(entry: Entry, key: Key, layout: ModelLayout) -> RoundSummary:
     masked_list = find_masked_list(entry.decisions)
-    return RoundSummary(
+    return _create_summary(
         bool(entry.updates),
         _keeps_matrices(entry),
-        tuple(_find_unmerged_matrices(masked_list, layout)) if masked_list else None,
+        frozenset(_find_unmerged_matrices(masked_list, layout)),
         any(update.signer == key and update.sketch for update in (masked_list.updates if masked_list else ())),
-        _list_plain_digests(entry),
     )
-
-
-def _select_kept_matrices(summary: RoundSummary, indices: set[int], header: UpdateHeader) -> set[int]:
-    """Return those of `indices` for which the search for earlier sums of `header` continues across a round.
-
-    A plain merge has no norms, so it may have frozen any matrix. The search ends for those that `header` repeats.
-    """
-    if not (summary.has_updates and indices):
-        return set()
-    if summary.unmerged_indices is not None:
-        return indices.intersection(summary.unmerged_indices)
-    return indices - _find_plain_matrices(summary.plain_digests, header)
 
 
 def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
@@ -255,16 +222,6 @@ async def _find_original_models(
     return originals
 
 
-def list_rounds_with_base(history: History, base_model_hashes: Container[bytes]) -> list[int]:
-    """Return the committed rounds that started from one of `base_model_hashes`. One of two rounds must be secure."""
-    is_secure = history.state.settings.secure_aggregation
-    return [
-        round_number
-        for round_number, model_hash in enumerate(history.model_hashes[: history.state.round], 1)
-        if model_hash in base_model_hashes and (is_secure or history.get_settings(round_number).secure_aggregation)
-    ]
-
-
 def find_overlapping_rounds(history: History, entry: Entry) -> set[int]:
     """Return the rounds with a sum that `entry` repeats in part or at other weights, and then also its own round.
 
@@ -294,8 +251,8 @@ def list_earlier_sums(
 ) -> list[EarlierSum]:
     """Return the sums of `entry` that the site of `signer` changed, under this key or an earlier one.
 
-    The hashes and the sketch of `header` are not blinded, and its manifest is that of the unencoded chunks, as in a
-    secure round. `distances` are its `distance` and `matrix_distance` before rounding.
+    The hashes and the sketch of `header` are not blinded.
+    `distances` are its `distance` and `matrix_distance` before rounding.
     """
     members, settings = history.get_members(entry.round), history.get_settings(entry.round)
     name, get_site_key = history.find_name(signer.key), history.scoreboard.get_site_key
@@ -305,15 +262,12 @@ def list_earlier_sums(
         return get_site_key(update.signer) == get_site_key(signer.key) or members.get_member(update.signer).name == name
 
     if not settings.secure_aggregation:
-        # The owners pull an update before the seal, so an excluded one is as exposed as a merged one.
-        record = EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)
-        if any(
+        # The round merged nothing (`ledger/secure_mode.py`), but the owners pull an update before the seal.
+        is_repeated = any(
             update.update_hash == header.update_hash or (is_same_site(update) and _has_distances(update, distances))
             for update in (*entry.updates, *entry.excluded_updates)
-        ):
-            return [record]
-        indices = _find_plain_matrices(_list_plain_digests(entry), header)
-        return [replace(record, is_repeated=False, repeated_matrices=tuple(sorted(indices)))] if indices else []
+        )
+        return [EarlierSum(entry.round, ALL_GROUPS, 0, True, was_unmasked=True)] if is_repeated else []
     if _has_zero_sum(history, entry):
         return []
     masked_list = find_masked_list(entry.decisions)
@@ -364,38 +318,6 @@ def list_earlier_sums(
         return records
     arguments = listed.signer, masked_list, members, get_ring_layout(layout), settings.max_distance_ratio
     return [add_matrix_counts(record, *arguments) for record in records]
-
-
-def list_repeated_matrix_contributors(
-    entry: Entry, signer: Signer, header: UpdateHeader, layout: ModelLayout
-) -> list[Key]:
-    """Return the sites that trained a matrix of the masked sum of `entry` which `signer`'s plain `header` repeats.
-
-    Vectors have no digests, and any of them may repeat with that matrix, so a site that changed one is included.
-    """
-    masked_list = find_masked_list(entry.decisions)
-    if masked_list is None or not header.matrix_digests:
-        return []
-    if (listed := next((update for update in masked_list.updates if update.signer == signer.key), None)) is None:
-        return []
-    indices = set(match_matrix_digests(apply_sketch_pad(signer, listed), header.matrix_digests))
-    indices.difference_update(listed.decayed_matrices, _find_unmerged_matrices(masked_list, layout))
-    keys = []
-    for update in masked_list.updates if indices else ():
-        frozen_indices = _find_frozen_matrices(replace(masked_list, updates=(update,)), layout)
-        trained_indices = indices.difference(frozen_indices, update.decayed_matrices)
-        if trained_indices or decode_summaries(get_ring_layout(layout), [update.amplitudes]).vector_peaks.any():
-            keys.append(update.signer)
-    return keys
-
-
-def _list_plain_digests(entry: Entry) -> tuple[bytes, ...]:
-    return tuple(filter(None, (update.matrix_digests for update in (*entry.updates, *entry.excluded_updates))))
-
-
-def _find_plain_matrices(plain_digests: Sequence[bytes], header: UpdateHeader) -> set[int]:
-    """Return the indices of the changed matrices of `header` that a round with `plain_digests` received unmasked."""
-    return {index for digests in plain_digests for index in match_matrix_digests(header.sketch, digests)}
 
 
 def _has_zero_sum(history: History, entry: Entry) -> bool:

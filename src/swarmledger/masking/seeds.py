@@ -92,7 +92,7 @@ class Keyring:
 
     def derive_flag_seed(self) -> bytes:
         """Return the seed of this round's row flags. Unlike a self seed, it is never released."""
-        return self._signer.blind_hash(self._round, b"row flags " + self._parent_hash)
+        return self._signer.derive_secret(self._round, b"row flags " + self._parent_hash)
 
     def share_seeds(self, self_seed: bytes) -> list[ShareVector]:
         """Return the share vector of each member of the group. This site's own is the seeds themselves."""

@@ -50,16 +50,16 @@ def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Bu
         for vector_run in layout.vector_runs[index]:
             if vector_run.vector is not None:
                 vector_sums += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
-    return ChunkSketch(matrix_sums, compute_matrix_checksums(layout, index, chunk), vector_sums)
+    return ChunkSketch(matrix_sums, _compute_matrix_checksums(layout, index, chunk), vector_sums)
 
 
-def compute_matrix_checksums(layout: RingLayout, index: int, chunk: Buffer) -> dict[str, bytes]:
+def _compute_matrix_checksums(layout: RingLayout, index: int, chunk: Buffer) -> dict[str, bytes]:
     view = memoryview(chunk)
     return {run.name: zlib.crc32(view[run.byte_range]).to_bytes(4, "little") for run in layout.matrix_runs[index]}
 
 
-def encode_matrix_digests(chunk_checksums: Iterable[dict[str, bytes]]) -> bytes:
-    """`chunk_checksums` has the result of `compute_matrix_checksums` for all chunks in order."""
+def _encode_matrix_digests(chunk_checksums: Iterable[dict[str, bytes]]) -> bytes:
+    """`chunk_checksums` has the result of `_compute_matrix_checksums` for all chunks in order."""
     checksums: dict[str, bytes] = {}
     for items in chunk_checksums:
         for name, checksum in items.items():
@@ -80,7 +80,7 @@ def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
             checksums.append(sketch.matrix_checksums)
         total = sum(matrix_sums.values(), np.zeros(_SUM_COUNT))
         encoded_sums = np.asarray(total if total.any() else vector_sums, "<f4").tobytes()
-    digests = _decode_digests(encode_matrix_digests(checksums)).copy()
+    digests = _decode_digests(_encode_matrix_digests(checksums)).copy()
     digests[[index for index, sums in enumerate(matrix_sums.values()) if not sums.any()]] = 0
     return encoded_sums + digests.tobytes()
 
@@ -92,20 +92,17 @@ def find_changed_matrices(sketch: bytes) -> set[int]:
 
 def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
     """Return the indices of the changed matrices that are equal in both updates. Both sketches are plain."""
-    return match_matrix_digests(sketch, earlier_sketch[_SUMS_SIZE:])
-
-
-def match_matrix_digests(sketch: bytes, matrix_digests: bytes) -> tuple[int, ...]:
-    """Return the indices of the changed matrices of the plain `sketch` that have their item of `matrix_digests`."""
-    if len(sketch) != _SUMS_SIZE + len(matrix_digests):
+    if len(sketch) != len(earlier_sketch):
         return ()
-    digests, earlier = _decode_digests(sketch[_SUMS_SIZE:]), _decode_digests(matrix_digests)
+    digests, earlier = (_decode_digests(data[_SUMS_SIZE:]) for data in (sketch, earlier_sketch))
     return tuple(np.flatnonzero((digests == earlier) & (digests != 0)).tolist())
 
 
 def apply_sketch_pad(signer: Signer, header: UpdateHeader) -> bytes:
     """Return the sketch of `header` encrypted if it was plain, or else decrypted. Each `update_id` has its own pad."""
-    pad = hashlib.shake_256(signer.blind_hash(header.round, b"sketch " + header.update_id)).digest(len(header.sketch))
+    pad = hashlib.shake_256(signer.derive_secret(header.round, b"sketch " + header.update_id)).digest(
+        len(header.sketch)
+    )
     return bytes(first ^ second for first, second in zip(header.sketch, pad, strict=True))
 
 

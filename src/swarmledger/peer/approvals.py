@@ -24,6 +24,7 @@ from swarmledger.ledger.governance import (
     is_in_effect,
 )
 from swarmledger.ledger.members import normalize_name
+from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import normalize_numbers
 from swarmledger.ledger.signing import Key
@@ -359,6 +360,7 @@ def _check_proposal(peer: Peer, proposal: Proposal) -> None:
         if isinstance(change, Revert) and change.model_hash == state.model_hash:
             raise LedgerError(f"the study already has the model of round {change.round}")
         configuration = apply_proposal(state.configuration, proposal)
+        check_mode_separation(peer.history, change, state.model_hash)
         if isinstance(change, SetSettings):
             check_proposal_placement(change.values, configuration.settings)
     except LedgerError as error:

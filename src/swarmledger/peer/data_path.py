@@ -96,7 +96,7 @@ class DataPath:
         self.session = self._create_session(None)
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""
-        self.summary_cache: dict[int, RoundSummary] = {}
+        self.round_summaries: dict[int, RoundSummary] = {}
         self.submitted_hashes: dict[int, bytes] = {}
         """The update hash of each recent round for which this process took an update."""
 
@@ -154,11 +154,6 @@ class DataPath:
         self.submit_seconds, self.submitted_hashes[round_number] = seconds, update_hash
         if len(self.submitted_hashes) > tuning.REMEMBERED_ROUND_COUNT:
             del self.submitted_hashes[next(iter(self.submitted_hashes))]
-
-    def compute_listed_hash(self, round_number: int, digest: bytes) -> bytes:
-        """Return what this site's header has in place of a hash of its update, in the open or an earlier round."""
-        is_secure = self._history.get_settings(round_number).secure_aggregation
-        return self._services.signer.blind_hash(round_number, digest) if is_secure else digest
 
     async def serve_request(self, source: Key, request: DataRequest) -> object:
         if isinstance(request, RoundChunkRequest | ModelChunkRequest):

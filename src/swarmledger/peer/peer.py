@@ -19,11 +19,11 @@ from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.archive.removal_readiness import RemovalReadiness
 from swarmledger.ledger.entry import Entry
+from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
-from swarmledger.masking.consent import UnmaskingConsent
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.driver import Driver

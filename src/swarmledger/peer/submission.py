@@ -9,7 +9,7 @@ import msgspec
 
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields, find_masked_list
+from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.reports import get_data_size
 from swarmledger.masking.earlier_sums import (
@@ -18,8 +18,6 @@ from swarmledger.masking.earlier_sums import (
     find_overlapping_rounds,
     list_comparable_rounds,
     list_earlier_sums,
-    list_repeated_matrix_contributors,
-    list_rounds_with_base,
     may_have_earlier_sums,
     resumes_unmerged_matrix,
     summarize_round,
@@ -29,11 +27,10 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 from swarmledger.round.blocks import BlockSource
-from swarmledger.round.submit import Submission, hash_body, hash_digests
+from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.storage.models import CorruptModelError
-from swarmledger.text import format_list
 
 _MAX_CONCURRENT_SUBMISSIONS = 3
 
@@ -56,9 +53,7 @@ async def submit_update(peer: Peer, request: UpdateRequest, body: AsyncIterator[
     if own_update.receiving_count >= _MAX_CONCURRENT_SUBMISSIONS:
         raise RequestError("too_many_requests", f"{own_update.receiving_count} updates are already being received")
     weighted_request = _apply_weight_factor(peer, request)
-    may_stream = _may_stream(peer)
-    with own_update.open_submission(weighted_request.sample_count, may_stream=may_stream) as submission:
-        submission.value_digests = None if may_stream else {}
+    with own_update.open_submission(weighted_request.sample_count) as submission:
         header = await _read_update(peer, submission, weighted_request, body)
         header = msgspec.structs.replace(
             header,
@@ -172,62 +167,40 @@ async def _find_merged_repeat(peer: Peer, request: UpdateRequest, body: AsyncIte
 
 async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submission) -> tuple[EarlierSum, ...]:
     history, state = peer.history, peer.history.state
-    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(history, peer.key, header, peer.layout)):
+    if not state.settings.secure_aggregation:
+        return ()
+    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(state, peer.key, header, peer.layout)):
         return ()
     await require_history(peer, 0)
-    if submission.value_digests is not None:
-        header = msgspec.structs.replace(header, manifest_hash=hash_digests(submission.value_digests))
 
     async def load_entry(round_number: int) -> Entry:
         return (await read_entry(peer, round_number)).entry
 
     async def load_summary(round_number: int) -> RoundSummary:
         """A site that read a long series of rounds for every update would miss every deadline."""
-        if round_number in (cache := peer.data.summary_cache):
+        if round_number in (cache := peer.data.round_summaries):
             # A long search must not block the event loop.
             await asyncio.sleep(0)
         else:
             cache[round_number] = summarize_round(await load_entry(round_number), peer.key, peer.layout)
         return cache[round_number]
 
+    distances = submission.compute_distances()
     earlier_sums: list[EarlierSum] = []
     overlapping_rounds: set[int] = set()
     for round_number in await list_comparable_rounds(history, header, load_entry, load_summary):
         entry = await load_entry(round_number)
-        records = list_earlier_sums(history, entry, peer.signer, header, submission.compute_distances(), peer.layout)
-        _check_consent_to_repeat(peer, entry, header, is_whole_repeat=any(item.is_repeated for item in records))
-        earlier_sums += records
+        earlier_sums += list_earlier_sums(history, entry, peer.signer, header, distances, peer.layout)
         overlapping_rounds |= find_overlapping_rounds(history, entry)
     return tuple(
         msgspec.structs.replace(record, is_overlapping=record.round in overlapping_rounds) for record in earlier_sums
     )
 
 
-def _may_stream(peer: Peer) -> bool:
-    """A plain update may repeat a part of a masked sum, which is known only after its last byte."""
-    state = peer.history.state
-    if state.settings.secure_aggregation or state.previous_masked_list is None:
-        return True
-    return not list_rounds_with_base(peer.history, {state.model_hash})
-
-
-def _check_consent_to_repeat(peer: Peer, entry: Entry, header: UpdateHeader, *, is_whole_repeat: bool) -> None:
-    """The members could subtract unmasked repeats from the masked sum of `entry`, whatever the round then merges."""
-    if is_whole_repeat and (masked_list := find_masked_list(entry.decisions)):
-        keys = [update.signer for update in masked_list.updates if update.distance]
-    else:
-        keys = list_repeated_matrix_contributors(entry, peer.signer, header, peer.layout)
-    if names := peer.history.list_names(filter(peer.consent.is_missing, keys)):
-        raise RequestError(
-            "requirement_unmet",
-            f"the update repeats this site's part of the masked sum of round {entry.round}, which hides the update of "
-            f"{format_list(names)}, who did not approve turning secure_aggregation off; submit other weights, for "
-            "example with a random seed derived from the round",
-        )
-
-
 def _has_update_hash(peer: Peer, signed: UpdateHeader, update_hash: bytes) -> bool:
-    return signed.update_hash == peer.data.compute_listed_hash(signed.round, update_hash)
+    if peer.history.get_settings(signed.round).secure_aggregation:
+        return peer.signer.is_blinded_hash(signed.update_hash, signed.round, update_hash)
+    return signed.update_hash == update_hash
 
 
 def _has_parameters(signed: UpdateHeader, request: UpdateRequest) -> bool:

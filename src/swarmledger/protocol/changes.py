@@ -26,6 +26,7 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
+from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.admissions import check_single_key
@@ -58,15 +59,17 @@ def select_changes(
     *,
     allows_membership: bool = True,
     revert: Revert | None = None,
+    model_hash: bytes | None = None,
 ) -> ChangeSet:
-    """`revert` is the one whose model the entry has. Other reverts wait.
+    """`revert` is the one whose model the entry has. Other reverts wait. `model_hash` defaults to the base model's.
 
     An addition raises the majority, so it waits if an approved change of another kind waits and would then lack one.
     """
-    changes, waiting_ids = _select_changes(history, pending, online, allows_membership, revert, ())
+    arguments = history, pending, online, allows_membership, revert, model_hash or history.state.model_hash
+    changes, waiting_ids = _select_changes(*arguments, ())
     protected_ids = [key for key in waiting_ids if not isinstance(pending.approved[key].change, AddMember)]
     if protected_ids:
-        changes, _ = _select_changes(history, pending, online, allows_membership, revert, protected_ids)
+        changes, _ = _select_changes(*arguments, protected_ids)
     return changes
 
 
@@ -76,6 +79,7 @@ def _select_changes(
     online: Mapping[Key, Status],
     allows_membership: bool,
     revert: Revert | None,
+    model_hash: bytes,
     protected_ids: Collection[bytes],
 ) -> tuple[ChangeSet, list[bytes]]:
     """Return also the IDs of the deferred proposals that a later entry can apply."""
@@ -87,6 +91,7 @@ def _select_changes(
             if isinstance(proposal.change, JoinChange):
                 admissions = [item.change for item in selected.values() if isinstance(item.change, JoinChange)]
                 check_single_key(history, proposal.change, next_configuration.members, admissions)
+            check_mode_separation(history, proposal.change, model_hash)
             if needs_repetition(history, proposal):
                 raise LedgerError(REPETITION_REASON)
         except LedgerError as error:
@@ -125,7 +130,9 @@ def select_revert(history: History, pending: PendingProposals) -> Revert | None:
                 _iterate_contradicting_ids(state, pending, proposal)
             )
             if is_retained and is_current and not is_deferred:
-                return change
+                with contextlib.suppress(LedgerError):
+                    check_mode_separation(history, change, change.model_hash)
+                    return change
     return None
 
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Container, Set
+import functools
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
@@ -260,7 +261,8 @@ class EntryBuilder:
             # No other entry may replace a decided list, so it waits only for a decision that records a disk with space.
             if self._table.can_majority_store(state.members.keys, model.model_hash):
                 return None
-        changes = select_changes(self._history, pending, statuses, revert=revert)
+        select_model_changes = functools.partial(select_changes, revert=revert, model_hash=model.model_hash)
+        changes = select_model_changes(self._history, pending, statuses)
         holders = {key: status for key, status in statuses.items() if model.model_hash in status.model_hashes}
         if changes.changes_members and not has_voting_majority(changes.configuration.members, holders):
             self.required_model, self._handover_started_at = model, self._handover_started_at or now
@@ -268,7 +270,7 @@ class EntryBuilder:
             wait_seconds = max(state.settings.round_interval_seconds, min_seconds)
             if now - self._handover_started_at < wait_seconds:
                 return None
-            changes = select_changes(self._history, pending, statuses, allows_membership=False, revert=revert)
+            changes = select_model_changes(self._history, pending, statuses, allows_membership=False)
         return self._create_entry(model, changes, is_revert=revert is not None)
 
     def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry | None:

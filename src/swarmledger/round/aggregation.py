@@ -20,9 +20,6 @@ from swarmledger.transport.rpc import RpcError
 Announcements = Mapping[Key, Announcement | None]
 """Has an item for each online member of this peer's group."""
 
-# Limits the `matrix_digests` of one entry to 128 KiB, far below MAX_REQUEST_BYTES.
-_MAX_ENTRY_DIGEST_COUNT = 2**15
-
 
 class Aggregation(Protocol):
     """How one round's updates are encoded, published and added. `RoundSession` calls it, and it never calls back."""
@@ -106,12 +103,9 @@ class PlainAggregation:
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         services = self._services
-        submission = Submission(
+        return Submission(
             member_name, sample_count, scratch, self._codec.encode_chunks, services.store, services.context.runtime
         )
-        if len(self._state.members) * len(self._layout.tensors) <= _MAX_ENTRY_DIGEST_COUNT:
-            submission.matrix_checksums = {}
-        return submission
 
     def get_object_id(self, update_id: bytes) -> bytes:
         return update_id

@@ -57,17 +57,17 @@ class OwnUpdate:
         )
 
     @contextlib.contextmanager
-    def open_submission(self, sample_count: int, *, may_stream: bool = True) -> Iterator[Submission]:
+    def open_submission(self, sample_count: int) -> Iterator[Submission]:
         """Unless `sign_update` takes the submission, it is withdrawn at the end of the block.
 
         Only the round's first attempt is announced while it is read, so that a trainer which keeps failing does not
-        make the owners pull one update after another. Without `may_stream`, it is announced only once it is signed.
+        make the owners pull one update after another.
         """
         services = self._services
         name = self._state.members.get_member(services.signer.key).name
         submission = self._aggregation.create_submission(name, sample_count, services.workspace.take_update_scratch())
         self.receiving_count += 1
-        if may_stream and not self.was_announced:
+        if not self.was_announced:
             self._announce_submission(submission)
         services.context.on_change()
         try:

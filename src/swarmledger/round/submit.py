@@ -5,6 +5,7 @@ an update is signed only after its last chunk has passed validation. Each chunk 
 limits a merge before the seal (`planning/prediction.py`).
 """
 
+from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
 import dataclasses
 import functools
 import hashlib
@@ -16,11 +17,9 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
-from swarmledger.masking.sketches import compute_matrix_checksums, encode_matrix_digests
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
-from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
 from swarmledger.runtime.threads import Runtime
@@ -64,16 +63,13 @@ class Submission:
         self.sample_count = sample_count
         self.scratch = scratch
         self.chunks = ChunkSet(scratch)
-        self.value_digests: dict[int, bytes] | None = None
-        """If it is set before the update is read, it gets the digest of each unencoded chunk."""
-        self.matrix_checksums: dict[int, dict[str, bytes]] | None = None
-        """If it is set before the update is read, the header gets `matrix_digests`."""
         self._member_name = member_name
         self._encode = encode
         self._store = store
         self._layout = store.files.layout
         self._runtime = runtime
         self._body_hash = hashlib.sha256()
+        self._untrained_names = frozenset[str]()
         self._digests: dict[int, bytes] = {}
         self._index_digests: dict[int, bytes] = {}
         """For each chunk that changes an index tensor, the digest of its part of these tensors."""
@@ -93,6 +89,7 @@ class Submission:
         header, remainder = await _read_header(body)
         self._body_hash.update(header)
         runs = await runtime.run_compute(len(header), lambda: layout.map_header(header[HEADER_PREFIX_BYTES:]))
+        self._untrained_names = parse_untrained_tensors(layout, header)
         source = body if isinstance(body, BlockSource) else StreamSource(body, choose_batch_bytes(layout), runtime)
         encode_chunks = functools.partial(self._encode_chunks, base=base)
         pipeline = BlockPipeline(source, remainder, self._body_hash, ChunkSplitter(layout, runs), encode_chunks)
@@ -103,11 +100,9 @@ class Submission:
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
         bases = base.read_chunk_set(chunks)
-        if self.value_digests is not None:
-            self.value_digests.update(zip(chunks, hash_chunks([*chunks.values()]), strict=True))
-        if self.matrix_checksums is not None:
-            for index, chunk in chunks.items():
-                self.matrix_checksums[index] = compute_matrix_checksums(get_ring_layout(self._layout), index, chunk)
+        if self._untrained_names:
+            restore_chunk = functools.partial(restore_base_tensors, self._layout, self._untrained_names)
+            chunks = {index: restore_chunk(index, chunk, bases[index]) for index, chunk in chunks.items()}
         encodings = {}
         matrix_distances = []
         for index, (data, squared_distance) in self._encode(
@@ -157,7 +152,6 @@ class Submission:
             matrix_distance=matrix_distance,
             evaluation_sample_count=request.evaluation_sample_count,
             index_digest=hash_value(sorted(self._index_digests.items())) if self._index_digests else b"",
-            matrix_digests=encode_matrix_digests(item for _, item in sorted((self.matrix_checksums or {}).items())),
         )
 
 

@@ -7,10 +7,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudySettings, flatten_table
 from swarmledger.ledger.state import StudyState
-from swarmledger.masking.consent import UnmaskingConsent
 from swarmledger.text import format_list
 
 

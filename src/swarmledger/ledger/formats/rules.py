@@ -38,6 +38,7 @@ class FormatRules:
 
         self.has_site_ids = version >= 5
         """An admission fixes its key's site, and the order of the entries decides between two keys' scores of 0.3.0."""
+        self.has_one_way_secure_aggregation = version >= 5
 
 
 @functools.cache

@@ -1,6 +1,6 @@
-"""Which sites have agreed to send unmasked updates in a study that used secure aggregation.
+"""Which sites have agreed to send unmasked updates in a study that turned secure aggregation off before format 5.
 
-The entry that turns it off needs the approval of every member of its round. Any other key may have joined because the
+The entry that turned it off had the approval of every member of its round. Any other key may have joined because the
 study was secure, or may have been removed because it disagreed.
 """
 
