@@ -1,8 +1,8 @@
 """What a leader proposes when phase 1 leaves it the choice: a decision, a revert, or the entry of the merge."""
 
+import functools
 import math
 from collections.abc import Container, Set
-import functools
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader

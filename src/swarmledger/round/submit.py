@@ -5,7 +5,6 @@ an update is signed only after its last chunk has passed validation. Each chunk 
 limits a merge before the seal (`planning/prediction.py`).
 """
 
-from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
 import dataclasses
 import functools
 import hashlib
@@ -21,6 +20,7 @@ from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
+from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
 from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel

@@ -51,6 +51,7 @@ from swarmledger.torch.selection import Patterns
 from swarmledger.torch.session import RoundPlan, StudySession
 from swarmledger.torch.state import Tensors, load_tensors, unwrap_model
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
+from swarmledger.torch.untrained import GradientMonitor
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -201,6 +202,7 @@ class SwarmCallback:
         """The open blocks in which the module's shared tensors are not the training's."""
         self._is_modified = False
         """Whether `modify_model` has run since the last load of a model."""
+        self._gradients = GradientMonitor()
         self._session: StudySession | None = None  # Only rank 0 has one.
 
     def attach_scheduler(
@@ -305,6 +307,7 @@ class SwarmCallback:
             return
         self._is_closed = self.should_stop = True
         self.termination.release()
+        self._gradients.stop_round()
         if self._session is not None:
             self._session.close()
         self._release_optimizers()
@@ -542,6 +545,7 @@ class SwarmCallback:
             metrics=metrics,
             base_model_metrics=self._reported_metrics,
             evaluation_sample_count=self._evaluation_sample_count,
+            untrained_tensors=() if self._is_modified else self._gradients.list_untrained_names(),
             timeout_seconds=timeout_seconds,
         )
 
@@ -699,6 +703,8 @@ class SwarmCallback:
                 self._replica.broadcast_shared_tensors(self._ranks)
 
     def _start_training(self) -> None:
+        if self._session and self._session.task and self._session.task.is_secure:
+            self._gradients.start_round(self._replica.get_shared_parameters())
         self._training = _Training(time.monotonic(), self._get_seconds_left())
 
     def _stop_training(self) -> None:

@@ -187,6 +187,13 @@ class Replica:
         names = map_parameters_to_state_names(self._module)
         return [parameter for parameter, name in names.items() if name not in self.selection.matched_names]
 
+    def get_shared_parameters(self) -> Tensors:
+        """Return the module's own shared parameters, with the committed model's names."""
+        parameters = {
+            normalize_name(name): item for name, item in self._module.named_parameters(remove_duplicate=False)
+        }
+        return {key: parameters[name] for key, name in self._match.shared_names.items() if name in parameters}
+
     def export_update(self) -> Weights:
         """Return arrays with the committed model's names. They share memory with CPU tensors of the module."""
         state = self._shared_tensors.export_tensors()

@@ -26,10 +26,10 @@ class GradientMonitor:
         self._hooks = ExitStack()
         weakref.finalize(self, self._hooks.close)
 
-    def start_round(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        """`tensors` has the module's own shared tensors, by their names in the study."""
+    def start_round(self, parameters: Mapping[str, torch.Tensor]) -> None:
+        """`parameters` has the module's own shared parameters, by their names in the study."""
         self.stop_round()
-        self._candidates = {name: item for name, item in tensors.items() if isinstance(item, torch.nn.Parameter)}
+        self._candidates = dict(parameters)
         get_reader = weakref.WeakMethod(self._read_gradients)
 
         def read_gradients(arguments: tuple[Any, ...], options: dict[str, Any], *, is_after_step: bool) -> None:

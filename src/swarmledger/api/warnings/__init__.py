@@ -29,6 +29,8 @@ def find_warnings(view: PeerView) -> list[Alert]:
             *members.check_stalled_disks(view),
             *models.check_replicas(view),
             *exclusions.check_unmerged_founders(view),
+            *training.check_withheld_tensors(view.state),
+            *training.check_index_conflict(view.history),
         ]
     unreachable = members.find_unreachable_neighbors(view)
     return [
