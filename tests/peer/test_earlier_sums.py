@@ -36,9 +36,12 @@ def apply_change(cluster, members, **change):
 def test_masked_sum_of_plain_repeats_does_not_expose_the_only_hidden_update(create_cluster, compression, metadata):
     """The plain round has too few updates for a sum, but the owners have pulled them."""
     cluster = create_cluster(4, weights=WEIGHTS, compression=compression, min_updates=4, **SETTINGS)
-    cluster[3].request("POST", "/v1/trainer/end")
-    assert not run_round(cluster, cluster[:3])[0]["updates"]
-    apply_change(cluster, cluster[:3], type="set", settings={"secure_aggregation": True})
+    for peer in cluster:
+        run_command("study", "set", peer.path, "secure_aggregation=true")
+    for peer in cluster:
+        submit_weights(peer, 1, WEIGHTS if peer is cluster[3] else train_deterministically(peer, 1))
+    cluster.wait_for_round(1)
+    assert cluster[0].get_entry(1)["changes"] and not cluster[0].get_entry(1)["updates"]
     round_number, base_model_hash = cluster.get_committed_round() + 1, cluster[0].get_entry(0)["model_hash"]
     for peer in reversed(cluster):
         content = safetensors.numpy.save(train_deterministically(peer, round_number), metadata)
