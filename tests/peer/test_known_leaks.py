@@ -1,4 +1,4 @@
-"""The open weaknesses of the merge and of secure aggregation that the README lists."""
+"""The limits of secure aggregation that docs/secure-aggregation.md lists."""
 
 import itertools
 
