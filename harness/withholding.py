@@ -25,6 +25,8 @@ MAX_DOMINANCE_RATIO = 50
 MAX_RELATIVE_ERROR = 0.045
 # A summary rounds a norm down by less than this factor.
 _ROUNDING_MARGIN = 1.2
+_MAX_DECAY_SPREAD, _MAX_DECAY_SPREAD_PER_STEP = 2.0**-13, 2.0**-23
+_DEFAULT_STEP_COUNT = 1024
 
 
 class WithholdingLimits(NamedTuple):
@@ -69,11 +71,14 @@ def list_withholding_errors(
         allowed: set[str] = set()
         required: set[str] = set()
         if name in matrix_names:
+            trained = _measure_trained_changes(entry, name, base_model[name], updates, runs[name])
             allowed, required = (
-                _find_exposures(changes[name], limits, is_certain=is_certain) for is_certain in (False, True)
+                _find_exposures(trained, limits, is_certain=is_certain) for is_certain in (False, True)
             )
             selected = [item.select_matrix(name) for item in repeats]
-            may_expose, must_expose = _check_differences(entry, name, base_model[name], updates, selected, limits)
+            may_expose, must_expose = _check_differences(
+                entry, name, base_model[name], updates, selected, limits, runs[name]
+            )
             allowed |= {"repeated_update"} if may_expose else set()
             required |= {"repeated_update"} if must_expose else set()
             allowed |= {"inaccurate"} if _may_be_inaccurate(scale, runs[name], changes[name]) else set()
@@ -139,6 +144,28 @@ def _measure_changes(
     return _Changes(*map(np.array, (lower, upper, weights, groups, dithered)))
 
 
+def _measure_trained_changes(
+    entry: Mapping[str, Any], name: str, base: Array, updates: Sequence[Mapping[str, Array]], runs: Sequence[Run]
+) -> _Changes:
+    """A step that is only weight decay in each of `runs` counts as no change. Without `runs`, every step counts."""
+    trained_updates = []
+    for fields, update in zip(entry["updates"], updates, strict=True):
+        pairs = ([values.ravel()[run.start : run.stop] for values in (base, update[name])] for run in runs)
+        step_count = fields.get("step_count") or _DEFAULT_STEP_COUNT
+        is_decayed = runs and all(_is_decayed(old, new, step_count) for old, new in pairs)
+        trained_updates.append({name: base} if is_decayed else update)
+    return _measure_changes(entry, name, base, trained_updates)
+
+
+def _is_decayed(base: Array, values: Array, step_count: int) -> bool:
+    old, new = (item[base != 0].astype(np.float64) for item in (base, values))
+    if not old.size or values[base == 0].any() or abs(old).max() <= 2 * abs(old).min():
+        return False
+    rates = 1 - new / old
+    max_spread = max(min(_MAX_DECAY_SPREAD, rates.min() / 4), min(step_count * _MAX_DECAY_SPREAD_PER_STEP, rates.min()))
+    return bool(0 < rates.max() < 1 and np.ptp(rates) <= max_spread)
+
+
 def _find_exposures(changes: _Changes, limits: WithholdingLimits, *, is_certain: bool) -> set[str]:
     """Return the reasons that hold for all norms within the bounds, or unless `is_certain`, for some of them."""
     reasons = set()
@@ -162,13 +189,14 @@ def _check_differences(
     updates: Sequence[Mapping[str, Array]],
     repeats: Sequence[Repeats],
     limits: WithholdingLimits,
+    runs: Sequence[Run] = (),
 ) -> tuple[bool, bool]:
     """Return whether repeated updates possibly, and whether they certainly, leave the matrix too few contributors."""
 
     def list_sums(
         fields: Mapping[str, Any], tensors: Sequence[Mapping[str, Array]], max_ratio: float
     ) -> list[Contributors]:
-        lower, upper, *_ = _measure_changes({**fields, "merge": "mean"}, name, base, tensors)
+        lower, upper, *_ = _measure_trained_changes({**fields, "merge": "mean"}, name, base, tensors, runs)
         return [item for item in list_contributors(fields, lower, upper, max_ratio) if item.possible]
 
     if any(item.earlier.updates is None and not item.earlier.has_same_members for item in repeats):

@@ -37,7 +37,8 @@ class UpdateHeader(SignedRecord, frozen=True):
     `sample_count` is the update's weight. It is a multiple of `reported_sample_count` if the site has reweighted it.
     `index_digest` identifies the values of all index tensors, and is empty if they are those of the base model.
     `sketch` lets the site of a masked update recognize a near repeat of it (`masking/sketches.py`).
-    Only headers of format 4 have `matrix_digests` and `decayed_matrices`.
+    Only headers of format 4 have `matrix_digests`.
+    `decayed_matrices` has the indices of the matrices that a masked update changes only by undeclared weight decay.
     """
 
     round: int

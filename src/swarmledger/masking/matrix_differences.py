@@ -17,7 +17,7 @@ from swarmledger.ledger.masked_sums import ALL_GROUPS, EarlierSum
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.sum_combinations import SumId, SumRecords, count_combination_contributors
-from swarmledger.merge.ring.scale import decode_scale
+from swarmledger.merge.ring.scale import create_decay_mask, decode_scale
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.ring.summary import decode_summaries
 from swarmledger.merge.ring.withholding import ExposureRule, find_significant_changes
@@ -28,7 +28,7 @@ def add_matrix_counts(
 ) -> EarlierSum:
     """`record` is for a sum of `masked_list`, which has an update of `key`. The other arguments are of its round."""
     updates = _select_group(masked_list.updates, members, record.group_index)
-    is_contributor = find_significant_changes(_decode_norms(updates, layout), max_ratio)
+    is_contributor = find_significant_changes(_decode_trained_norms(updates, layout), max_ratio)
     withheld = decode_scale(masked_list.scale).withheld_tensors
     is_contributor &= np.array([name not in withheld for name in layout.matrix_names], bool)
     own_row = is_contributor[[update.signer for update in updates].index(key)]
@@ -129,7 +129,7 @@ def _find_unknown_contributors(
     updates: Sequence[UpdateHeader], layout: RingLayout, max_ratio: float
 ) -> NDArray[np.bool]:
     """Omit the steps that repeat a plain round. If no contributor remains, the negligible steps are the whole sum."""
-    norms = _decode_norms(updates, layout)
+    norms = _decode_trained_norms(updates, layout)
     is_known = np.zeros(norms.shape, bool)
     for row, update in zip(is_known, updates, strict=True):
         for record in update.earlier_sums:
@@ -140,6 +140,8 @@ def _find_unknown_contributors(
     return np.where(is_contributor.any(axis=0), is_contributor, is_remaining)
 
 
-def _decode_norms(updates: Sequence[UpdateHeader], layout: RingLayout) -> FloatArray:
-    """The result has a row for each update, and a column for each matrix."""
-    return decode_summaries(layout, [item.amplitudes for item in updates]).norms
+def _decode_trained_norms(updates: Sequence[UpdateHeader], layout: RingLayout) -> FloatArray:
+    """The result has a row for each update, and a column for each matrix. It is 0 for a step of only weight decay."""
+    norms = decode_summaries(layout, [item.amplitudes for item in updates]).norms
+    is_decayed = create_decay_mask(layout, [item.decayed_matrices for item in updates])
+    return np.where(is_decayed, 0.0, norms)

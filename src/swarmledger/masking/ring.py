@@ -104,13 +104,13 @@ class RoundRing:
     def check_list(self, masked_list: MaskedList) -> None:
         """Raise SchemaError unless the list's scale is for this round, and no group's sum overflows or exposes a site.
 
-        A list with a scale of format 3, or with `decayed_matrices`, may have been chosen before an upgrade.
+        A scale of format 3 may have been chosen before the upgrade.
         """
         scale, updates = self.decode_scale(masked_list.scale), self._weigh_updates(masked_list.updates)
         check_range(scale, updates)
         if scale.index_sites != (expected := self._list_index_sites(masked_list.updates)):
             raise SchemaError(f"the scale's index_sites are {scale.index_sites}, expected {expected}")
-        if scale.format_version >= 4 and not any(item.decayed_matrices for item in masked_list.updates):
+        if scale.format_version >= 4:
             rule = self._exposure_rule
             repeated_names = find_repeated_matrices(masked_list.updates, self._members, updates.layout, rule)
             reasons = rule.find_exposed_matrices(updates) | rule.find_exposed_vectors(updates)
@@ -177,7 +177,9 @@ class RoundRing:
     def _list_profiles(self, updates: Iterable[UpdateHeader]) -> dict[str, UpdateProfile]:
         members = self._members
         return {
-            members.get_member(item.signer).name: UpdateProfile(item.sample_count, item.distance, item.amplitudes)
+            members.get_member(item.signer).name: UpdateProfile(
+                item.sample_count, item.distance, item.amplitudes, item.decayed_matrices
+            )
             for item in updates
             if item.signer in members
         }

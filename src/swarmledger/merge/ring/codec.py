@@ -25,7 +25,7 @@ from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring import lanes, rotation, rows, vectors
 from swarmledger.merge.ring.rotation import RunEncoding, RunInput
-from swarmledger.merge.ring.scale import RingScale, WeightedUpdates
+from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask
 from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
@@ -57,6 +57,7 @@ class UpdateProfile(NamedTuple):
     sample_count: int
     distance: float
     amplitudes: bytes
+    decayed_matrices: tuple[int, ...] = ()
 
 
 class LaneSecrets(NamedTuple):
@@ -175,6 +176,7 @@ class RingCodec:
             self._ring_layout,
             {name: item.sample_count for name, item in profiles.items()},
             np.array([groups[name] for name in profiles], np.intp),
+            create_decay_mask(self._ring_layout, [item.decayed_matrices for item in profiles.values()]),
             *(weights[:, None] * figures for figures in summaries),
         )
 

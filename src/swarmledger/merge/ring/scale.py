@@ -53,6 +53,7 @@ class WeightedUpdates(NamedTuple):
     layout: RingLayout
     sample_counts: dict[str, int]
     group_indices: NDArray[np.intp]
+    is_decayed: NDArray[np.bool]
     peaks: FloatArray
     norms: FloatArray
     vector_peaks: FloatArray
@@ -62,6 +63,14 @@ class WeightedUpdates(NamedTuple):
         """Add the rows of each group, and return the largest sum in each column."""
         sums = [values[self.group_indices == index].sum(axis=0) for index in np.unique(self.group_indices)]
         return np.asarray(np.max([np.zeros(values.shape[1]), *sums], axis=0))
+
+
+def create_decay_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]]) -> NDArray[np.bool]:
+    """The result has a row for each update's `decayed_matrices`, and a column for each matrix."""
+    is_decayed = np.zeros((len(decayed_matrices), len(layout.matrix_names)), bool)
+    for row, indices in zip(is_decayed, decayed_matrices, strict=True):
+        row[[index for index in indices if 0 <= index < len(row)]] = True
+    return is_decayed
 
 
 def encode_scale(scale: RingScale) -> bytes:

@@ -34,12 +34,13 @@ class ExposureRule(NamedTuple):
     def find_exposed_matrices(self, updates: WeightedUpdates) -> dict[str, WithholdingReason]:
         """Return the matrices whose sum in some group has too few contributors, or is nearly one site's change."""
         sample_counts = np.array([*updates.sample_counts.values()], np.float64)
+        trained_norms = np.where(updates.is_decayed, 0.0, updates.norms)
         reasons: dict[int, WithholdingReason] = {}
         for group_index in np.unique(updates.group_indices):
             is_in_group = updates.group_indices == group_index
-            changes = updates.norms[is_in_group] / sample_counts[is_in_group, None]
+            changes = trained_norms[is_in_group] / sample_counts[is_in_group, None]
             counts = np.count_nonzero(find_significant_changes(changes, self.max_change_ratio), axis=0)
-            norms = np.sort(updates.norms[is_in_group], axis=0)
+            norms = np.sort(trained_norms[is_in_group], axis=0)
             other_norms = sum(norms[:-1], np.zeros(norms.shape[1]))
             for index in np.flatnonzero(norms[-1] > MAX_DOMINANCE_RATIO * other_norms).tolist():
                 reasons.setdefault(index, "dominant_site")

@@ -17,6 +17,7 @@ from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
 from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketch, encode_sketch
+from swarmledger.masking.weight_decay import find_undecayed_matrices
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets, MeasuredChunk
 from swarmledger.merge.ring.scale import RingScale
@@ -80,17 +81,20 @@ class StagedSubmission(Submission):
         self.masked: MaskedUpdate | None = None
         self._codec = ring.codec
         self._base_hash = b""
+        self._step_count = 0
         self._measurements: dict[int, Measurement] = {}
         self._sketches: dict[int, ChunkSketch] = {}
+        self._undecayed_names: set[str] = set()
 
     async def read_update(self, request: UpdateRequest, body: AsyncIterator[Buffer], base: StoredModel) -> UpdateHeader:
-        self._base_hash = base.model_hash
+        self._base_hash, self._step_count = base.model_hash, request.step_count or 0
         header = await super().read_update(request, body, base)
         distance = round_up_distance(header.distance)
         if self.distance is None:
             self.distance = distance
         self.index_digest = header.index_digest
         measurements = [self._measurements[index] for index in range(self._layout.chunk_count)]
+        matrix_names = get_ring_layout(self._layout).matrix_names
         return msgspec.structs.replace(
             header,
             distance=distance,
@@ -98,6 +102,9 @@ class StagedSubmission(Submission):
             matrix_distance=round_up_distance(header.matrix_distance),
             index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
             sketch=encode_sketch(self._sketches[index] for index in range(self._layout.chunk_count)),
+            decayed_matrices=tuple(
+                index for index, name in enumerate(matrix_names) if name not in self._undecayed_names
+            ),
         )
 
     async def mask_staged_chunks(self, masked: MaskedUpdate) -> None:
@@ -147,9 +154,9 @@ class StagedSubmission(Submission):
             results = self._mask_chunks(masked, chunks, base_chunks)
         self._measurements.update({index: item.measurement for index, item in results.items()})
         for index, chunk in chunks.items():
-            self._sketches[index] = compute_chunk_sketch(
-                get_ring_layout(self._layout), index, chunk, base_chunks[index]
-            )
+            arguments = get_ring_layout(self._layout), index, chunk, base_chunks[index]
+            self._sketches[index] = compute_chunk_sketch(*arguments)
+            self._undecayed_names.update(find_undecayed_matrices(*arguments, self._step_count))
         return {index: (chunks[index], item.squared_distance) for index, item in results.items()}
 
 
