@@ -1,16 +1,22 @@
 """The peer's log. Every line that is not indented begins a record, whatever text other members send."""
 
+import contextvars
 import logging
 import os
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import escape_text
 
+STUDY_NAME = contextvars.ContextVar("study_name", default="")
+"""The study of a consortium for which the current task or callback runs."""
+
 
 class EscapingFormatter(logging.Formatter):
     """Writes a message as one line without control characters, and indents a traceback below it."""
 
     def formatMessage(self, record: logging.LogRecord) -> str:
+        if study_name := STUDY_NAME.get():
+            record.message = f"[{study_name}] {record.message}"
         return escape_text(super().formatMessage(record))
 
     def format(self, record: logging.LogRecord) -> str:

@@ -1,28 +1,20 @@
-"""The HTTP server: authentication, error responses and routing."""
+"""One study's HTTP application: authentication, error responses and routing."""
 
-import asyncio
-import contextlib
-import functools
 import hmac
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
-from aiohttp.log import server_logger
 
-from swarmledger import tuning
 from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, status_check, trainer
-from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
+from swarmledger.api.connections import ConnectionLimiter
 from swarmledger.api.dashboard_scores import ScoreCache
 from swarmledger.api.handling import PEER, create_json_response
 from swarmledger.errors import RequestError
 from swarmledger.peer.peer import Peer
-from swarmledger.site.directory import Site
 from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import is_disk_full
 from swarmledger.text import format_message
-from swarmledger.transport.sockets import bind_setting
 
 logger = logging.getLogger(__name__)
 
@@ -53,40 +45,6 @@ _STATUS_CODES = {
     507: ("disk_full",),
 }
 _STATUS_BY_CODE = {code: status for status, codes in _STATUS_CODES.items() for code in codes}
-# Two tables of 32 metrics with percent-encoded names fit in the request line.
-_MAX_LINE_BYTES = 64 * 1024
-
-
-@contextlib.asynccontextmanager
-async def serve_api(peer: Peer, site: Site) -> AsyncIterator[None]:
-    server_logger.addFilter(_redact_request_text)
-    limiter = ConnectionLimiter()
-    application = create_application(peer, site.read_api_token(), site.read_read_token(), limiter)
-    application[handover.CHANNELS] = handover.ChannelTable(peer, site.path)
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        handler_cancellation=True,
-        shutdown_timeout=0.1,
-        max_line_size=_MAX_LINE_BYTES,
-        read_bufsize=min(peer.layout.data_size // 16 + tuning.SLICE_BYTES, tuning.WORK_BATCH_BYTES),
-        auto_decompress=False,
-    )
-    await runner.setup()
-    create_handler = runner.server
-    assert create_handler is not None
-    create_handler.request_handler = functools.partial(_check_expect_header, create_handler.request_handler)
-    try:
-        with contextlib.ExitStack() as servers:
-            for listener in bind_setting("api_listen", site.config.api_listen):
-                server = await asyncio.get_running_loop().create_server(
-                    lambda: LimitedProtocol(create_handler(), limiter), sock=listener
-                )
-                servers.callback(server.close)
-            yield
-    finally:
-        application[handover.CHANNELS].close()
-        await runner.cleanup()
 
 
 def create_application(peer: Peer, api_token: str, read_token: str, limiter: ConnectionLimiter) -> web.Application:
@@ -113,7 +71,7 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
         route_handler = request.match_info.handler
         # A public route needs no token, but refuses a wrong one like any other route.
-        is_anonymous = route_handler in public_handlers and _get_token(request) is None
+        is_anonymous = route_handler in public_handlers and get_token(request) is None
         if not is_anonymous and not _has_token(request, api_token):
             if not _has_token(request, read_token):
                 raise RequestError("unauthorized", "expected the header 'Authorization: Bearer <content of api.token>'")
@@ -129,29 +87,17 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
     return application
 
 
-async def _check_expect_header(
-    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
-) -> web.StreamResponse:
-    """aiohttp's own refusal precedes the middlewares, is not JSON, and fails to quote a value that is not UTF-8."""
-    if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
-        return create_json_response({"error": "bad_request", "message": "the header Expect must be 100-continue"}, 417)
-    return await handler(request)
+def create_error_response(code: str, message: str) -> web.Response:
+    return create_json_response({"error": code, "message": format_message(message)}, _STATUS_BY_CODE[code])
 
 
-def _redact_request_text(record: logging.LogRecord) -> bool:
-    """The error for a malformed request quotes the offending line, which may be the Authorization header."""
-    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
-        record.msg, record.exc_info = f"{record.msg}: {type(error).__name__}", None
-    return True
-
-
-def _get_token(request: web.Request) -> bytes | None:
+def get_token(request: web.BaseRequest) -> bytes | None:
     scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
     return credentials.strip().encode(errors="replace") if scheme.lower() == "bearer" else None
 
 
 def _has_token(request: web.Request, token: str) -> bool:
-    return hmac.compare_digest(_get_token(request) or b"", token.encode())
+    return hmac.compare_digest(get_token(request) or b"", token.encode())
 
 
 @web.middleware
@@ -175,4 +121,4 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
     except Exception as error:
         code, message = "disk_full" if is_disk_full(error) else "internal_error", str(error)
         logger.exception("%s %s failed", request.method, request.rel_url.raw_path)
-    return create_json_response({"error": code, "message": format_message(message)}, _STATUS_BY_CODE[code])
+    return create_error_response(code, message)

@@ -15,7 +15,15 @@ import msgspec
 
 from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key
-from swarmledger.transport.frames import PROTOCOL_VERSION, Hello, Ping, decode_frame, decode_hello, encode_frame
+from swarmledger.transport.frames import (
+    HELLO_REQUEST,
+    PROTOCOL_VERSION,
+    Hello,
+    Ping,
+    decode_frame,
+    decode_hello,
+    encode_frame,
+)
 from swarmledger.transport.network import Buffer, Connection, RefusalError, describe_error
 from swarmledger.transport.proxy import Proxy
 from swarmledger.transport.tls import TlsNetwork
@@ -55,6 +63,7 @@ class Prober:
         try:
             async with asyncio.timeout(self._timeout_seconds):
                 await network.dial(address, None)
+                exchanges[0].connection.send_frame(HELLO_REQUEST)
                 hello = await exchanges[0].read_hello()
             if hello is None:
                 return ProbeResult(error="the other end completed TLS, but sent no swarmledger hello")
@@ -103,8 +112,9 @@ class _Exchange:
         return None
 
     def _handle_frame(self, header: bytes, payload: Buffer) -> None:
-        with contextlib.suppress(asyncio.QueueFull):
-            self._headers.put_nowait(header)
+        if header != HELLO_REQUEST:
+            with contextlib.suppress(asyncio.QueueFull):
+                self._headers.put_nowait(header)
 
 
 @contextlib.asynccontextmanager

@@ -15,6 +15,7 @@ allocated only after its length was checked against `max_frame_bytes`.
 
 import abc
 import asyncio
+import contextvars
 import logging
 import struct
 from collections.abc import Callable, Sequence
@@ -69,8 +70,14 @@ class BaseConnection(abc.ABC):
         """`payload_buffers` is empty for a frame without payload."""
 
     def start(self, on_frame: Callable[[bytes, Buffer], None], on_close: Callable[[], None]) -> None:
-        self._on_frame = on_frame
+        """`on_frame` runs in the caller's context, whichever study opened the shared poller."""
+        context = contextvars.copy_context()
+        self._on_frame = lambda header, payload: context.run(on_frame, header, payload)
         self._on_close = on_close
+
+    def deliver_frame(self, header: bytes, payload: Buffer) -> None:
+        """Pass a frame that arrived before the last call of `start` to its `on_frame`."""
+        self._on_frame(header, payload)
 
     def send_frame(self, header: bytes, payload: Payload = b"") -> None:
         if self.is_closed:

@@ -84,6 +84,9 @@ encode_frame = msgspec.msgpack.Encoder().encode
 decode_hello = msgspec.msgpack.Decoder(Hello).decode
 decode_frame = msgspec.msgpack.Decoder(Ping | Neighbors | Packet).decode
 
+HELLO_REQUEST = encode_frame({"protocol_version": 0})
+"""A first frame that makes a listener send its hello before the dialer's. `doctor` may not know the study."""
+
 
 def create_packet(kind: PacketKind, call_id: int, body: object) -> Packet:
     """Compress large records: the approvals of 1,000 members repeat the same proposal IDs.

@@ -35,6 +35,8 @@ logger = logging.getLogger(__name__)
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _ISSUER_NAME = "swarmledger public issuer"
 
+ConnectionHandler = Callable[[Connection], None]
+
 
 class TlsNetwork:
     """A `Network` that passes on only connections whose other end has proved an Ed25519 key."""
@@ -48,18 +50,24 @@ class TlsNetwork:
         self._servers: list[asyncio.Server] = []
         self._poller = None if find_fallback_reason() else StreamPoller()
 
-    async def start(self, on_connection: Callable[[Connection], None]) -> None:
+    async def start(self, on_connection: ConnectionHandler) -> None:
         self._on_connection = on_connection
         loop, backlog = asyncio.get_running_loop(), 4 * tuning.MAX_PENDING_CONNECTIONS
         for listener in bind_setting("listen", self._listen_address) if self._listen_address else ():
             self._servers.append(await loop.create_server(self._accept_connection, sock=listener, backlog=backlog))
 
     async def dial(
-        self, address: str, expected_key: Key | None, retry_seconds: float = 1.0, defer_seconds: float = 0.0
+        self,
+        address: str,
+        expected_key: Key | None,
+        retry_seconds: float = 1.0,
+        defer_seconds: float = 0.0,
+        on_connection: ConnectionHandler | None = None,
     ) -> Key:
+        """`on_connection` replaces the handler of `start` for this connection."""
         try:
             async with asyncio.timeout(tuning.HANDSHAKE_TIMEOUT_SECONDS):
-                return await self._dial_endpoints(address, expected_key, retry_seconds, defer_seconds)
+                return await self._dial_endpoints(address, expected_key, retry_seconds, defer_seconds, on_connection)
         except TimeoutError:
             route = f" through the proxy {self._proxy.address}" if self._proxy else ""
             raise TimeoutError(f"no TLS handshake{route} within {tuning.HANDSHAKE_TIMEOUT_SECONDS:.0f} s") from None
@@ -74,7 +82,12 @@ class TlsNetwork:
             server.close()
 
     async def _dial_endpoints(
-        self, address: str, expected_key: Key | None, retry_seconds: float, defer_seconds: float
+        self,
+        address: str,
+        expected_key: Key | None,
+        retry_seconds: float,
+        defer_seconds: float,
+        on_connection: ConnectionHandler | None,
     ) -> Key:
         """Another service may answer at one IP address of a host name, so a failed handshake excludes only that."""
         (host, port), proxy = split_address(address), self._proxy
@@ -94,18 +107,24 @@ class TlsNetwork:
                     await asyncio.sleep(defer_seconds)
                     rollback.pop_all()
             try:
-                return await self._run_handshake(stream_socket, address, expected_key)
+                return await self._run_handshake(stream_socket, address, expected_key, on_connection)
             except OSError as error:
                 endpoints.remove(endpoint)
                 if not endpoints:
                     raise
                 handshake_error = error
 
-    async def _run_handshake(self, stream_socket: socket.socket, address: str, expected_key: Key | None) -> Key:
+    async def _run_handshake(
+        self,
+        stream_socket: socket.socket,
+        address: str,
+        expected_key: Key | None,
+        on_connection: ConnectionHandler | None,
+    ) -> Key:
         # RFC 6066, section 3: the server name has no trailing dot and is no IP address. `ssl` omits an IPv4 address.
         host = split_address(address)[0]
         server_name = None if ":" in host else encode_host(host).removesuffix(".")
-        handshake = self._create_handshake(self._client_context, server_name, expected_key)
+        handshake = self._create_handshake(self._client_context, server_name, expected_key, on_connection)
         try:
             await asyncio.get_running_loop().create_connection(lambda: handshake, sock=stream_socket)
             await handshake.ended
@@ -123,7 +142,7 @@ class TlsNetwork:
         return handshake.remote_key
 
     def _accept_connection(self) -> Handshake:
-        handshake = self._create_handshake(self._server_context, None, None)
+        handshake = self._create_handshake(self._server_context, None, None, None)
         timer = asyncio.get_running_loop().call_later(tuning.HANDSHAKE_TIMEOUT_SECONDS, handshake.abort)
         self._handshakes[handshake] = timer
         handshake.ended.add_done_callback(lambda _: self._end_handshake(handshake))
@@ -138,7 +157,11 @@ class TlsNetwork:
             timer.cancel()
 
     def _create_handshake(
-        self, context: ssl.SSLContext, server_name: str | None, expected_key: Key | None
+        self,
+        context: ssl.SSLContext,
+        server_name: str | None,
+        expected_key: Key | None,
+        on_connection: ConnectionHandler | None,
     ) -> Handshake:
         def authenticate_peer(handshake: Handshake, certificate: bytes) -> None:
             public_key = x509.load_der_x509_certificate(certificate).public_key()
@@ -148,7 +171,7 @@ class TlsNetwork:
                 is_outbound = context is self._client_context
                 is_loopback = is_loopback_host(handshake.remote_host) and not (is_outbound and self._proxy is not None)
                 origin = Origin(handshake.remote_key, is_outbound, is_loopback, self.traffic)
-                self._on_connection(handshake.create_connection(origin))
+                (on_connection or self._on_connection)(handshake.create_connection(origin))
 
         return Handshake(context, server_name, self._poller, authenticate_peer)
 

@@ -1,0 +1,111 @@
+"""Runs the peer of one site directory behind the two ports of its process."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any, NamedTuple
+
+from aiohttp import web
+
+from swarmledger.api import handover
+from swarmledger.api.listener import ApiListener, StudyEndpoint
+from swarmledger.api.process_tuning import tune_process
+from swarmledger.api.server import create_application
+from swarmledger.api.stored_seeds import store_seeds
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.peer.peer import Peer, PeerConfig
+from swarmledger.runtime.tasks import run_until_first
+from swarmledger.runtime.threads import ThreadRuntime
+from swarmledger.site.directory import Site
+from swarmledger.storage.disk import LocalDisk
+from swarmledger.transport.dispatch import ConnectionDispatcher
+from swarmledger.transport.tls import TlsNetwork
+
+_WATCH_INTERVAL_SECONDS = 2
+
+
+class HostedPeer(NamedTuple):
+    peer: Peer
+    site: Site
+    disk: LocalDisk
+    inodes: list[int]
+
+    async def run_until_failure(self, *coroutines: Coroutine[Any, Any, object]) -> None:
+        """Raise the error that stops the peer, or return once one of `coroutines` has returned."""
+        peer = self.peer
+        await run_until_first(
+            peer.wait_for_failure(), self._watch_data_directory(), store_seeds(peer, self.site), *coroutines
+        )
+
+    async def _watch_data_directory(self) -> None:
+        """Raise once the data directory is gone, because writes to the open database would still succeed.
+
+        One thread polls, because handing each poll to a worker would wake the event loop twice.
+        """
+        loop, stop_event, is_replaced = asyncio.get_running_loop(), threading.Event(), asyncio.Event()
+
+        def poll_inodes() -> None:
+            while not stop_event.wait(_WATCH_INTERVAL_SECONDS):
+                # The loop may have closed while a frozen volume blocked the poll.
+                with contextlib.suppress(OSError, RuntimeError):
+                    if self.disk.read_inodes() != self.inodes:
+                        loop.call_soon_threadsafe(is_replaced.set)
+
+        threading.Thread(target=poll_inodes, name="directory-watch", daemon=True).start()
+        try:
+            await is_replaced.wait()
+        finally:
+            stop_event.set()
+        raise SwarmLedgerError(
+            f"{self.site.data_path} or a part of it was deleted or replaced while the peer was running; start the "
+            "peer again to recover"
+        )
+
+
+class PeerHost:
+    """What the peers of one process share. `local_peer_count` processes, this one included, share the disk."""
+
+    def __init__(self, site: Site, local_peer_count: int) -> None:
+        self._site = site
+        self._local_peer_count = local_peer_count
+        self._private_key = site.read_private_key()
+        network = TlsNetwork(self._private_key, site.config.resolve_listen_address(), site.config.get_proxy())
+        self.dispatcher = ConnectionDispatcher(network)
+        self.api_listener = ApiListener()
+        self._max_model_bytes = 0
+
+    @contextlib.asynccontextmanager
+    async def run_peer(self, site: Site, *, is_restored: bool) -> AsyncIterator[HostedPeer]:
+        """Each peer has its own threads, so that a study whose disk hangs blocks no other."""
+        local_config = self._site.config
+        config = PeerConfig(
+            local_config.name,
+            self._private_key,
+            local_config.address,
+            (*local_config.seeds, *site.read_stored_seeds()),
+            is_restored,
+            local_config.require_secure_aggregation,
+            local_config.require_min_updates or 1,
+        )
+        genesis, runtime = site.read_genesis(), ThreadRuntime()
+        disk = LocalDisk(site.data_path, local_peer_count=self._local_peer_count)
+        peer = Peer(config, genesis, runtime, disk, self.dispatcher.create_network(hash_value(genesis)))
+        self._max_model_bytes = max(self._max_model_bytes, peer.layout.data_size)
+        tune_process(self._max_model_bytes)
+        with contextlib.closing(peer.database), contextlib.closing(runtime):
+            hosted = HostedPeer(peer, site, disk, disk.read_inodes())
+            async with peer.run():
+                yield hosted
+
+    def create_application(self, hosted: HostedPeer, endpoint: StudyEndpoint) -> web.Application:
+        limiter = self.api_listener.limiter
+        application = create_application(hosted.peer, endpoint.api_token, endpoint.read_token, limiter)
+        application[handover.CHANNELS] = handover.ChannelTable(hosted.peer, hosted.site.path)
+        application.on_shutdown.append(_close_channels)
+        return application
+
+
+async def _close_channels(application: web.Application) -> None:
+    application[handover.CHANNELS].close()

@@ -1,0 +1,150 @@
+"""The API's port, which all studies of a site share. A request's token selects the study.
+
+A request without a known token goes to the site's root: a standalone study, or the consortium.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.log import server_logger
+
+from swarmledger import tuning
+from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
+from swarmledger.api.handling import create_json_response
+from swarmledger.api.log_format import STUDY_NAME
+from swarmledger.api.server import create_error_response, get_token
+from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.site.directory import Site
+from swarmledger.transport.sockets import bind_setting
+
+# Two tables of 32 metrics with percent-encoded names fit in the request line.
+_MAX_LINE_BYTES = 64 * 1024
+_SHUTDOWN_TIMEOUT_SECONDS = 0.1
+
+
+class StudyEndpoint:
+    """Receives the requests with one study's tokens, also while its peer does not run."""
+
+    def __init__(self, site: Site, wait_for_peer: Callable[[], Awaitable[None]] | None) -> None:
+        """`wait_for_peer` precedes each request, and raises a RequestError that says why the peer does not run."""
+        self.api_token, self.read_token = site.read_api_token(), site.read_read_token()
+        self.model_bytes = 0
+        self._study_name = STUDY_NAME.get()
+        self._wait_for_peer = wait_for_peer
+        self._server: web.Server | None = None
+        self._requests: dict[asyncio.Task[object], web.BaseRequest] = {}
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._requests)
+
+    @contextlib.asynccontextmanager
+    async def serve_application(self, application: web.Application, model_bytes: int) -> AsyncIterator[None]:
+        """No request uses `application` after the block."""
+        runner = web.AppRunner(application)
+        await runner.setup()
+        self._server, self.model_bytes = runner.server, model_bytes
+        try:
+            yield
+        finally:
+            self._server, self.model_bytes = None, 0
+            if self._requests:
+                await asyncio.wait(self._requests, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+            for task, request in self._requests.items():
+                task.cancel()
+                if request.transport is not None:
+                    request.transport.abort()
+            if self._requests:
+                await asyncio.wait(self._requests, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+            await runner.cleanup()
+
+    async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        try:
+            if self._wait_for_peer is not None:
+                await self._wait_for_peer()
+            if self._server is None:
+                raise RequestError("recovering", "this peer is starting or stopping")
+        except RequestError as error:
+            return create_error_response(error.code, str(error))
+        task = asyncio.current_task()
+        assert task is not None
+        STUDY_NAME.set(self._study_name)
+        self._requests[task] = request
+        try:
+            return await self._server.request_handler(request)
+        finally:
+            del self._requests[task]
+
+
+class ApiListener:
+    def __init__(self) -> None:
+        self.limiter = ConnectionLimiter()
+        self._endpoints: dict[bytes, StudyEndpoint] = {}
+        """By the SHA-256 of each token, so that the time of a lookup reveals no token. The root's is the first."""
+
+    @contextlib.contextmanager
+    def open_endpoint(
+        self, site: Site, wait_for_peer: Callable[[], Awaitable[None]] | None = None
+    ) -> Iterator[StudyEndpoint]:
+        endpoint = StudyEndpoint(site, wait_for_peer)
+        digests = {hashlib.sha256(token.encode()).digest() for token in (endpoint.api_token, endpoint.read_token)}
+        if digests & self._endpoints.keys():
+            raise SwarmLedgerError(f"{site.path} has a token of another study; write new random text into that file")
+        self._endpoints |= dict.fromkeys(digests, endpoint)
+        try:
+            yield endpoint
+        finally:
+            for digest in digests:
+                del self._endpoints[digest]
+
+    @contextlib.asynccontextmanager
+    async def listen(self, address: str) -> AsyncIterator[None]:
+        """The root's endpoint must be open during the block."""
+        server_logger.addFilter(_redact_request_text)
+        runner = web.AppRunner(web.Application(), handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+        await runner.setup()
+        manager = runner.server
+        assert manager is not None
+        manager.request_handler = self._dispatch_request
+        try:
+            with contextlib.ExitStack() as servers:
+                for listener in bind_setting("api_listen", address):
+                    server = await asyncio.get_running_loop().create_server(
+                        lambda: self._create_protocol(manager), sock=listener
+                    )
+                    servers.callback(server.close)
+                yield
+        finally:
+            await runner.cleanup()
+
+    def _create_protocol(self, manager: web.Server) -> LimitedProtocol:
+        model_bytes = max((endpoint.model_bytes for endpoint in self._endpoints.values()), default=0)
+        handler = web.RequestHandler(
+            manager,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            max_line_size=_MAX_LINE_BYTES,
+            read_bufsize=min(model_bytes // 16 + tuning.SLICE_BYTES, tuning.WORK_BATCH_BYTES),
+            auto_decompress=False,
+        )
+        return LimitedProtocol(handler, self.limiter)
+
+    async def _dispatch_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        # aiohttp's own refusal precedes the middlewares, is not JSON, and fails to quote a value that is not UTF-8.
+        if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
+            message = "the header Expect must be 100-continue"
+            return create_json_response({"error": "bad_request", "message": message}, 417)
+        endpoint = self._endpoints.get(hashlib.sha256(get_token(request) or b"").digest())
+        return await (endpoint or next(iter(self._endpoints.values()))).handle_request(request)
+
+
+def _redact_request_text(record: logging.LogRecord) -> bool:
+    """The error for a malformed request quotes the offending line, which may be the Authorization header."""
+    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
+        record.msg, record.exc_info = f"{record.msg}: {type(error).__name__}", None
+    return True
