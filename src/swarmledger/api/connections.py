@@ -46,6 +46,11 @@ class ConnectionLimiter:
         if timer := self._idle_timers.pop(transport, None):
             timer.cancel()
 
+    def close_connections(self) -> None:
+        """aiohttp then cancels their handlers."""
+        for transport in (*self._idle_timers, *self._active):
+            self._close_connection(transport)
+
     def handle_end_of_input(self, transport: asyncio.Transport) -> bool:
         """Return whether to keep the connection open, so that a body that ended early gets its error response."""
         if (request := self._active.get(transport)) is not None:

@@ -106,7 +106,7 @@ class ApiListener:
     async def listen(self, address: str) -> AsyncIterator[None]:
         """The root's endpoint must be open during the block."""
         server_logger.addFilter(_redact_request_text)
-        runner = web.AppRunner(web.Application(), handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+        runner = web.AppRunner(web.Application(), handler_cancellation=True)
         await runner.setup()
         manager = runner.server
         assert manager is not None
@@ -120,7 +120,10 @@ class ApiListener:
                     servers.callback(server.close)
                 yield
         finally:
+            # aiohttp's own `shutdown_timeout` raises InvalidStateError in a handler that ends just as it expires.
+            timer = asyncio.get_running_loop().call_later(_SHUTDOWN_TIMEOUT_SECONDS, self.limiter.close_connections)
             await runner.cleanup()
+            timer.cancel()
 
     def _create_protocol(self, manager: web.Server) -> LimitedProtocol:
         model_bytes = max((endpoint.model_bytes for endpoint in self._endpoints.values()), default=0)
