@@ -131,7 +131,8 @@ class _Handler(BaseHTTPRequestHandler):
                 history = {"format_version": peer.format_version, "has_contributed": bool(peer.updates)}
                 history["last_merged_round"] = max(peer.updates.keys() & range(len(peer.models)), default=0)
                 history |= {"committed_round": len(peer.models) - 1, "retained_models": None}
-                history |= {"predecessor": peer.predecessor, "former_keys": [], "initial_encoding": peer.encoding}
+                history |= {"predecessor": peer.predecessor, "former_keys": []}
+                history["initial_model_hash"] = hash_bytes(peer.models[0])
                 reverts = {
                     number: change.get("round", 0)
                     for number, changes in sorted(peer.changes.items())

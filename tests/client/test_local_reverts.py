@@ -1,6 +1,7 @@
 """A revert restores the local tensors that a site had before the undone rounds."""
 
 import copy
+import shutil
 
 import pytest
 
@@ -10,6 +11,8 @@ import safetensors.torch  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback, save_model  # noqa: E402
+from swarmledger.torch.local_files import LocalFiles  # noqa: E402
+from tests.client.fake_peer import hash_bytes  # noqa: E402
 from tests.client.test_trained_local_tensors import PATTERNS, assert_same_state, create_model, train_step  # noqa: E402
 from tests.support.cluster import run_command  # noqa: E402
 
@@ -90,6 +93,45 @@ def test_revert_without_the_earlier_values_needs_a_marker_file(peer, lost_patter
         assert model.norm.num_batches_tracked == expected_count + step_count
         train_step(model, callback)
         callback.close()
+
+
+def found_successor(start_fake_peer, peer, round_number, has_history):
+    """Return a successor's peer, whose site has the renamed file of local tensors of `peer`."""
+    successor = start_fake_peer(peer.models[round_number], "successor", auto_commit=True)
+    successor.predecessor = {"study_id": hash_bytes(peer.models[0]), "round": round_number}
+    files = LocalFiles(successor.site_directory, hash_bytes(successor.models[0]), successor.site_directory.name)
+    shutil.copy(next(peer.site_directory.glob("local-tensors-*")), files.path)
+    if has_history:
+        shutil.copytree(peer.site_directory / "local-tensor-history", files.history_directory.parent)
+    return successor, files.path
+
+
+def test_successor_from_an_earlier_round_restores_its_local_tensors_once(start_fake_peer, peer):
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    states = train_rounds(model, callback)
+    callback.close()
+    successor, path = found_successor(start_fake_peer, peer, 1, has_history=True)
+    callback = start_trainer(model := create_model(), successor.site_directory)
+    assert_same_state(model.state_dict(), states[1])
+    assert safetensors.torch.load_file(path.with_suffix(".reverted-0"))["norm.num_batches_tracked"] == 3
+    train_step(model, callback)
+    callback.close()
+    start_trainer(restarted_model := create_model(), successor.site_directory).close()
+    assert_same_state(restarted_model.state_dict(), model.state_dict())
+
+
+@pytest.mark.parametrize("round_number", [1, 2, 3])
+def test_successor_needs_the_history_only_if_it_undoes_training(start_fake_peer, peer, round_number):
+    callback = start_trainer(model := create_model(), peer.site_directory)
+    train_rounds(model, callback)
+    callback.close()
+    successor, path = found_successor(start_fake_peer, peer, round_number, has_history=False)
+    if round_number == 1:
+        with pytest.raises(SwarmLedgerError, match="continuing from round 1 has undone the training"):
+            start_trainer(create_model(), successor.site_directory)
+        path.with_suffix(".accept").touch()
+    start_trainer(model := create_model(), successor.site_directory).close()
+    assert model.norm.num_batches_tracked == 3
 
 
 @pytest.mark.slow

@@ -119,12 +119,12 @@ async def get_tensor_catalog(request: web.Request) -> web.Response:
             "study_id": history.state.study_id.hex(),
             "member_key": key.hex(),
             "format_version": history.genesis.format_version,
-            "initial_encoding": history.genesis.settings.merged_encoding,
             "has_contributed": last_merged_round > 0 or _is_successor_founder(history, key),
             "last_merged_round": last_merged_round,
             "tensor_catalog": history.genesis.tensor_catalog,
             "former_keys": [former_key.hex() for former_key in history.departures],
             "predecessor": predecessor and {"study_id": predecessor.study_id.hex(), "round": predecessor.round},
+            "initial_model_hash": history.genesis.model_hash.hex(),
             "committed_round": history.state.round,
             "retained_models": None if keeps_everything else sorted(retained_hashes),
             "reverted_ranges": [

@@ -19,7 +19,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, write_file
 from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
 from swarmledger.merge.schema import SchemaError
-from swarmledger.torch.extra_state import ExtraState
+from swarmledger.torch.extra_state import ExtraState, select_extra_state
 from swarmledger.torch.frozen_tensors import (
     check_frozen_tensors,
     compare_with_catalog,
@@ -238,17 +238,10 @@ class LocalTensorKeeper:
         record = self._files.read_history(model_hash, self._stored_metadata)
         if record is None and is_undone:
             record = read_last_valid_record(self._files, reverted_ranges)
-        values = {} if record is None else self._files.read_untrained_values(self._stored_metadata) | record[0]
-        unset_names = self._file_names - values.keys()
-        if record is None or unset_names - self._unset_buffers.keys():
-            if not is_undone or self._is_accepted(path):
-                return None
-            raise SwarmLedgerError(
-                f"round {revert_round} has undone the training of this site's local tensors, and "
-                f"{self._files.history_directory} lacks their earlier values; restore it from a backup, or create the "
-                f"empty file {path.with_suffix(_ACCEPT_SUFFIX)} to keep that training, or {_describe_reset(path)}"
-            )
-        tensors.update({name: values[name] for name in (self._file_names | self._unset_buffers.keys()) & values.keys()})
+        values = self._read_earlier_values(self._files, record, f"round {revert_round}" if is_undone else None)
+        if record is None or values is None:
+            return None
+        tensors.update(values)
         self._stored_names |= tensors.keys()
         target_round = max(first_round for first_round, number in reverted_ranges if number == revert_round) - 1
         self._trained_round = int(record[1].get(TRAINED_ROUND_KEY, target_round))
@@ -259,7 +252,43 @@ class LocalTensorKeeper:
             target_round,
             self._backup_path,
         )
-        return record[1], unset_names
+        return record[1], self._file_names - values.keys()
+
+    def _read_earlier_values(
+        self, files: LocalFiles, record: tuple[Tensors, dict[str, str]] | None, undone_by: str | None
+    ) -> Tensors | None:
+        """Return the file's tensors as of the history's `record`, or None if they may keep their values.
+
+        `undone_by` names what has undone their training, if anything has.
+        """
+        values = {} if record is None else files.read_untrained_values(self._stored_metadata) | record[0]
+        if record is not None and not self._file_names - values.keys() - self._unset_buffers.keys():
+            return {name: values[name] for name in (self._file_names | self._unset_buffers.keys()) & values.keys()}
+        if undone_by is None or self._is_accepted(files.path):
+            return None
+        raise SwarmLedgerError(
+            f"{undone_by} has undone the training of this site's local tensors, and {files.history_directory.parent} "
+            f"lacks their earlier values; restore it from a backup or the site's former directory, or create the empty "
+            f"file {files.path.with_suffix(_ACCEPT_SUFFIX)} to keep that training, or {_describe_reset(files.path)}"
+        )
+
+    def _read_predecessor_values(self, files: LocalFiles) -> Tensors | None:
+        """A successor that continues from an earlier round undoes the later ones, as a revert does."""
+        metadata, predecessor = self._stored_metadata, self._study["predecessor"]
+        if predecessor is None or metadata.get("study_id") != predecessor["study_id"]:
+            return None
+        # The training for the next round started from the successor's initial model, as after a restart.
+        last_valid_round = predecessor["round"] + 1
+        if int(metadata["round"]) <= last_valid_round or not (self._file_names or select_extra_state(metadata)):
+            return None
+        is_undone = int(metadata.get(TRAINED_ROUND_KEY, metadata["round"])) > last_valid_round
+        record = files.read_history(self._study["initial_model_hash"], metadata)
+        undone_by = f"continuing from round {predecessor['round']}" if is_undone else None
+        values = self._read_earlier_values(files, record, undone_by)
+        if record is not None and values is not None:
+            self._stored_metadata = record[1] | {HISTORIES_KEY: metadata.get(HISTORIES_KEY, "")}
+            self._backup_path = files.path.with_suffix(".reverted-0")
+        return values
 
     def confirm_round(self, local_state: LocalState, round_number: int) -> None:
         """Record that the file is current as of the last round, for a successor that continues from it."""
@@ -403,6 +432,13 @@ class LocalTensorKeeper:
         self._stored_metadata, self._has_read_file = metadata, True
         self._is_classified = _CLASSIFIED_KEY in metadata and not self._may_have_lost_tensors
         self._selection.check_local_tensors(tensors, shared_names, path, advice)
+        if (earlier_tensors := self._read_predecessor_values(self._files)) is not None:
+            logger.warning(
+                "the local tensors return to round %d of the predecessor; their later values move to %s",
+                self._study["predecessor"]["round"],
+                self._backup_path,
+            )
+            return earlier_tensors
         if tensors:
             logger.warning(
                 "restored %d local tensors of this site's last update from %s; %s", len(tensors), path, advice
