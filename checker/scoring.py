@@ -119,4 +119,6 @@ class Scoring:
         sent_time, scores, answers = get_time(), await asyncio.to_thread(read_scores), []
         for metric, mode in BEST_QUERIES:
             answers.append(await self.machine.runner.run("log", site.path, "--best", metric, "--mode", mode))
-        self.machine.record("final_scores", site=site.site_id, sent_time=sent_time, scores=scores, best=answers)
+        catalog = await asyncio.to_thread(site.request, "GET", "/v1/tensor-catalog")
+        fields = {"scores": scores, "best": answers, "retained_models": catalog["retained_models"]}
+        self.machine.record("final_scores", site=site.site_id, sent_time=sent_time, **fields)

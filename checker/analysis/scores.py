@@ -108,10 +108,19 @@ def check_best_models(timeline: Timeline, report: Report) -> None:
     for event in timeline.get_events("final_scores"):
         for answer in event["best"]:
             report.coverage["best models compared"] += 1
-            expected = list_best_rounds(collect_values(timeline, event["scores"], answer["metric"], answer["mode"]))
-            pruned_round = answer.get("better_pruned_round")
-            if (answer["round"] if pruned_round is None else pruned_round) not in expected or answer[
-                "model_hash"
-            ] != timeline.entries[answer["round"]]["model_hash"]:
-                message = f"{event['site']} names {answer}; expected one of the rounds {expected}"
-                report.add_violation("best_model", event["time"], message)
+            models = collect_values(timeline, event["scores"], answer["metric"], answer["mode"])
+            rankings = [(answer["round"], models)]
+            if (pruned_round := answer.get("better_pruned_round")) is not None:
+                # `retained_models` was read after the answer, so it lacks the named model if that was pruned since.
+                retained_models = {
+                    number: values
+                    for number, values in models.items()
+                    if timeline.entries[number]["model_hash"] in event["retained_models"]
+                    or number == answer["best_retained_round"]
+                }
+                rankings = [(pruned_round, models), (answer["round"], retained_models or models)]
+            has_model_hash = answer["model_hash"] == timeline.entries[answer["round"]]["model_hash"]
+            for named_round, candidates in rankings:
+                if named_round not in (expected := list_best_rounds(candidates)) or not has_model_hash:
+                    message = f"{event['site']} names {answer}; expected one of the rounds {expected}"
+                    report.add_violation("best_model", event["time"], message)

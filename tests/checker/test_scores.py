@@ -109,6 +109,18 @@ def test_best_round_must_win_on_the_common_sites_by_their_weights(history, mode,
     assert history.get_failed_checks() == (set() if is_valid else {"best_model"})
 
 
+@pytest.mark.parametrize(("pruned_round", "named_round", "is_valid"), [(1, 2, True), (1, 3, False), (3, 2, False)])
+def test_best_pruned_round_and_best_retained_round_are_both_ranked(history, pruned_round, named_round, is_valid):
+    table = [[] for _ in range(LAST_ROUND + 1)]
+    for number in (1, 2, 3):
+        table[number].append([SITES[0], "dice", 10 - number, 30])
+    answer = {"metric": "dice", "mode": "max", "round": named_round, "best_retained_round": named_round}
+    answer |= {"better_pruned_round": pruned_round, "model_hash": history.entries[named_round]["model_hash"]}
+    retained_models = [history.entries[number]["model_hash"] for number in {1, 2, 3} - {pruned_round}]
+    history.add("final_scores", 184, site=SITES[0], scores=table, best=[answer], retained_models=retained_models)
+    assert ("best_model" not in history.get_failed_checks()) == is_valid
+
+
 @pytest.mark.parametrize(("correcting_sites", "expected_checks"), [(SITES[1:2], set()), (SITES[1:], {"request"})])
 def test_approval_of_all_proposals_ends_with_a_correction(history, correcting_sites, expected_checks):
     def add_request(site, time, round_number, value):

@@ -53,8 +53,14 @@ def test_other_preprocessing_gets_no_task_update_or_score(create_cluster):
 def test_declared_fingerprint_is_refused_until_the_study_has_it(create_cluster):
     site = create_cluster(1)[0].path
     client = Client(site, preprocessing_fingerprint=STUDY_FINGERPRINT)
-    with pytest.raises(RequestError, match="study set SITE_DIR preprocessing_fingerprint="):
-        next(client.iter_tasks())
+    task = next(Client(site).iter_tasks())
+    for function, *arguments in (
+        (next, client.iter_tasks()),
+        (client.submit_evaluation, 0, {"dice": 0.0}),
+        (Update(client.get_model(), task.weights, 1).upload, ApiConnection.from_site(site), STUDY_FINGERPRINT),
+    ):
+        with pytest.raises(RequestError, match="study set SITE_DIR preprocessing_fingerprint="):
+            function(*arguments)
     run_command("study", "set", site, f"preprocessing_fingerprint={STUDY_FINGERPRINT}")
     wait_until(lambda: client.get_status()["preprocessing_fingerprint"] == STUDY_FINGERPRINT, "the setting")
     assert next(client.iter_tasks()).round == 2

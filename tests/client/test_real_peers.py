@@ -43,6 +43,8 @@ def test_update_is_resubmitted_after_a_peer_restart(create_cluster):
         wait_until(lambda: cluster[0].has_update(1), "the resubmitted update")
         cluster.start_trainers(cluster.peers[1:])
         assert next_task.result(90).round == 2
+    # The peers learn of a commit in any order.
+    cluster.wait_for_round(1)
     assert outcome.update_hash in [update["update_hash"] for update in cluster[1].get_entry(1)["updates"]]
 
 

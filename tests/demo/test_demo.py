@@ -1,5 +1,7 @@
+import contextlib
 import os
 import signal
+import socket
 import subprocess
 
 import psutil
@@ -12,6 +14,7 @@ from swarmledger.demo.workspace import Workspace
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.site.directory import Site
 from tests.support.cluster import COMMAND, run_json_command, wait_until
+from tests.support.ports import PortReservations
 
 
 @pytest.mark.slow
@@ -54,6 +57,19 @@ def assign_duplicate_port(workspace):
     first, second = (Site(workspace.directory / "cluster" / f"site-000{index}") for index in range(2))
     path = second.path / "peer.toml"
     path.write_text(path.read_text().replace(second.config.listen, first.config.listen))
+
+
+@pytest.mark.slow
+def test_demo_uses_the_ports_from_its_base_port():
+    with contextlib.closing(socket.socket()) as listener, contextlib.ExitStack() as stack:
+        stack.callback((ports := PortReservations()).release)
+        options = ("--peers", 2, "--rounds", 1, "--base-port", base_port := ports.reserve(4))
+        assert run_json_command("demo", *options)["model_hash"]
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(("127.0.0.1", base_port + 3))
+        listener.listen()
+        result = subprocess.run([*COMMAND, "demo", *map(str, options)], capture_output=True, text=True, check=False)
+    assert result.returncode == 1 and str(base_port + 3) in result.stderr and "Traceback" not in result.stderr
 
 
 def test_demo_names_a_peer_that_cannot_bind_its_port(monkeypatch):

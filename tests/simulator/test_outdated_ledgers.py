@@ -249,12 +249,13 @@ def test_site_that_is_restored_to_its_pending_readmission_learns_of_its_second_r
     assert_scenario_passes(run_scenario, 3, **SETTINGS)
 
 
-def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced():
+@pytest.mark.parametrize("has_stored_removal", [True, False])
+def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(has_stored_removal):
     async def run_scenario(study):
         study.is_healed, (*founders, leaver), joiners = True, study.sites[:3], study.sites[3:]
         await wait_for_more_rounds(study, 1)
         removal = asyncio.ensure_future(apply_change(study, RemoveMember(leaver.name, leaver.key)))
-        while get_peer_state(leaver.peer) != "removed":
+        while has_stored_removal and get_peer_state(leaver.peer) != "removed":
             await asyncio.sleep(0.001)
         leaver.stop_process(loses_power=True)
         await removal
@@ -263,10 +264,15 @@ def test_removed_site_is_released_after_all_members_that_it_knows_were_replaced(
             await apply_change(study, ReplaceMember(founder.name, founder.key, joiner.member))
             await wait_until(study, lambda site=founder: get_peer_state(site.peer) == "removed", "the replacement")
             study.retire_site(founder)
+        leaver.seeds = () if has_stored_removal else (joiners[0].member.address,)
         study.start_site(leaver)
         await wait_until(study, lambda: leaver.peer and get_peer_state(leaver.peer) == "removed", "the release")
 
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
+
+
+def list_warnings(site):
+    return {alert.code: alert.message for alert in find_warnings(create_view(site.peer))}
 
 
 @pytest.mark.parametrize("has_seed", [True, False])
@@ -283,11 +289,18 @@ def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_w
             await wait_until(study, lambda site=founder: get_peer_state(site.peer) == "removed", "the replacement")
             study.retire_site(founder)
         readmission = asyncio.ensure_future(apply_change(study, AddMember(leaver.member)))
-        leaver.seeds = (joiners[0].member.address,) if has_seed else ()
+        if not has_seed:
+            leaver.seeds = ()
+            study.start_site(leaver)
+            await asyncio.sleep(60)
+            assert "`seeds`" in list_warnings(leaver)["members_unknown"]
+            leaver.stop_process(loses_power=False)
+        leaver.seeds = (joiners[0].member.address,)
         study.start_site(leaver)
         await asyncio.sleep(60)
-        assert (get_peer_state(leaver.peer) != "removed") == readmission.done() == has_seed
-        assert any("`seeds`" in alert.message for alert in find_warnings(create_view(leaver.peer))) != has_seed
+        assert get_peer_state(leaver.peer) != "removed"
+        assert readmission.done()
+        assert "members_unknown" not in list_warnings(leaver)
 
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
 
