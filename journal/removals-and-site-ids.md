@@ -8,6 +8,7 @@ Every removal now waits for `RemovalReadiness`, and the handover and the state `
 
 - One field used to report both verified copies and an accepted loss. A joiner cannot accept, and a full disk cannot download, so a majority was sometimes impossible. The leader now counts the two separately.
 - A wrong guess: the first version let any unavailable model block every removal. `test_concurrent_replacement_does_not_permit_the_replacement_of_the_only_holder` failed, because an online site that lacked the model could not be replaced. Only the models that the leaver may hold count now.
+- The rule for offline leavers required one ready site that is a member both before and after the change, because a joiner without a count of the copies skipped the check. Applied to every removal, it stalled the replacement of a study's only member, or of all members at once. Simulator seeds 377, 395, 100015 and 100044 found that. Letting the leaver vouch would have lost models: a joiner's survey counted the leavers' copies, so in a study of one member every model was "safe". Joiners now run the members' check, their surveys exclude the leavers, and the extra condition is deleted (`test_replacement_of_every_member_does_not_count_the_copies_of_the_leavers`).
 - Requiring a confirmation for every `removed` would strand a site whose known members have all left. Only a replaced or restored disk can have lost a readmission, so only that waits for one.
 
 ## Site IDs
