@@ -16,6 +16,7 @@ from checker.machine import HASH_PREFIX_LENGTH
 from checker.settings import compute_majority
 from checker.site import Site
 from checker.workload import hash_bytes
+from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS, get_fault_path
 from harness.polling import poll_until
 from harness.site import format_site_name
 from swarmledger.client.http import HttpStatusError
@@ -27,7 +28,7 @@ PROCESS_SCENARIOS = (
     *("delete_models", "delete_log"),
 )
 # These need all members on this machine.
-STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint", "wrong_hash", "idle_leader", "non_serving")
+STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint", "wrong_hash", "idle_leader", "non_serving", "wrong_values")
 # These also need the proxies.
 LINK_SCENARIOS = (
     *("partition", "partition_leader", "split"),
@@ -335,6 +336,21 @@ class FaultInjector(FaultActions):
 
     async def inject_idle_leader(self) -> None:
         await self.run_faulty_peer("idle_leader", 6)
+
+    async def inject_wrong_values(self) -> None:
+        """Flip a bit in each buffer and stage of one peer, and then make its kernels wrong."""
+        for site in self.choose_minority()[:1]:
+            async with self.record_fault("wrong_values", [site], []):
+                async with self.stop_peers("kill", [site]):
+                    site.faulty_command = [sys.executable, "-m", "harness.compute_faults"]
+                await self.wait_for_ledger([site])
+                for kind in (*BIT_FLIP_KINDS, "masked_sum", *WRONG_KERNEL_KINDS):
+                    get_fault_path(site.path, kind).touch()
+                    await self.machine.wait_for_rounds(1)
+                async with self.stop_peers("kill", [site]):
+                    site.faulty_command = None
+                    for kind in WRONG_KERNEL_KINDS:
+                        get_fault_path(site.path, kind).unlink()
 
     async def run_faulty_peer(self, kind: str, round_count: int) -> None:
         """Restart a peer that leads soon with a fault of `harness/stalling_faults.py`, and later without it."""

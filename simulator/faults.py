@@ -11,7 +11,9 @@ import math
 import random
 from collections.abc import Iterator
 
+from harness.compute_faults import BIT_FLIP_KINDS, MASKED_BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from simulator.checker import read_stored_voter
+from simulator.compute_faults import inject_compute_fault
 from simulator.disk import SimulatedDisk
 from simulator.network import Host
 from simulator.schedule import Fault
@@ -226,6 +228,14 @@ class FaultInjector:
         if schedule.founder_count - sum(change.kind in ("remove", "leave") for change in schedule.changes) > 1:
             with inject_stalling_fault("wrong_hash", site):
                 yield
+
+    def inject_bit_flip(self, site: Site) -> Iterator[None]:
+        with inject_compute_fault(self._generator.choice((*BIT_FLIP_KINDS, *MASKED_BIT_FLIP_KINDS)), site):
+            yield
+
+    def inject_wrong_kernel(self, site: Site) -> Iterator[None]:
+        with inject_compute_fault(self._generator.choice(WRONG_KERNEL_KINDS), site):
+            yield
 
     def inject_idle_leader(self, site: Site) -> Iterator[None]:
         with inject_stalling_fault("idle_leader", site):

@@ -20,6 +20,7 @@ FAULT_KINDS = (
 LASTING_FAULT_KINDS = ("power_loss", "kill", "pause", "isolate", "one_way", "pairwise", "ring", "throttle", "fill_disk")
 STALLING_FAULT_KINDS = ("wrong_hash", "idle_leader", "non_serving", "black_hole")
 STALLING_FAULT_SEEDS = range(400_000, 500_000)
+FIRST_COMPUTE_FAULT_SEED = 500_000
 PHASES = ("promised", "sealed", "proposed", "voted", "chosen", "committed")
 
 _MEMBER_COUNT_WEIGHTS = {1: 3, 2: 9, 3: 50, 4: 17, 5: 13, 6: 3, 7: 2.5, 8: 1, 9: 0.7, 10: 0.3, 12: 0.5}
@@ -160,7 +161,17 @@ def create_schedule(seed: int) -> Schedule:
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )
+    schedule = _add_compute_faults(schedule, window_seconds)
     return _add_stalling_faults(_add_weak_contributions(_add_evaluators(_add_saturated_link(schedule))), window_seconds)
+
+
+def _add_compute_faults(schedule: Schedule, window_seconds: float) -> Schedule:
+    if schedule.seed < FIRST_COMPUTE_FAULT_SEED:
+        return schedule
+    generator = random.Random(f"{schedule.seed}/compute")
+    kinds = "bit_flip", "bit_flip", "bit_flip", "wrong_kernel"
+    faults = [_draw_fault(generator, kinds, window_seconds) for _ in range(generator.randint(1, 5))]
+    return dataclasses.replace(schedule, faults=(*schedule.faults, *faults))
 
 
 def _add_stalling_faults(schedule: Schedule, window_seconds: float) -> Schedule:

@@ -9,6 +9,7 @@ import sys
 import traceback
 from collections.abc import Awaitable, Callable
 
+from simulator.compute_faults import skip_needless_self_tests
 from simulator.faults import FaultInjector, restore_founders
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
 from simulator.operators import confirm_disks, run_planned_change
@@ -44,6 +45,7 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     """Start the founders of `schedule`, and check the invariants until `scenario` returns."""
     # A collection finalizes objects at a moment that depends on earlier allocations.
     gc.disable()
+    skip_needless_self_tests()
     loop = VirtualLoop()
     _configure_logging(loop, should_log)
     # With the documented timeouts, the product's own constants are checked.

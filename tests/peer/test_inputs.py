@@ -10,6 +10,7 @@ def test_chunks_are_assigned_again_only_if_they_or_their_order_change():
         workspace=SimpleNamespace(input_scratch=None),
         scheduler=SimpleNamespace(assign_chunks=lambda transfer, sources: assignments.append(list(sources))),
         client=None,
+        kernel_health=None,
         context=SimpleNamespace(runtime=None),
     )
     inputs = Inputs(b"base", services)

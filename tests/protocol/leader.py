@@ -28,6 +28,8 @@ STATUS = {
     "can_store_model": True,
     "is_catching_up": False,
     "is_link_too_slow": False,
+    "has_mismatch": False,
+    "has_faulty_kernels": False,
     "is_disk_stalled": False,
     "trainer_state": TrainerState.TRAINING,
     "has_had_trainer": True,

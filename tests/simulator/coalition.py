@@ -56,16 +56,17 @@ class Recording:
         share_seeds, advance_upload = Keyring.share_seeds, UpdatePublisher.advance_upload
         codes = collections.defaultdict(dict)
         served_uploads = {}
-        mask_chunks = StagedSubmission._mask_chunks
+        mask_chunks = StagedSubmission._measure_chunks
         plain_chunks = collections.defaultdict(dict)
 
         def record_frame(connection, header, payload=b""):
             self.frames.append(({connection.host.key, connection.remote_key}, header, bytes(payload)))
             send_frame(connection, header, payload)
 
-        def record_plain_chunks(submission, masked, chunks, base_chunks):
-            plain_chunks[masked].update({index: bytes(chunk) for index, chunk in chunks.items()})
-            return mask_chunks(submission, masked, chunks, base_chunks)
+        def record_plain_chunks(submission, masked, chunks, *arguments):
+            if masked is not None:
+                plain_chunks[masked].update({index: bytes(chunk) for index, chunk in chunks.items()})
+            return mask_chunks(submission, masked, chunks, *arguments)
 
         def record_codes(masked, payloads):
             for index, payload in payloads.items():
@@ -95,7 +96,7 @@ class Recording:
             return vectors
 
         SimulatedConnection.send_frame, MaskedUpdate.store_payloads = record_frame, record_codes
-        StagedSubmission._mask_chunks, UpdatePublisher.advance_upload = record_plain_chunks, record_serving
+        StagedSubmission._measure_chunks, UpdatePublisher.advance_upload = record_plain_chunks, record_serving
         Keyring.share_seeds = record_shares
 
 

@@ -167,6 +167,8 @@ class Entry(Record, frozen=True):
     """The recovering peers for which the deadline was extended."""
     pending_proposals: tuple[Proposal, ...] = ()
     """If the members change, the proposals that are not applied. `approvals` then has every member's record."""
+    faulty_members: tuple[int, ...] = ()
+    """The indices of the members at which a check of the merge has found a wrong value, in ascending order."""
 
     @property
     def position(self) -> Position:

@@ -392,6 +392,9 @@ def _check_exclusions(state: StudyState, entry: Entry) -> None:
     indices = [state.members.indices[header.signer] for header in entry.updates] + [i for i, _ in entry.excluded]
     if sorted(indices) != list(range(len(state.members))):
         raise LedgerError(f"entry {entry.round} does not list each member once, as merged or as excluded")
+    allowed_indices = set(indices) if entry.rules.records_faulty_members else set()
+    if list(entry.faulty_members) != sorted(allowed_indices.intersection(entry.faulty_members)):
+        raise LedgerError(f"the faulty_members of entry {entry.round} are not distinct, ascending member indices")
     if _find_excluded_keys(state, entry, ExclusionReason.OUTLIER) != _find_listed_outliers(state, entry):
         raise LedgerError(f"entry {entry.round} does not exclude exactly the outliers of its updates")
 

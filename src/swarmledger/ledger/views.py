@@ -82,6 +82,11 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         ],
         # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
         **({"deadline_extended_for": awaited_names} if awaited_names else {}),
+        **(
+            {"faulty_members": [members[i].name for i in entry.faulty_members]}
+            if entry.rules.records_faulty_members
+            else {}
+        ),
         "changes": [
             {
                 "proposal_id": compute_proposal_id(history.state.study_id, proposal).hex(),

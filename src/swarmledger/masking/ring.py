@@ -90,6 +90,7 @@ class RoundRing:
             has_row_flags,
         )
         self.clip_distance = settings.effective_clip_distance
+        self.has_lane_checksums = state.rules.has_lane_checksums
         self.chunk_count = layout.chunk_count
 
     @functools.cached_property

@@ -36,6 +36,11 @@ def create_encoding_steps(layout: ChunkLayout, index: int, data: Buffer, base: B
     if not native.IS_AVAILABLE:
         return data
     encoded, _ = yield "encode_delta", (data, base, native.KERNEL_TYPES.index(dtype))
+    # NumPy has no encoder, so in place of one it confirms that both decoders restore `data`.
+    if encoded and not native.is_enabled():
+        decoded = yield "decode_delta", (encoded, base, native.KERNEL_TYPES.index(dtype))
+        if not decoded == _decode_with_numpy(encoded, base, dtype) == bytes(data):
+            return data
     return encoded or data
 
 

@@ -1,6 +1,9 @@
 """The optional native modules, built from csrc/. Without them, libraries give the same models, more slowly."""
 
+import contextlib
+import contextvars
 import importlib.util
+from collections.abc import Iterator
 from typing import TypeAlias
 
 from swarmledger.merge.schema import Buffer
@@ -25,7 +28,9 @@ __all__ = [
     "KERNEL_TYPES",
     "KernelInputs",
     "batch",
+    "is_enabled",
     "kernels",
+    "use_numpy_kernels",
 ]
 
 # A kernel's element type is an index into this tuple.
@@ -33,3 +38,20 @@ KERNEL_TYPES = ("F64", "F32", "BF16", "F16", "I32", "I16", "I8")
 
 # For each update: its encoded chunk, its sample count, and its clipping factor or None.
 KernelInputs: TypeAlias = tuple[tuple[Buffer, int, float | None], ...]
+
+_USES_NUMPY = contextvars.ContextVar("uses_numpy", default=False)
+
+
+def is_enabled() -> bool:
+    """Return whether this thread's arithmetic uses `kernels`."""
+    return IS_AVAILABLE and not _USES_NUMPY.get()
+
+
+@contextlib.contextmanager
+def use_numpy_kernels() -> Iterator[None]:
+    """Make this thread compute the same bytes with the independent NumPy implementation."""
+    token = _USES_NUMPY.set(True)
+    try:
+        yield
+    finally:
+        _USES_NUMPY.reset(token)

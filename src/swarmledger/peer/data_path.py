@@ -26,6 +26,7 @@ from swarmledger.protocol.messages import (
     get_max_request_chunks,
 )
 from swarmledger.round.aggregation import Aggregation, Announcements, PlainAggregation
+from swarmledger.round.checks.health import KernelHealth
 from swarmledger.round.differences import Differences
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.aggregation import MaskedAggregation
@@ -79,6 +80,7 @@ class DataPath:
         self.downloader = Downloader(download_services, client, self._find_holders)
         self.catch_up = CatchUp(history, store, self.downloader, context)
         self._model_server = ModelServer(store)
+        self.kernel_health = KernelHealth(signer.key, context)
         self._services = RoundServices(
             signer=signer,
             disk=disk,
@@ -90,6 +92,7 @@ class DataPath:
             client=client,
             pacer=Pacer(bandwidth, router.links),
             bandwidth=bandwidth,
+            kernel_health=self.kernel_health,
             context=context,
         )
         context.tasks.start_task(context.runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
@@ -140,6 +143,8 @@ class DataPath:
         state = self._history.state
         download = self.session.close(entry, has_next_merge=state.is_training and self._links.key in state.members)
         self.catch_up.take_download(download)
+        faulty_keys = [self._history.get_members(entry.round).keys[index] for index in entry.faulty_members]
+        self.kernel_health.handle_commit(entry.round, faulty_keys)
         self.bandwidth.open_round()
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)

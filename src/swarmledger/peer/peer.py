@@ -287,7 +287,9 @@ class Peer:
             is_receiving_from=lambda key: self.links.is_receiving_from(key, self.replica.detector.heartbeat_seconds),
             has_tried_every_address=lambda: self.dialer.has_tried_every_address,
             has_model_file=lambda model_hash: model_hash in self.store.held,
-            holds_model=lambda model: self.store.holds_model(model),
+            holds_model=lambda model: (
+                self.store.holds_model(model) and not self.data.session.gather.is_model_rejected(model)
+            ),
             has_transferred_evaluations=lambda entry: self.gossip.transfer.is_complete(entry),
             may_claim_incarnation=self._may_claim_incarnation,
             get_layout=lambda: self.layout,
@@ -454,6 +456,8 @@ class Peer:
             has_had_trainer=self.trainer.has_started,
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
+            has_mismatch=self.data.kernel_health.has_mismatch,
+            has_faulty_kernels=self.data.kernel_health.is_faulty,
             is_disk_stalled=self.is_disk_stalled,
             has_disk_failed=self._disk_watchdog.has_failed,
             awaits_model_copies=self.model_handover.is_awaiting_copies(

@@ -27,6 +27,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 from swarmledger.round.blocks import BlockSource
+from swarmledger.round.checks.health import MismatchError
 from swarmledger.round.submit import Submission, hash_body
 from swarmledger.round.submit import UpdateRequest as UpdateRequest
 from swarmledger.storage.disk import is_disk_full
@@ -140,7 +141,7 @@ async def _read_update(
         return await submission.read_update(request, body, base)
     except (LedgerError, SchemaError) as error:
         raise RequestError("invalid_update", str(error)) from error
-    except CorruptModelError as error:
+    except (CorruptModelError, MismatchError) as error:
         raise RequestError("recovering", str(error)) from error
     except OSError as error:
         if not is_disk_full(error):

@@ -66,6 +66,8 @@ class PeerView:
     last_submitted_round: int | None
     has_missed_merges: bool
     unmet_requirement: str | None
+    faulty_rounds: Mapping[Key, int]
+    """See `KernelHealth.recorded_rounds`."""
     layout: ModelLayout
     update_bytes: int
     """The expected size of an encoded update."""
@@ -152,6 +154,7 @@ def create_view(peer: Peer) -> PeerView:
         last_submitted_round=next(reversed(peer.data.submitted_hashes), None),
         has_missed_merges=peer.trainer.has_missed_merges,
         unmet_requirement=peer.find_unmet_requirement(),
+        faulty_rounds=peer.data.kernel_health.recorded_rounds,
         layout=peer.layout,
         update_bytes=peer.data.session.update_bytes,
         model_round=peer.store.newest_round if peer.store.newest_round >= 0 else None,

@@ -25,6 +25,9 @@ class MemberTable:
         self.candidates: set[Key] = set()
         """The members that can own chunks."""
         self.storing: set[Key] = set()
+        self.mismatched: set[Key] = set()
+        """The members that have reported a mismatch in this round, even if they have failed since."""
+        self.faulty: set[Key] = set()
         self.voter_keys: Set[Key] = state.members.indices.keys()
         """The members whose votes count in the leader's ballot."""
         self.expected: set[Key] = set()
@@ -60,6 +63,7 @@ class MemberTable:
             observation = self._detector.online.get(key)
             for key_set in key_sets:
                 key_set.discard(key)
+            self.faulty.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
             previous_announcement = self.streaming.pop(key, None)
@@ -103,6 +107,8 @@ class MemberTable:
         for key_set, is_included in (
             (self.candidates, can_own_chunks(status, self._state.round)),
             (self.storing, status.can_store_model),
+            (self.mismatched, is_current and status.has_mismatch),
+            (self.faulty, status.has_faulty_kernels),
             (self.expected, is_expected),
             (self.training, is_expected and status.trainer_state is TrainerState.TRAINING),
             (self.submitting, key not in self.announced and is_current and status.is_receiving_update),

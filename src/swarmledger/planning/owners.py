@@ -20,7 +20,8 @@ _MAX_UNSATURATED_LOCAL_PEER_COUNT = 128
 
 def can_own_chunks(status: Status, committed_round: int) -> bool:
     """A member that is one model behind qualifies, because the slower half is still gathering when a round opens."""
-    return status.can_store_model and status.model_round >= max(committed_round - 1, 0) and not status.is_link_too_slow
+    has_base_model = status.model_round >= max(committed_round - 1, 0)
+    return status.can_store_model and has_base_model and not (status.is_link_too_slow or status.has_faulty_kernels)
 
 
 def compute_owner_weights(

@@ -11,7 +11,7 @@ from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.state import StudyState
 from swarmledger.planning.owners import Owners
 from swarmledger.protocol.input_backups import has_input_backups
-from swarmledger.protocol.messages import ModelId, PredictedUpdate, compute_plan_id
+from swarmledger.protocol.messages import ModelId, PredictedUpdate, compute_attempt_id, compute_plan_id
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +50,7 @@ class RoundPlan(NamedTuple):
     predicted_updates: tuple[PredictedUpdate, ...] = ()
     """Set only in the phase COLLECTING. See `planning/prediction.py`."""
     max_predicted_distance: float = 0.0
+    merge_attempt: int = 0
 
 
 class PlanDraft:
@@ -85,6 +86,21 @@ class PlanDraft:
     @property
     def plan_id(self) -> bytes:
         return compute_plan_id(self.merge_id, self.owners.weights, self.owners.excluded)
+
+    @property
+    def attempt_id(self) -> bytes:
+        """The `merge_id` of the results that the leader may propose."""
+        return compute_attempt_id(self.merge_id, self.plan.merge_attempt)
+
+    def set_merge_attempt(self, merge_attempt: int) -> None:
+        self.plan = self.plan._replace(merge_attempt=merge_attempt)
+
+    def repeat_merge(self) -> None:
+        """Make the owners discard their partial sums and merged chunks. They keep their inputs."""
+        self.set_merge_attempt(self.plan.merge_attempt + 1)
+        self.list_count += 1
+        self.progressed_at = self.now
+        self.lagging_since = {}
 
     def seal_updates(self, updates: Iterable[UpdateHeader]) -> None:
         assert self.phase in (Phase.COLLECTING, Phase.SEALED)

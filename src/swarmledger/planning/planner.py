@@ -8,6 +8,7 @@
 | `SlowMemberHandler` | The owners, and which slow sites to drop |
 | `StallMonitor` | New owners or another leader when nothing progresses |
 | `ResultTally` | The model on which the members agree |
+| `MismatchHandler` | When the merge is repeated, and which members are faulty |
 | `ListPolicy` | What differs between plain and masked updates |
 """
 
@@ -23,6 +24,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.list_policy import ListPolicy
 from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.mismatches import MismatchHandler
 from swarmledger.planning.owners import Owners
 from swarmledger.planning.plan import Phase, PlanDraft, RoundPlan
 from swarmledger.planning.prediction import ListPredictor
@@ -61,6 +63,7 @@ class Planner:
         self._slow_members = SlowMemberHandler(
             self._draft, self._collector, self._table, detector, policy.update_bytes, has_address
         )
+        self._mismatches = MismatchHandler(self._draft, self._table)
         self._predictor = ListPredictor(self._draft, self._table)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
         self._results = ResultTally(self._state.members.majority)
@@ -104,6 +107,7 @@ class Planner:
         # The scale is set before the clock, because it is no new scale to the sites.
         draft.set_scale(directive.scale or draft.plan.scale)
         draft.now = now
+        draft.set_merge_attempt(directive.merge_attempt)
         draft.restart_transfers()
         draft.set_owners(Owners(self._state.members, directive.owner_weights, directive.excluded_owners))
         if directive.updates and (now >= deadline or self._state.settings.close_early):
@@ -129,7 +133,8 @@ class Planner:
             self._next_review_at = now
         if draft.decided_list is None and (decided_list := self._history.state.masked_list):
             self._collector.adopt_decision(decided_list)
-        draft.propose_merged_model(self._results.find_agreed_model(draft.merge_id, self._table.results))
+        results = self._mismatches.select_results()
+        draft.propose_merged_model(self._results.find_agreed_model(draft.attempt_id, results))
         is_frozen = self._is_awaiting_confirmations() or self._is_list_frozen()
         if self.plan.model is None and now >= self._next_review_at and not is_frozen:
             self._next_review_at = now + self._detector.tick_seconds
@@ -151,6 +156,9 @@ class Planner:
         listed_keys = {update.signer for update in self.plan.updates}
         keys = enumerate(self._state.members.keys)
         return tuple((index, self.get_exclusion_reason(key)) for index, key in keys if key not in listed_keys)
+
+    def list_faulty_members(self) -> tuple[int, ...]:
+        return self._mismatches.list_faulty_members(self.dissenting_keys)
 
     def get_exclusion_reason(self, key: Key) -> ExclusionReason:
         collector = self._collector

@@ -38,8 +38,23 @@ class ModelId(Record, frozen=True):
 
 
 class MergeResult(Record, frozen=True):
+    """`distance` is the model's distance from its base (`merge/distance.py`), or None if a value is not finite.
+
+    `farthest_owner` is the index of the member that served the most distant chunk.
+    """
+
     merge_id: bytes
     model: ModelId
+    distance: float | None = 0.0
+    farthest_owner: int = 0
+
+    def is_within(self, max_distance: float) -> bool:
+        return self.distance is not None and self.distance <= max_distance
+
+
+def compute_attempt_id(object_id: bytes, merge_attempt: int) -> bytes:
+    """Return the ID of a merge or a partial sum in an attempt, so that no attempt reuses the results of another."""
+    return hash_value((object_id, merge_attempt)) if merge_attempt else object_id
 
 
 class Announcement(Record, frozen=True):
@@ -99,6 +114,9 @@ class DataStatus(Record, frozen=True):
     non_serving_members: tuple[int, ...] = ()
     """Those of `degraded_links` from which no chunk has arrived on any route since an earlier round."""
     has_had_trainer: bool = False
+    has_mismatch: bool = False
+    has_faulty_kernels: bool = False
+    """`round/checks/health.py` defines both."""
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
@@ -291,6 +309,8 @@ class Directive(Record, frozen=True, tag=1):
     """Those in the promises of an unfinished phase 1. A member that has such a file verifies and announces it."""
     awaited_keys: tuple[Key, ...] = ()
     """The recovering peers for which the round's deadline was extended."""
+    merge_attempt: int = 0
+    """Counts the repetitions of the round's merge. See `planning/mismatches.py`."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

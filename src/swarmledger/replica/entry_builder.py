@@ -314,6 +314,7 @@ class EntryBuilder:
             owner_weights=weights,
             was_deadline_extended=bool(planner.awaited_keys),
             awaited_keys=planner.awaited_keys,
+            faulty_members=planner.list_faulty_members(),
             excluded_updates=() if is_revert else planner.excluded_updates,
             decisions=state.decisions,
             evaluations=tuple(evaluations[:MAX_ENTRY_EVALUATION_COUNT]),

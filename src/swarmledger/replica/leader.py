@@ -198,6 +198,7 @@ class Leader:
             entry=entry,
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
+            merge_attempt=plan.merge_attempt,
             stall=None if value else plan.stall,
             predicted_updates=() if entry else plan.predicted_updates,
             max_predicted_distance=plan.max_predicted_distance,

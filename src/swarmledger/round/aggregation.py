@@ -12,7 +12,7 @@ from swarmledger.round.inputs import Inputs
 from swarmledger.round.merge import Merge
 from swarmledger.round.reduce import PlainReducer, Reducer
 from swarmledger.round.services import RoundServices
-from swarmledger.round.submit import Submission
+from swarmledger.round.submit import PlainSubmission, Submission
 from swarmledger.round.workspace import BufferSizes
 from swarmledger.storage.scratch import Scratch
 from swarmledger.transport.rpc import RpcError
@@ -103,9 +103,7 @@ class PlainAggregation:
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         services = self._services
-        return Submission(
-            member_name, sample_count, scratch, self._codec.encode_chunks, services.store, services.context.runtime
-        )
+        return PlainSubmission(member_name, sample_count, scratch, self._codec, services)
 
     def get_object_id(self, update_id: bytes) -> bytes:
         return update_id

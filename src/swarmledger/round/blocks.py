@@ -2,6 +2,9 @@
 
 A job takes the next block and splits it into chunks, which is the only step under a lock. It then encodes the chunks,
 and hashes the queued blocks unless another thread is doing so. The SHA-256 is sequential, and limits the rate.
+
+A block's checksum is taken when the block is, and compared after its encoding and after its hash. So the encoded values
+are those that the SHA-256 describes.
 """
 
 import abc
@@ -10,10 +13,14 @@ import collections
 import functools
 import hashlib
 import itertools
+import operator
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any, TypeAlias
 
+import numpy as np
+
+from swarmledger.errors import TransientError
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
@@ -25,6 +32,10 @@ Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
 
 # The encoding runs this far ahead of the SHA-256, which then has work while the other threads wait for a core.
 _MAX_UNHASHED_BLOCK_COUNT = 4
+
+
+class ChangedBlockError(TransientError):
+    """A block of an update changed in this peer's memory."""
 
 
 class BlockSource(abc.ABC):
@@ -77,10 +88,13 @@ class BlockPipeline:
     ) -> None:
         self._source = source
         self._first_parts: Block = [first_data] if first_data else []
-        self._hasher = OrderedConsumer(functools.partial(hash_block, body_hash), _MAX_UNHASHED_BLOCK_COUNT)
-        self._splitter = splitter
-        self._encode_chunks = encode_chunks
         self._errors: list[Exception] = []
+        consume_block = functools.partial(_hash_unchanged_block, body_hash, self._errors)
+        self._hasher = OrderedConsumer(consume_block, _MAX_UNHASHED_BLOCK_COUNT)
+        self._splitter = splitter
+        self._buffered_checksum = 0
+        """That of the bytes that `splitter` holds of incomplete chunks."""
+        self._encode_chunks = encode_chunks
         self._lock = threading.Lock()
 
     async def process_blocks(self, on_progress: Callable[[], None]) -> None:
@@ -109,8 +123,10 @@ class BlockPipeline:
 
     def _process_block(self, report_progress: Callable[[], object]) -> bool:
         try:
-            if (chunks := self._split_next_block()) is not None:
+            if (split := self._split_next_block()) is not None:
+                chunks, checksum = split
                 self._encode_chunks(chunks)
+                _verify_checksum(chunks.values(), checksum)
                 report_progress()
                 return True
         except Exception as error:
@@ -120,13 +136,39 @@ class BlockPipeline:
             self._hasher.consume_items()
         return False
 
-    def _split_next_block(self) -> dict[int, Buffer] | None:
+    def _split_next_block(self) -> tuple[dict[int, Buffer], int] | None:
         with self._lock:
             if self._errors or not (block := self._first_parts + (self._source.take_block() or [])):
                 return None
             self._first_parts = []
-            self._hasher.add_item(block)
-            return dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
+            checksum = _compute_checksum(block)
+            self._hasher.add_item((block, checksum))
+            chunks = dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
+            chunk_checksum = _compute_checksum(chunks.values())
+            self._buffered_checksum ^= checksum ^ chunk_checksum
+            if self._splitter.is_complete:
+                _verify_checksum((), self._buffered_checksum)
+            return chunks, chunk_checksum
+
+
+def _compute_checksum(buffers: Iterable[Buffer]) -> int:
+    """Return the XOR of all bytes. It detects any change within one byte, and is independent of their order."""
+    checksums = (int(np.bitwise_xor.reduce(np.frombuffer(data, np.uint8))) for data in buffers)
+    return functools.reduce(operator.xor, checksums, 0)
+
+
+def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:
+    if (checksum := _compute_checksum(buffers)) != expected_checksum:
+        raise ChangedBlockError(f"a block of the update has the checksum {checksum}, expected {expected_checksum}")
+
+
+def _hash_unchanged_block(body_hash: "hashlib._Hash", errors: list[Exception], item: tuple[Block, int]) -> None:
+    """Append to `errors` instead of raising, because other threads wait for the queue of blocks to drain."""
+    hash_block(body_hash, item[0])
+    try:
+        _verify_checksum(*item)
+    except ChangedBlockError as error:
+        errors.append(error)
 
 
 def hash_block(body_hash: "hashlib._Hash", block: Block) -> None:

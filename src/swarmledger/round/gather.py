@@ -12,6 +12,7 @@ result as soon as the bytes are hashed, so that the leader's proposal overlaps t
 
 import collections
 import contextlib
+import math
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -20,6 +21,9 @@ from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.merge.distance import measure_distances
+from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.merge_bounds import MergeBound
 from swarmledger.protocol.messages import MergeResult, ModelChunkRequest, ModelId
 from swarmledger.round.differences import Difference
 from swarmledger.round.merge import Merge
@@ -40,6 +44,7 @@ class Idle(NamedTuple):
 class Merging(NamedTuple):
     download: Download
     merge: Merge
+    plan: "_MergePlan"
 
 
 class Fetching(NamedTuple):
@@ -49,9 +54,16 @@ class Fetching(NamedTuple):
 class _MergePlan:
     """Knows the model only by its merge ID, until the download has a target. This peer may be a source itself."""
 
-    def __init__(self, difference: Difference, services: RoundServices, *, is_only_member: bool) -> None:
+    def __init__(self, difference: Difference, services: RoundServices, study: StudyState) -> None:
         """No other result confirms that of a study's only member, so it hashes the model twice."""
-        self._hashes_twice = is_only_member
+        self._hashes_twice = len(study.members) == 1
+        self.distances: dict[int, float | None] = {}
+        """The result of `measure_distances` for each decoded chunk."""
+        self.result: MergeResult | None = None
+        self.is_rejected = False
+        """Whether the model is too distant for the signed updates of the leader's proposal."""
+        self._is_masked = bool(study.settings.secure_aggregation)
+        self._has_tested_decoder = False
         self.merge_id: bytes | None = difference.merge_id
         self.chunk_bytes = difference.chunk_bytes
         self._difference = difference
@@ -96,12 +108,26 @@ class _MergePlan:
             model_hash = download.target.model_hash if download.target else b""
             request = ModelChunkRequest(difference.merge_id, model_hash, indices, base.model_hash if base else b"")
             chunks = await self._services.client.fetch_chunks(source, request)
-        byte_count = await download.add_batch(ChunkBatch(indices, chunks, base, difference.keep_chunks))
+        try:
+            batch = ChunkBatch(indices, chunks, base, difference.keep_chunks, self._measure_chunks)
+            byte_count = await download.add_batch(batch)
+        except RpcError:
+            # A chunk that changed before it was stored must be merged or fetched again.
+            for index in indices if source == self._services.signer.key else ():
+                difference.chunks.discard_chunk(index)
+            if not self._has_tested_decoder:
+                self._has_tested_decoder = True
+                await self._services.context.runtime.run_blocking(self._services.kernel_health.test_kernels)
+            raise
         difference.chunks.changed.notify()
         writer = difference.writer
         if writer and writer.unflushed_bytes >= tuning.WRITEBACK_WINDOW_BYTES and self._writeback_job.is_idle:
             self._writeback_job.start(self._services.context.runtime.run_blocking(writer.start_writeback))
         return byte_count
+
+    def _measure_chunks(self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]) -> None:
+        layout = self._services.store.files.layout
+        self.distances.update(measure_distances(layout, chunks, bases, is_masked=self._is_masked))
 
 
 class Gather:
@@ -110,7 +136,8 @@ class Gather:
     def __init__(self, state: StudyState, services: RoundServices) -> None:
         self._round_number = state.round + 1
         self._base_hash = state.model_hash
-        self._is_only_member = len(state.members) == 1
+        self._study = state
+        self._merge_bound = MergeBound(state.settings)
         self._services = services
         self._store = services.store
         self._downloader = services.downloader
@@ -123,8 +150,13 @@ class Gather:
     @property
     def merge_result(self) -> MergeResult | None:
         if isinstance(state := self._state, Merging) and state.download.result is not None:
-            return MergeResult(state.merge.difference.merge_id, state.download.result)
+            state.plan.result = state.plan.result or self._describe_result(state, state.download.result)
+            return state.plan.result
         return None
+
+    def is_model_rejected(self, model: ModelId) -> bool:
+        """Return whether this peer must not vote for `model`, because it cannot be the merge of the proposed list."""
+        return isinstance(state := self._state, Merging) and state.plan.is_rejected and state.download.result == model
 
     @property
     def is_running(self) -> bool:
@@ -174,14 +206,17 @@ class Gather:
         """Gather the difference of `merge`, unless that has begun. A peer without the base model catches up first."""
         is_started = isinstance(self._state, Merging) and self._state.merge is merge
         if not is_started and self._may_start() and self._store.get_model(self._base_hash):
-            plan = _MergePlan(merge.difference, self._services, is_only_member=self._is_only_member)
+            plan = _MergePlan(merge.difference, self._services, self._study)
             file_name = self._services.workspace.get_file_name()
             download = self._downloader.start_download(self._round_number, file_name, plan)
             download.assign_sources(self._sources)
-            self._enter_state(Merging(download, merge))
+            self._enter_state(Merging(download, merge, plan))
 
     def obtain_model(self, target: ModelId, updates: tuple[UpdateHeader, ...], *, is_catching_up: bool) -> None:
         """Make the store hold `target`, which the leader proposes as the merge of `updates`."""
+        if isinstance(state := self._state, Merging) and (result := self.merge_result):
+            if state.merge.has_updates(updates):
+                state.plan.is_rejected = not result.is_within(self._merge_bound.get_max_distance(updates))
         if target.model_hash in self._store.held:
             self._store.pin_model(target.model_hash, self._round_number)
             if not self._store.holds_model(target):
@@ -199,6 +234,13 @@ class Gather:
             return download
         self._enter_state(Idle())
         return None
+
+    def _describe_result(self, state: Merging, model: ModelId) -> MergeResult:
+        measured = state.plan.distances
+        distances = {index: math.inf if distance is None else distance for index, distance in measured.items()}
+        owner = self._sources.get(max(distances, key=distances.__getitem__, default=0), self._services.signer.key)
+        distance = None if None in measured.values() else math.hypot(*distances.values())
+        return MergeResult(state.merge.difference.merge_id, model, distance, self._study.members.indices[owner])
 
     def _may_start(self) -> bool:
         return not isinstance(self._state, Idle) or self._get_time() >= self._state.retry_at

@@ -50,6 +50,7 @@ class Inputs:
         self._base_hash = base_hash
         self._scheduler = services.scheduler
         self._client = services.client
+        self._kernel_health = services.kernel_health
         self._runtime = services.context.runtime
         self._objects: dict[bytes, ChunkSet] = {}
         self._fetched_ids: set[bytes] = set()
@@ -93,6 +94,13 @@ class Inputs:
         for sum_id in oldest_sum_ids:
             if not any(sum_id in kept_ids for kept_ids in self._recent_sum_ids):
                 self._release_object(sum_id)
+
+    def report_corruption(self) -> None:
+        """Report each object of which a chunk has changed in memory since the last call."""
+        for chunks in (*self._objects.values(), self._merged_chunks):
+            if chunks is not None and chunks.has_corrupt_memory:
+                chunks.has_corrupt_memory = False
+                self._kernel_health.record_mismatch("a stored chunk changed in memory")
 
     def close(self) -> None:
         self.set_fetch_specs({})

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 from swarmledger import tuning
@@ -14,14 +14,16 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.schema import Buffer
+from swarmledger.protocol.messages import compute_attempt_id
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.assignment import Assignment
+from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.differences import Difference
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.storage.models import CorruptModelError, StoredModel
-from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets
+from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets, verify_memory
 from swarmledger.transfer.scheduler import Priority
 
 # Every member waits for the last owner, so an owner with a backlog of inputs uses several cores.
@@ -55,6 +57,8 @@ class Merge:
         self,
         state: StudyState,
         updates: tuple[UpdateHeader, ...],
+        list_id: bytes,
+        attempt: int,
         difference: Difference,
         inputs: Inputs,
         services: RoundServices,
@@ -63,12 +67,18 @@ class Merge:
         for update in updates:
             groups.setdefault(state.members.get_group_index(update.signer), []).append(update)
         self.updates = updates
+        self.list_id = list_id
+        """The merge ID of the first attempt, which names the plans of all attempts."""
+        self.attempt = attempt
         self.difference = difference
         self.sample_count = sum(update.sample_count for update in updates)
         self.keeps_indices = has_index_conflict(updates)
         self.group_index = state.members.get_group_index(services.signer.key)
         self.group_updates = groups.get(self.group_index, [])
-        self.sum_ids = {index: hash_value([item.update_id for item in group]) for index, group in groups.items()}
+        self.sum_ids = {
+            index: compute_attempt_id(hash_value([item.update_id for item in group]), attempt)
+            for index, group in groups.items()
+        }
         """A partial sum is named by its inputs, so it stays valid when another group's list changes."""
         self.summed_chunks: list[int] = []
         """The chunks whose partial sum this peer computes. `set_assignment` changes the list in place."""
@@ -81,6 +91,7 @@ class Merge:
         self._state = state
         self._inputs = inputs
         self._store = services.store
+        self._health = services.kernel_health
         self._runtime = services.context.runtime
 
     def has_updates(self, updates: tuple[UpdateHeader, ...]) -> bool:
@@ -144,6 +155,7 @@ class Merge:
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
+        check = StageCheck(self._health, is_exhaustive=self.attempt > 0)
 
         def count_batch_chunks() -> int:
             """Return how many chunks' inputs a thread loads at once."""
@@ -152,6 +164,8 @@ class Merge:
             return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
+            if self._health.is_faulty:
+                return []
             missing = itertools.islice(output.find_missing(indices), max_count)
             ready = list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
             if self._max_distance == math.inf:
@@ -159,13 +173,17 @@ class Merge:
             # The distances are read last, because a worker thread may store further chunks.
             return ready if ready and all(chunks.matrix_distance < self._max_distance for chunks in inputs) else []
 
+        def compute_batch(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[None]]:
+            """Each run reads the inputs that are in a file into a buffer of its own."""
+            return {
+                index: ComputedChunk(compute(index, [chunk.data for chunk in chunks], bases[index]), None)
+                for index, *chunks in zip(bases, *load_chunk_sets(inputs, [*bases]), strict=True)
+            }
+
         def compute_and_store(batch: list[int]) -> None:
-            rows = load_chunk_sets(inputs, batch)
-            base_chunks = base.read_chunk_set(batch)
-            results = {}
-            for index, *chunks in zip(batch, *rows, strict=True):
-                results[index] = compute(index, [chunk.data for chunk in chunks], base_chunks[index])
-            output.store_chunks(results)
+            verify_inputs = functools.partial(verify_memory, inputs, batch)
+            results = check.compute_chunks(base, batch, compute_batch, max(indices[-1:], default=0), verify_inputs)
+            output.store_chunks({index: result.chunk for index, result in results.items()})
 
         async def run_job(job_indices: list[int], batch_count: int) -> None:
             def compute_batches() -> None:

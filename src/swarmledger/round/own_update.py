@@ -98,6 +98,8 @@ class OwnUpdate:
 
     def withdraw_if_corrupt(self) -> None:
         if self._submission is not None and self.header is not None and self._submission.chunks.has_lost_chunks:
+            if self._submission.chunks.has_corrupt_memory:
+                self._services.kernel_health.record_mismatch("a chunk of this site's update changed in memory")
             self._withdraw_submission(self._submission)
 
     def close(self) -> None:

@@ -7,9 +7,9 @@ from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import MergeProgress, compute_plan_id, count_missing_percent
 from swarmledger.round.assignment import Assignment
-from swarmledger.round.differences import Difference
 from swarmledger.round.gather import Gather
 from swarmledger.round.inputs import Inputs
+from swarmledger.round.merge import Merge
 from swarmledger.transfer.scheduler import Priority
 
 
@@ -18,7 +18,7 @@ def describe_merge_progress(
     key: Key,
     assignment: Assignment,
     inputs: Inputs,
-    difference: Difference,
+    merge: Merge,
     gather: Gather,
 ) -> MergeProgress:
     def list_chunks(sources: Mapping[int, Key], held_chunks: Container[int]) -> Iterable[tuple[int, bool]]:
@@ -29,12 +29,10 @@ def describe_merge_progress(
     stages: dict[Priority, list[Iterable[tuple[int, bool]]]] = {priority: [] for priority in Priority}
     for fetch_spec in inputs.fetch_specs.values():
         stages[fetch_spec.priority].append(list_chunks(fetch_spec.sources, fetch_spec.chunks))
-    if (gathered_indices := gather.get_gathered_indices(difference)) is not None:
+    if (gathered_indices := gather.get_gathered_indices(merge.difference)) is not None:
         stages[Priority.COMBINED_CHUNKS].append(list_chunks(assignment.gather_sources, gathered_indices))
     updates, partial_sums, merged_chunks = (
         count_missing_percent(itertools.chain.from_iterable(stages[priority]))
         for priority in (Priority.UPDATES, Priority.PARTIAL_SUMS, Priority.COMBINED_CHUNKS)
     )
-    return MergeProgress(
-        compute_plan_id(difference.merge_id, *assignment.plan_inputs), updates, partial_sums, merged_chunks
-    )
+    return MergeProgress(compute_plan_id(merge.list_id, *assignment.plan_inputs), updates, partial_sums, merged_chunks)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from swarmledger.archive.downloader import Downloader
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.signing import Signer
+from swarmledger.round.checks.health import KernelHealth
 from swarmledger.round.differences import Differences
 from swarmledger.round.workspace import Workspace
 from swarmledger.runtime.context import TaskContext
@@ -28,4 +29,5 @@ class RoundServices(NamedTuple):
     client: DataClient
     pacer: Pacer
     bandwidth: BandwidthEstimator
+    kernel_health: KernelHealth
     context: TaskContext

@@ -21,6 +21,7 @@ from swarmledger.protocol.messages import (
     PredictedUpdate,
     RoundChunkRequest,
     SeedRequest,
+    compute_attempt_id,
 )
 from swarmledger.protocol.progress_marks import ProgressMarks
 from swarmledger.round.aggregation import Aggregation, Announcements
@@ -63,6 +64,7 @@ class RoundSession:
         """The update of each site that `_inputs` pulls. None forces the next step to list the transfers again."""
         self._predicted_updates: tuple[PredictedUpdate, ...] = ()
         self._reducer: Reducer | None = None
+        self._attempt = 0
         self._reduce_job = services.context.create_job()
         self._prepare_job = services.context.create_job()
         self._is_prepared = False
@@ -80,6 +82,8 @@ class RoundSession:
     def advance_round(self, directive: Directive | None, announcements: Announcements, is_catching_up: bool) -> None:
         """Start whatever steps 2 to 5 can do now."""
         directive = directive and self._apply_directive(directive)
+        self._inputs.report_corruption()
+        self._services.kernel_health.schedule_retest()
         if self._key in self._state.members:
             self._advance_merge(directive, announcements if self._aggregation.is_encoding_known else {})
         self._gather_model(directive, is_catching_up)
@@ -118,20 +122,23 @@ class RoundSession:
         if self._reducer is None or self._assignment is None:
             return None
         members = self._state.members
-        difference = self._reducer.merge.difference
-        progress = describe_merge_progress(members, self._key, self._assignment, self._inputs, difference, self.gather)
+        merge = self._reducer.merge
+        progress = describe_merge_progress(members, self._key, self._assignment, self._inputs, merge, self.gather)
         missing_percents = dict(progress.inputs)
         for index in map(members.indices.__getitem__, self._aggregation.list_incomplete_sites()):
             missing_percents[index] = max(1, missing_percents.get(index, 0))
         return msgspec.structs.replace(progress, inputs=missing_percents)
 
     def _apply_directive(self, directive: Directive) -> Directive:
-        """Return the directive to follow. If it changes the scale, discard the merge and upload the update again."""
+        """Return the directive to follow. A new scale or attempt discards the merge, and a new scale the upload."""
         previous_scale = self._aggregation.scale
         directive = self._aggregation.apply_directive(directive)
-        if self._aggregation.scale != previous_scale:
+        attempt = directive.merge_attempt if directive.model is None else self._attempt
+        if (self._aggregation.scale, attempt) != (previous_scale, self._attempt):
+            self._attempt = attempt
             self._replace_reducer(None)
             self._predicted_updates = ()
+        if self._aggregation.scale != previous_scale:
             self.own_update.restart_upload()
         return directive
 
@@ -193,12 +200,14 @@ class RoundSession:
             return
         state = self._state
         services = self._services
-        merge_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
+        list_id = compute_merge_id(state.entry_hash, updates, self._aggregation.scale)
+        merge_id = compute_attempt_id(list_id, self._attempt)
         chunks = ChunkSet(services.workspace.get_difference_scratch())
         chunk_bytes = self.update_bytes / self._chunk_count
         difference = Difference(merge_id, state.model_hash, chunks, chunk_bytes, self._difference_capacity)
         services.differences.add_difference(self.round_number, difference)
-        reducer = self._aggregation.create_reducer(Merge(state, updates, difference, self._inputs, services))
+        merge = Merge(state, updates, list_id, self._attempt, difference, self._inputs, services)
+        reducer = self._aggregation.create_reducer(merge)
         reducer.merge.set_max_distance(max_distance)
         reducer.set_assignment(assignment)
         self._replace_reducer(reducer)

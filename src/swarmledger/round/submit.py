@@ -5,31 +5,40 @@ an update is signed only after its last chunk has passed validation. Each chunk 
 limits a merge before the seal (`planning/prediction.py`).
 """
 
+import abc
 import dataclasses
 import functools
 import hashlib
 import math
 import threading
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
+from typing import NamedTuple
 
 from swarmledger import tuning
-from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.merge.codecs import Codec
 from swarmledger.merge.codecs.quantized import subtract_vector_distance
 from swarmledger.merge.manifest import hash_chunk, hash_chunks, hash_manifest
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, Buffer, SchemaError, describe_tensor, parse_header_length
 from swarmledger.merge.untrained import parse_untrained_tensors, restore_base_tensors
-from swarmledger.round.blocks import BlockPipeline, BlockSource, StreamSource, hash_block, read_blocks
+from swarmledger.round.blocks import (
+    BlockPipeline,
+    BlockSource,
+    ChangedBlockError,
+    StreamSource,
+    hash_block,
+    read_blocks,
+)
+from swarmledger.round.checks.health import MismatchError
+from swarmledger.round.checks.stage import ComputedChunk, StageCheck
+from swarmledger.round.services import RoundServices
 from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import StoredModel
 from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
-
-EncodeChunks = Callable[[Mapping[int, Buffer], Mapping[int, Buffer], int, str], Mapping[int, tuple[Buffer, float]]]
-"""Has the arguments and the result of `Codec.encode_chunks`."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,7 +56,18 @@ class UpdateRequest:
     preprocessing_fingerprint: str | None = None
 
 
-class Submission:
+class ChunkFigures(NamedTuple):
+    """What the header needs of one chunk. `index_digest` is empty unless the chunk changes an index tensor."""
+
+    squared_distance: float
+    squared_matrix_distance: float
+    index_digest: bytes
+
+
+SubmittedChunks = dict[int, ComputedChunk[ChunkFigures]]
+
+
+class Submission(abc.ABC):
     """One update, from HTTP or shared memory."""
 
     def __init__(
@@ -55,17 +75,17 @@ class Submission:
         member_name: str,
         sample_count: int,
         scratch: Scratch,
-        encode: EncodeChunks,
-        store: ModelStore,
-        runtime: Runtime,
+        services: RoundServices,
     ) -> None:
+        store, runtime = services.store, services.context.runtime
         self.update_id = runtime.create_token(16)
         self.sample_count = sample_count
         self.scratch = scratch
         self.chunks = ChunkSet(scratch)
         self._member_name = member_name
-        self._encode = encode
         self._store = store
+        self._health = services.kernel_health
+        self._check = StageCheck(services.kernel_health)
         self._layout = store.files.layout
         self._runtime = runtime
         self._body_hash = hashlib.sha256()
@@ -93,42 +113,52 @@ class Submission:
         source = body if isinstance(body, BlockSource) else StreamSource(body, choose_batch_bytes(layout), runtime)
         encode_chunks = functools.partial(self._encode_chunks, base=base)
         pipeline = BlockPipeline(source, remainder, self._body_hash, ChunkSplitter(layout, runs), encode_chunks)
-        with self._store.invalidate_on_corruption():
-            await pipeline.process_blocks(self.chunks.changed.notify)
+        try:
+            with self._store.invalidate_on_corruption():
+                await pipeline.process_blocks(self.chunks.changed.notify)
+        except ChangedBlockError as error:
+            self._health.record_mismatch(str(error))
+            raise MismatchError(str(error)) from error
         return self._create_header(request)
 
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
-        bases = base.read_chunk_set(chunks)
-        if self._untrained_names:
-            restore_chunk = functools.partial(restore_base_tensors, self._layout, self._untrained_names)
-            chunks = {index: restore_chunk(index, chunk, bases[index]) for index, chunk in chunks.items()}
-        encodings = {}
-        matrix_distances = []
-        for index, (data, squared_distance) in self._encode(
-            chunks, bases, self.sample_count, self._member_name
-        ).items():
-            encodings[index] = data
-            self._squared_distances.append(squared_distance)
-            self._record_index_digest(index, chunks[index], bases[index])
-            matrix_distances.append(
-                subtract_vector_distance(self._layout, index, chunks[index], bases[index], squared_distance)
-            )
+        restored = self._restore_untrained_tensors(chunks, base)
+        results = self._compute_checked_chunks(chunks | restored, base)
+        if restored != self._restore_untrained_tensors(chunks, base):
+            raise ChangedBlockError(f"one of the chunks {sorted(restored)} changed during its encoding")
+        figures = {index: result.details for index, result in results.items()}
+        self._index_digests.update({index: item.index_digest for index, item in figures.items() if item.index_digest})
+        matrix_distances = [item.squared_matrix_distance for item in figures.values()]
         with self._distance_lock:
+            self._squared_distances += [item.squared_distance for item in figures.values()]
             self._squared_matrix_distances += matrix_distances
             self._squared_matrix_distance += sum(matrix_distances)
-        digests = dict(zip(encodings, hash_chunks([*encodings.values()]), strict=True))
         distance = math.sqrt(self._squared_matrix_distance)
         self.chunks.store_chunks(
-            {index: EncodedChunk(data, digests[index], matrix_distance=distance) for index, data in encodings.items()}
+            {index: result.chunk._replace(matrix_distance=distance) for index, result in results.items()}
         )
-        self._digests.update(digests)
+        self._digests.update({index: result.chunk.digest for index, result in results.items()})
 
-    def _record_index_digest(self, index: int, chunk: Buffer, base: Buffer) -> None:
+    def _restore_untrained_tensors(self, chunks: Mapping[int, Buffer], base: StoredModel) -> dict[int, Buffer]:
+        """Return a copy of each chunk that has untrained tensors, with the base's values in them."""
+        bases = base.read_chunk_set(chunks) if self._untrained_names else {}
+        restore_chunk = functools.partial(restore_base_tensors, self._layout, self._untrained_names)
+        restored = {index: restore_chunk(index, chunks[index], data) for index, data in bases.items()}
+        return {index: chunk for index, chunk in restored.items() if chunk is not chunks[index]}
+
+    @abc.abstractmethod
+    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
+        """Validate `chunks`, and return what to store of each, after it has passed `_check`."""
+
+    def _compute_figures(self, index: int, chunk: Buffer, base: Buffer, squared_distance: float) -> ChunkFigures:
         ranges = self._layout.find_index_ranges(index)
         values, base_values = (b"".join(memoryview(data)[item] for item in ranges) for data in (chunk, base))
-        if values != base_values:
-            self._index_digests[index] = hash_chunk(values)
+        return ChunkFigures(
+            squared_distance,
+            subtract_vector_distance(self._layout, index, chunk, base, squared_distance),
+            b"" if values == base_values else hash_chunk(values),
+        )
 
     def _create_header(self, request: UpdateRequest) -> UpdateHeader:
         layout = self._layout
@@ -153,6 +183,30 @@ class Submission:
             evaluation_sample_count=request.evaluation_sample_count,
             index_digest=hash_value(sorted(self._index_digests.items())) if self._index_digests else b"",
         )
+
+
+class PlainSubmission(Submission):
+    """Stores the chunks as `codec` encodes them."""
+
+    def __init__(
+        self, member_name: str, sample_count: int, scratch: Scratch, codec: Codec, services: RoundServices
+    ) -> None:
+        super().__init__(member_name, sample_count, scratch, services)
+        self._codec = codec
+
+    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
+        def encode_chunks(bases: Mapping[int, Buffer]) -> SubmittedChunks:
+            selected = {index: chunks[index] for index in bases}
+            encoded = self._codec.encode_chunks(selected, bases, self.sample_count, self._member_name)
+            digests = hash_chunks([data for data, _ in encoded.values()])
+            return {
+                index: ComputedChunk(
+                    EncodedChunk(data, digest), self._compute_figures(index, chunks[index], bases[index], square)
+                )
+                for (index, (data, square)), digest in zip(encoded.items(), digests, strict=True)
+            }
+
+        return self._check.compute_chunks(base, chunks, encode_chunks, self._layout.chunk_count - 1)
 
 
 def hash_digests(digests: Mapping[int, bytes]) -> bytes:

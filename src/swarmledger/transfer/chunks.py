@@ -5,12 +5,20 @@ import threading
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import ChunkReply
 from swarmledger.runtime.tasks import Signal
 from swarmledger.storage.disk import File
 from swarmledger.storage.models import CorruptModelError
-from swarmledger.storage.scratch import ChunkHandle, Scratch, ScratchReleasedError, StoredChunk, read_stored_chunks
+from swarmledger.storage.scratch import (
+    ChunkHandle,
+    FileChunk,
+    Scratch,
+    ScratchReleasedError,
+    StoredChunk,
+    read_stored_chunks,
+)
 from swarmledger.transport.network import BufferList
 from swarmledger.transport.rpc import BulkReply
 
@@ -45,28 +53,31 @@ def unpack_chunks(header: ChunkReply, payload: Buffer) -> list[EncodedChunk]:
 
 
 class ChunkReference(NamedTuple):
-    """An `EncodedChunk` whose data may still be in a file."""
+    """An `EncodedChunk` whose data may still be in a file. `data_digest` is that of `data`, if it is in memory."""
 
     data: StoredChunk
     digest: bytes
-    encoding: str = ""
+    encoding: str
+    data_digest: bytes
 
 
 class ChunkSet:
     """The chunks that this peer holds of one update, partial sum or merged difference.
 
     Worker threads may store and load chunks. Loaded data never changes, even after a release. A chunk that was
-    corrupted on the disk leaves the set.
+    corrupted in memory or on the disk leaves the set.
     """
 
     def __init__(self, scratch: Scratch) -> None:
         self.changed = Signal()
         """Notify it on the event loop after `store_chunks`."""
         self.has_lost_chunks = False
+        self.has_corrupt_memory = False
+        """Set when a chunk in memory is found changed. The peer resets it when it reports the mismatch."""
         self.matrix_distance = 0.0
         """Of a plain update: at least the distance of the held chunks. It rises before they are added."""
         self._scratch = scratch
-        self._entries: dict[int, tuple[ChunkHandle, bytes, str]] = {}
+        self._entries: dict[int, tuple[ChunkHandle, bytes, str, bytes]] = {}
         self._is_final = False
         self._is_released = False
         self._lock = threading.Lock()
@@ -102,14 +113,17 @@ class ChunkSet:
         with self._lock:
             self.matrix_distance = max([self.matrix_distance, *(chunk.matrix_distance for chunk in chunks.values())])
         chunks = {index: chunks[index] for index in self.find_missing(chunks)}
-        pairs = [(chunk.data, b"" if chunk.encoding else chunk.digest) for chunk in chunks.values()]
-        self._add_entries(chunks, self._scratch.store_chunks(pairs, is_rarely_read))
+        digests = {index: b"" if chunk.encoding else chunk.digest for index, chunk in chunks.items()}
+        unhashed = {index: chunks[index].data for index, digest in digests.items() if not digest}
+        digests.update(zip(unhashed, hash_chunks([*unhashed.values()]), strict=True))
+        pairs = [(chunk.data, digests[index]) for index, chunk in chunks.items()]
+        self._add_entries(chunks, self._scratch.store_chunks(pairs, is_rarely_read), digests)
 
     def share_chunks(self, chunks: Mapping[int, EncodedChunk], file: File, offsets: Mapping[int, int]) -> None:
         """Add `chunks` without a copy, because the caller has written them to `file` at `offsets`."""
         chunks = {index: chunks[index] for index in self.find_missing(chunks)}
         ranges = [(offsets[index], chunk.data) for index, chunk in chunks.items()]
-        self._add_entries(chunks, self._scratch.share_chunks(file, ranges))
+        self._add_entries(chunks, self._scratch.share_chunks(file, ranges), {})
 
     def refer_to_chunks(self, indices: Sequence[int]) -> list[ChunkReference]:
         references = []
@@ -121,16 +135,21 @@ class ChunkSet:
         return references
 
     def load_chunks(self, indices: Sequence[int]) -> list[EncodedChunk]:
-        return load_chunk_sets([self], indices)[0]
+        chunks = load_chunk_sets([self], indices)[0]
+        verify_memory([self], indices)
+        return chunks
 
     def take_chunk(self, index: int) -> EncodedChunk | None:
         """Remove a chunk and return it, or return None if the set lacks it or it is corrupt."""
         if (entry := self._entries.pop(index, None)) is None:
             return None
-        handle, digest, encoding = entry
+        handle, digest, encoding, data_digest = entry
         stored = self._scratch.get_chunk(handle)
         self._scratch.free_chunks([handle])
         (data,) = read_stored_chunks([stored])
+        if data is not None and not handle.is_spilled and hash_chunks([data]) != [data_digest]:
+            self.has_corrupt_memory = True
+            return None
         return None if data is None else EncodedChunk(data, digest, encoding)
 
     def discard_chunk(self, index: int) -> CorruptModelError:
@@ -146,7 +165,7 @@ class ChunkSet:
             self._is_released = True
             entries = self._entries
             self._entries = {}
-        self._scratch.free_chunks([handle for handle, _, _ in list(entries.values())])
+        self._scratch.free_chunks([handle for handle, *_ in list(entries.values())])
         self.mark_final()
 
     def mark_final(self) -> None:
@@ -158,13 +177,15 @@ class ChunkSet:
         await self.changed.wait_until(lambda: self._is_final or self.has_chunks(indices), timeout_seconds)
         return self.has_chunks(indices)
 
-    def _add_entries(self, chunks: Mapping[int, EncodedChunk], handles: Sequence[ChunkHandle]) -> None:
+    def _add_entries(
+        self, chunks: Mapping[int, EncodedChunk], handles: Sequence[ChunkHandle], data_digests: Mapping[int, bytes]
+    ) -> None:
         with self._lock:
             for (index, chunk), handle in zip(chunks.items(), handles, strict=True):
                 if self._is_released or index in self._entries:
                     self._scratch.free_chunks([handle])
                 else:
-                    self._entries[index] = handle, chunk.digest, chunk.encoding
+                    self._entries[index] = handle, chunk.digest, chunk.encoding, data_digests.get(index, b"")
         self._check_usable()
 
     def _check_usable(self) -> None:
@@ -173,7 +194,7 @@ class ChunkSet:
 
 
 def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> list[list[EncodedChunk]]:
-    """Return each set's chunks at `indices`. Those in one file are read and verified together."""
+    """Return each set's chunks at `indices`. Those in a file are verified, and `verify_memory` verifies the others."""
     references = [chunks.refer_to_chunks(indices) for chunks in chunk_sets]
     buffers = iter(read_stored_chunks([reference.data for row in references for reference in row]))
     rows = []
@@ -185,6 +206,21 @@ def load_chunk_sets(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> l
             loaded.append(EncodedChunk(data, reference.digest, reference.encoding))
         rows.append(loaded)
     return rows
+
+
+def verify_memory(chunk_sets: Sequence[ChunkSet], indices: Sequence[int]) -> None:
+    """Raise CorruptModelError if a chunk at `indices` has changed in memory, which its loaded data shares."""
+    stored = [
+        (chunks, index, reference.data, reference.data_digest)
+        for chunks in chunk_sets
+        for index, reference in zip(indices, chunks.refer_to_chunks(indices), strict=True)
+        if not isinstance(reference.data, FileChunk)
+    ]
+    digests = hash_chunks([data for _, _, data, _ in stored])
+    for (chunks, index, _, expected_digest), digest in zip(stored, digests, strict=True):
+        if digest != expected_digest:
+            chunks.has_corrupt_memory = True
+            raise chunks.discard_chunk(index)
 
 
 def create_reply(chunks: ChunkSet, indices: list[int], run_compute: RunCompute) -> BulkReply:

@@ -27,6 +27,8 @@ class ChunkBatch(NamedTuple):
     chunks: Sequence[EncodedChunk]
     base: StoredModel | None
     on_verified: Callable[[Mapping[int, EncodedChunk]], None] = lambda chunks: None
+    on_decoded: Callable[[Mapping[int, Buffer], Mapping[int, Buffer]], None] = lambda chunks, bases: None
+    """Gets the verified bytes of the encoded chunks, and the same chunks of `base`."""
 
 
 class ChunkDecoder:
@@ -39,11 +41,12 @@ class ChunkDecoder:
         """Raise RpcError unless each chunk has its digest: that in `manifest`, or if that is empty its sender's."""
         chunks = dict(zip(batch.indices, batch.chunks, strict=True))
         buffers = {index: chunk.data for index, chunk in chunks.items()}
+        bases: dict[int, Buffer] = {}
         if batch.base is not None and (indices := [index for index, chunk in chunks.items() if chunk.encoding]):
-            bases = batch.base.read_unverified_chunks(indices)
+            bases = dict(zip(indices, batch.base.read_unverified_chunks(indices), strict=True))
             steps = {
                 index: self._get_codec(chunks[index].encoding).create_decoding_steps(index, buffers[index], base_data)
-                for index, base_data in zip(indices, bases, strict=True)
+                for index, base_data in bases.items()
             }
             try:
                 buffers |= run_batch(steps)
@@ -55,5 +58,6 @@ class ChunkDecoder:
             if len(data) != self._layout.get_chunk_range(index)[1] or actual_digest != digest:
                 raise RpcError(f"chunk {index} of a model does not have the digest {digest.hex()}")
             decoded[index] = data, digest
+        batch.on_decoded({index: buffers[index] for index in bases}, bases)
         batch.on_verified(chunks)
         return decoded

@@ -15,6 +15,7 @@ AlertCode = Literal[
     "under_replicated",
     "min_updates",
     "no_merge",
+    "merge_mismatch",
     "withheld_tensors",
     "divergent_update",
     "score_dropped",

@@ -39,6 +39,9 @@ class FormatRules:
         self.has_site_ids = version >= 5
         """An admission fixes its key's site, and the order of the entries decides between two keys' scores of 0.3.0."""
         self.has_one_way_secure_aggregation = version >= 5
+        self.has_lane_checksums = version >= 5
+        """The last lane of a masked payload holds a checksum. Before, it is 0."""
+        self.records_faulty_members = version >= 5
 
 
 @functools.cache

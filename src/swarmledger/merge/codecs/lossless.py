@@ -64,7 +64,7 @@ class ExactArithmetic:
         """Return the element type if the native module can process the chunk as one float array."""
         self._layout.check_chunk_size(index, base)
         segment, *other_segments = self._layout.get_segments(index)
-        if native.IS_AVAILABLE and not other_segments and NUMPY_DTYPES[segment.dtype] in FLOAT_DTYPES:
+        if native.is_enabled() and not other_segments and NUMPY_DTYPES[segment.dtype] in FLOAT_DTYPES:
             return native.KERNEL_TYPES.index(segment.dtype)
         return None
 

@@ -15,6 +15,7 @@ import functools
 import hashlib
 from array import array
 from collections.abc import Sequence
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -107,7 +108,10 @@ class QuantizedCodec(Codec):
         self._derive_seed = functools.cache(functools.partial(_derive_seed, seed))
         self._exact_layout = get_exact_layout(layout)
         self._exact_codec = ExactArithmetic(self._exact_layout, rule)
-        self._kernels = native.kernels if native.IS_AVAILABLE else quantization
+
+    @property
+    def _kernels(self) -> ModuleType:
+        return native.kernels if native.is_enabled() else quantization
 
     def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
@@ -265,7 +269,7 @@ class QuantizedCodec(Codec):
 
 def _call_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
     """Without the native module, call the NumPy function of the same name."""
-    return (yield name, arguments) if native.IS_AVAILABLE else getattr(quantization, name)(*arguments)
+    return (yield name, arguments) if native.is_enabled() else getattr(quantization, name)(*arguments)
 
 
 def _derive_seed(round_seed: bytes, member_name: str) -> int:

@@ -12,6 +12,7 @@ import functools
 import logging
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from types import ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -105,8 +106,11 @@ class RingCodec:
         self._ring_layout = get_ring_layout(layout)
         self._exact_layout = get_exact_layout(layout)
         self._merged_codec = QuantizedCodec(layout, rule, merged_encoding, seed)
-        self._kernels = native.kernels if native.IS_AVAILABLE else rotation
         self._signs = rotation.create_signs(seed, self._ring_layout.max_run_size)
+
+    @property
+    def _kernels(self) -> ModuleType:
+        return native.kernels if native.is_enabled() else rotation
 
     def measure_chunks(
         self,

@@ -49,7 +49,7 @@ def pack_payloads(chunks: Sequence[tuple[NDArray[np.int32], NDArray[np.int64]]],
     The codes are padded to whole lanes. Field j of the packed lanes holds their j-th contiguous part.
     """
     field_count = LANE_BITS // code_bits
-    if not native.IS_AVAILABLE:
+    if not native.is_enabled():
         return [_pack_fields(codes.reshape(field_count, len(codes) // field_count), wide) for codes, wide in chunks]
     jobs = tuple(
         (bytearray(LANE_BYTES * (len(codes) // field_count + len(wide))), codes.data, wide.data, code_bits)
@@ -61,7 +61,7 @@ def pack_payloads(chunks: Sequence[tuple[NDArray[np.int32], NDArray[np.int64]]],
 
 def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> NDArray[np.int64]:
     """Return the padded codes followed by the wide codes."""
-    if native.IS_AVAILABLE:
+    if native.is_enabled():
         return np.frombuffer(native.kernels.unpack_payload(payload, packed_lane_count, code_bits), np.int64)
     lanes = _decode_lanes(payload)
     packed, fields = lanes[:packed_lane_count], []
@@ -87,7 +87,7 @@ def _accumulate_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]],
     for total, term, _ in jobs:
         if len(term) != len(total) or len(total) % LANE_BYTES:
             raise SchemaError(f"cannot add payloads of {len(total)} and {len(term)} bytes: expected equal lane counts")
-    if native.IS_AVAILABLE:
+    if native.is_enabled():
         native.kernels.accumulate_payloads(jobs)
     else:
         for total, term, _ in jobs:

@@ -95,9 +95,7 @@ class MaskedAggregation:
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         services = self._services
-        return StagedSubmission(
-            member_name, sample_count, scratch, self._ring, services.store, services.context.runtime
-        )
+        return StagedSubmission(member_name, sample_count, scratch, self._ring, services)
 
     def get_object_id(self, update_id: bytes) -> bytes:
         return compute_masked_id(update_id, self.scale)

@@ -4,9 +4,11 @@ import logging
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
+from swarmledger.masking.checksums import apply_checksum
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import Codec
@@ -57,7 +59,8 @@ class MaskedReducer:
         """Names the list and the owners: those of the current assignment, and then the decided ones."""
         self.listed_sites = {compute_masked_id(item.update_id, scale): item.signer for item in merge.group_updates}
         """The sites of the group's listed updates, by object ID."""
-        self.masked_sum_id = compute_masked_id(merge.sum_ids.get(merge.group_index, merge.difference.merge_id), scale)
+        self.masked_sum_id = compute_masked_id(hash_value([item.update_id for item in merge.group_updates]), scale)
+        """It is the same in every attempt, because a checksum covers the masked sum."""
         self.held_chunks: list[int] = []
         """The chunks whose masked sums this peer holds under `plan_id`, as their owner or as a copy."""
         self.fetch_specs: dict[bytes, FetchSpec] = {}
@@ -125,6 +128,8 @@ class MaskedReducer:
         """Unmask the only input, which is the masked sum."""
         total = bytearray(inputs[0])
         apply_masks({index: total}, self._masks, is_removal=True)
+        if self._round.state.rules.has_lane_checksums:
+            apply_checksum(total, is_removal=True)
         return total
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
@@ -138,7 +143,8 @@ class MaskedReducer:
     async def _unmask_sums(self, base: StoredModel) -> None:
         changed = self._round.inputs.changed
         await changed.wait_until(lambda: self.merge.summed_chunks and self._decided_holders is not None)
-        self._masks = self._masks or await self._round.seeds.recover_masks()
+        if self._has_wrong_masks or not self._masks:
+            self._masks = await self._round.seeds.recover_masks()
         log_phase(self._round.state.round + 1, "released")
         await self._reduce_inputs(base, [self._masked_sum])
 
@@ -148,7 +154,6 @@ class MaskedReducer:
         except WrongMaskError as error:
             if not self._has_wrong_masks:
                 logger.error("round %d cannot be merged: %s", self._round.state.round + 1, error)
-            self._masks = []
             self._has_wrong_masks = True
             raise RpcError(str(error)) from error
 
@@ -160,7 +165,7 @@ class MaskedReducer:
             members = self._round.state.members
             by_owner = assign_sum_holders(members, merge.group_index, *assignment.plan_inputs, merge.group_updates)
             holders = {index: by_owner[owner] for index, owner in assignment.owners.items()}
-        self.plan_id = compute_plan_id(merge.difference.merge_id, *assignment.plan_inputs)
+        self.plan_id = compute_plan_id(merge.list_id, *assignment.plan_inputs)
         self.held_chunks = [index for index, keys in holders.items() if self._round.key in keys]
         return holders
 

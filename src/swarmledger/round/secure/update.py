@@ -6,43 +6,54 @@ Only the chunks of a `MaskedUpdate` are registered for serving, so no request ca
 import contextlib
 import functools
 import math
-from collections.abc import AsyncIterator, Coroutine, Mapping
-from typing import Any
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
+from typing import Any, cast
 
 import msgspec
 
-from swarmledger.archive.model_store import ModelStore
 from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
+from swarmledger.masking.checksums import apply_checksum
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
 from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketch, encode_sketch
 from swarmledger.masking.weight_decay import find_undecayed_matrices
 from swarmledger.merge.manifest import hash_chunks
-from swarmledger.merge.ring.codec import LaneSecrets, MeasuredChunk
+from swarmledger.merge.ring.codec import LaneSecrets
 from swarmledger.merge.ring.scale import RingScale
 from swarmledger.merge.ring.segments import get_ring_layout
 from swarmledger.merge.ring.summary import Measurement
 from swarmledger.merge.schema import Buffer
+from swarmledger.round.checks.health import MismatchError
+from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.masks import PairMasks, apply_masks
 from swarmledger.round.secure.seeds import SeedExchange
 from swarmledger.round.services import RoundServices
-from swarmledger.round.submit import Submission, UpdateRequest
+from swarmledger.round.submit import ChunkFigures, Submission, SubmittedChunks, UpdateRequest
 from swarmledger.runtime.pipeline import run_pipeline
-from swarmledger.runtime.threads import Runtime
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.storage.ranges import choose_batch_bytes
 from swarmledger.storage.scratch import Scratch, ScratchReleasedError
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
+
+_ChunkDetails = tuple[Measurement, ChunkFigures]
 
 
 class MaskedUpdate:
     """A staged update at one scale, `distance` and `secrets`, under one self seed. They determine its codes."""
 
     def __init__(
-        self, scale: RingScale, distance: float, secrets: LaneSecrets, self_seed: bytes, pair_masks: PairMasks
+        self,
+        scale: RingScale,
+        distance: float,
+        secrets: LaneSecrets,
+        self_seed: bytes,
+        pair_masks: PairMasks,
+        *,
+        has_checksums: bool,
     ) -> None:
+        self.has_checksums = has_checksums
         self.secrets = secrets
         self.scale = scale
         self.distance = distance
@@ -70,16 +81,16 @@ class StagedSubmission(Submission):
         sample_count: int,
         scratch: Scratch,
         ring: RoundRing,
-        store: ModelStore,
-        runtime: Runtime,
+        services: RoundServices,
     ) -> None:
-        super().__init__(member_name, sample_count, scratch, self._measure_chunks, store, runtime)
+        super().__init__(member_name, sample_count, scratch, services)
         self.distance: float | None = None if math.isfinite(ring.clip_distance) else 0.0
         """The distance that the codes depend on. With clipping, it is None until the update is complete."""
         self.index_digest: bytes | None = None
         """None until the update is complete. It must not leave the site."""
         self.masked: MaskedUpdate | None = None
         self._codec = ring.codec
+        self._masking_check = StageCheck(services.kernel_health)
         self._base_hash = b""
         self._step_count = 0
         self._measurements: dict[int, Measurement] = {}
@@ -132,32 +143,61 @@ class StagedSubmission(Submission):
         if (base := self._store.get_model(self._base_hash)) is None:
             raise CorruptModelError(None, f"the base model {self._base_hash.hex()} is being repaired")
         chunks = {index: chunk.data for index, chunk in zip(indices, self.chunks.load_chunks(indices), strict=True)}
-        self._mask_chunks(masked, chunks, base.read_chunk_set(indices))
+        self._measure_chunks(masked, chunks, base, functools.partial(self._verify_staged_chunks, chunks))
 
-    def _mask_chunks(
-        self, masked: MaskedUpdate, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]
-    ) -> dict[int, MeasuredChunk]:
-        results = self._codec.measure_chunks(
-            chunks, base_chunks, self.sample_count, masked.scale, masked.distance, masked.secrets
-        )
-        # A new scale or another submission releases the masked chunks, but this submission continues.
-        with contextlib.suppress(ScratchReleasedError):
-            masked.store_payloads({index: item.payload for index, item in results.items() if item.payload})
-        return results
+    def _verify_staged_chunks(self, chunks: Mapping[int, Buffer]) -> None:
+        """Loading the chunks again shows whether only their buffers have changed, or the stored chunks too."""
+        references = self.chunks.refer_to_chunks([*chunks])
+        if hash_chunks([*chunks.values()]) != [reference.digest for reference in references]:
+            self._health.record_mismatch(cause := f"one of the staged chunks {[*chunks]} changed in memory")
+            raise MismatchError(cause)
+
+    def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
+        digests = hash_chunks([*chunks.values()])
+        results = self._measure_chunks(self.masked, chunks, base, lambda: None)
+        self._measurements.update({index: measurement for index, (measurement, _) in results.items()})
+        return {
+            index: ComputedChunk(EncodedChunk(chunk, digest), results[index][1])
+            for (index, chunk), digest in zip(chunks.items(), digests, strict=True)
+        }
 
     def _measure_chunks(
-        self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer], sample_count: int, _: str
-    ) -> dict[int, tuple[Buffer, float]]:
-        if (masked := self.masked) is None:
-            results = self._codec.measure_chunks(chunks, base_chunks, sample_count)
-        else:
-            results = self._mask_chunks(masked, chunks, base_chunks)
-        self._measurements.update({index: item.measurement for index, item in results.items()})
-        for index, chunk in chunks.items():
-            arguments = get_ring_layout(self._layout), index, chunk, base_chunks[index]
+        self,
+        masked: MaskedUpdate | None,
+        chunks: Mapping[int, Buffer],
+        base: StoredModel,
+        verify_inputs: Callable[[], None],
+    ) -> dict[int, _ChunkDetails]:
+        """With `masked`, the same pass gives the payloads, which are stored there."""
+
+        def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
+            parameters = (masked.scale, masked.distance, masked.secrets) if masked else ()
+            selected = {index: chunks[index] for index in bases}
+            measured = self._codec.measure_chunks(selected, bases, self.sample_count, *parameters)
+            payloads = [item.payload or bytearray() for item in measured.values()]
+            for payload in payloads if masked and masked.has_checksums else ():
+                apply_checksum(payload)
+            results = {}
+            for (index, item), payload, digest in zip(measured.items(), payloads, hash_chunks(payloads), strict=True):
+                figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
+                results[index] = ComputedChunk(EncodedChunk(payload, digest), (item.measurement, figures))
+                self._record_privacy_figures(index, chunks[index], bases[index])
+            return results
+
+        check = self._check if masked is None else self._masking_check
+        results = check.compute_chunks(base, chunks, compute_payloads, self._layout.chunk_count - 1, verify_inputs)
+        if masked is not None:
+            # A new scale or another submission releases the masked chunks, but this submission continues.
+            with contextlib.suppress(ScratchReleasedError):
+                masked.store_payloads({index: cast(bytearray, item.chunk.data) for index, item in results.items()})
+        return {index: item.details for index, item in results.items()}
+
+    def _record_privacy_figures(self, index: int, chunk: Buffer, base: Buffer) -> None:
+        """No merged value is computed from these, so they are computed once."""
+        if index not in self._sketches:
+            arguments = get_ring_layout(self._layout), index, chunk, base
             self._sketches[index] = compute_chunk_sketch(*arguments)
             self._undecayed_names.update(find_undecayed_matrices(*arguments, self._step_count))
-        return {index: (chunks[index], item.squared_distance) for index, item in results.items()}
 
 
 class UpdatePublisher:
@@ -231,7 +271,14 @@ class UpdatePublisher:
         self.close()
         self_seed = self._self_seeds[self._object_id]
         secrets = LaneSecrets(self._keyring.derive_flag_seed(), index_masks)
-        masked = MaskedUpdate(scale, submission.distance or 0.0, secrets, self_seed, self._pair_masks)
+        masked = MaskedUpdate(
+            scale,
+            submission.distance or 0.0,
+            secrets,
+            self_seed,
+            self._pair_masks,
+            has_checksums=self._ring.has_lane_checksums,
+        )
         # The submission's threads store chunks in both sets, and then notify only this signal.
         masked.chunks.changed = submission.chunks.changed
         submission.masked = masked

@@ -1,0 +1,167 @@
+"""Bit flips in each buffer and stage of a merge, and kernels that are wrong in every call.
+
+`python -m harness.compute_faults ARGUMENTS` runs `swarmledger ARGUMENTS`, whose second is the site directory. A file
+`fault-KIND` there activates a fault. A bit flip happens once and removes the file, and a kernel stays wrong until the
+file is removed.
+"""
+
+import ctypes
+import random
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import numpy as np
+
+from swarmledger.cli.main import main
+from swarmledger.merge import native
+from swarmledger.merge.codecs import Codec
+from swarmledger.merge.codecs.lossless import LosslessCodec
+from swarmledger.merge.codecs.quantized import QuantizedCodec
+from swarmledger.merge.ring.codec import RingCodec
+from swarmledger.merge.schema import Buffer
+from swarmledger.round.reduce import PlainReducer
+from swarmledger.round.secure import reduce, update
+from swarmledger.round.submit import Submission
+from swarmledger.storage.models import StoredModel
+from swarmledger.storage.scratch import FileChunk
+from swarmledger.transfer import decoding
+from swarmledger.transfer.chunks import ChunkSet
+
+BIT_FLIP_KINDS = (
+    *("received_block", "base_buffer", "encoding", "stored_chunk", "copied_chunk"),
+    *("partial_sum", "difference", "decoding"),
+)
+MASKED_BIT_FLIP_KINDS = ("masked_sum", "mask")
+"""Only secure rounds have these. A wrong `mask` makes the round's sum unrecoverable."""
+WRONG_KERNEL_KINDS = ("sum_kernel", "encoding_kernel")
+
+
+class ComputeFaults:
+    """Patches this process permanently. `take_fault(KIND)` says whether the running code has that fault now."""
+
+    def __init__(self, take_fault: Callable[[str], bool], generator: random.Random) -> None:
+        self._take_fault = take_fault
+        self._generator = generator
+
+    def install_faults(self) -> None:
+        flip_bit, copy_flipped, choose = self._flip_bit, self._copy_flipped, self._generator.choice
+
+        def flip_mapped_value(values: dict[int, Any]) -> None:
+            index = choose([*values])
+            values[index] = copy_flipped(values[index])
+
+        def flip_encoding(encodings: dict[int, Any], *_: object) -> None:
+            index = choose([*encodings])
+            encodings[index] = copy_flipped(encodings[index][0]), encodings[index][1]
+
+        def flip_stored_chunk(_: object, chunks: ChunkSet, stored: dict[int, Any]) -> None:
+            data = chunks.refer_to_chunks([choose([*stored])])[0].data
+            if isinstance(data, FileChunk):
+                data.file.write(data.offset, copy_flipped(data.file.read(data.offset, data.byte_count)))
+            else:
+                flip_bit(data)
+
+        def flip_copied_chunk(_: ChunkSet, chunks: dict[int, Any]) -> None:
+            """A pair mask has no digest yet, and its flip is the fault `mask`."""
+            if (chunk := chunks[index := choose([*chunks])]).digest:
+                chunks[index] = chunk._replace(data=copy_flipped(chunk.data))
+
+        def flip_result(result: Buffer, *_: object) -> Buffer:
+            return copy_flipped(result)
+
+        before, after = self._patch_arguments, self._patch_result
+        before("received_block", Submission, "_encode_chunks", lambda _, chunks: flip_mapped_value(chunks))
+        before("copied_chunk", ChunkSet, "store_chunks", flip_copied_chunk)
+        after("stored_chunk", ChunkSet, "store_chunks", flip_stored_chunk)
+        after("base_buffer", StoredModel, "read_unverified_chunks", lambda data, *_: [copy_flipped(data[0]), *data[1:]])
+        after("encoding", Codec, "encode_chunks", flip_encoding)
+        after("encoding", RingCodec, "measure_chunks", self._flip_measured_chunk)
+        after("mask", update, "apply_masks", lambda _, payloads, __: flip_bit(choose([*payloads.values()])))
+        after("masked_sum", reduce, "_add_masked_updates", lambda chunk, *_: flip_bit(chunk.data))
+        after("decoding", decoding, "run_batch", lambda chunks, _: flip_mapped_value(chunks))
+        for reducer in (PlainReducer, reduce.MaskedReducer):
+            after("partial_sum", reducer, "sum_inputs", flip_result)
+        for codec in (LosslessCodec, QuantizedCodec, RingCodec):
+            after("difference", codec, "combine_sums", flip_result)
+        for name in ("sum_deltas", "sum_codes"):
+            after("sum_kernel", native.kernels, name, lambda sums, *_: sums and (1.25 * np.frombuffer(sums)).tobytes())
+        after("sum_kernel", native.kernels, "undo_rotation", lambda _, values, __: _negate_values(values, np.float32))
+        after("encoding_kernel", native.kernels, "encode_runs", _negate_codes)
+        after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
+
+    def _flip_bit(self, data: Buffer) -> None:
+        """Write through the address, as a faulty memory cell does, because `data` may be read-only."""
+        address = np.frombuffer(data, np.uint8).ctypes.data + self._generator.randrange(len(data))
+        ctypes.c_ubyte.from_address(address).value ^= 1 << self._generator.randrange(8)
+
+    def _copy_flipped(self, data: Buffer) -> Buffer:
+        self._flip_bit(copy := bytearray(data))
+        return copy
+
+    def _flip_measured_chunk(self, chunks: dict[int, Any], *_: object) -> None:
+        chunk = chunks[index := self._generator.choice([*chunks])]
+        if chunk.payload:
+            self._flip_bit(chunk.payload)
+        else:
+            chunks[index] = chunk._replace(squared_distance=2 * chunk.squared_distance)
+
+    def _patch_arguments(self, kind: str, owner: object, name: str, corrupt: Callable[..., None]) -> None:
+        function = getattr(owner, name)
+
+        def call_function(*arguments: Any, **options: Any) -> Any:
+            if arguments[1] and self._take_fault(kind):
+                corrupt(*arguments)
+            return function(*arguments, **options)
+
+        mock.patch.object(owner, name, call_function).start()
+
+    def _patch_result(self, kind: str, owner: object, name: str, corrupt: Callable[..., Any]) -> None:
+        """`corrupt` takes the result and the arguments. It changes one in place, or returns another result."""
+        function = getattr(owner, name)
+
+        def call_function(*arguments: Any, **options: Any) -> Any:
+            result = function(*arguments, **options)
+            has_input = all(item for item in arguments if isinstance(item, dict | list))
+            return (corrupt(result, *arguments) or result) if has_input and self._take_fault(kind) else result
+
+        mock.patch.object(owner, name, call_function).start()
+
+
+def _negate_values(data: memoryview, dtype: type) -> None:
+    values: Any = np.frombuffer(data, dtype)
+    values *= -1
+
+
+def _negate_codes(_: object, runs: Any) -> None:
+    for run in runs:
+        _negate_values(run.codes, np.int32)
+
+
+def _change_encodings(results: list[Any], calls: Any) -> None:
+    for index, (name, _) in enumerate(calls):
+        if name in ("encode_delta", "quantize_update") and (encoded := bytearray(results[index][0])):
+            encoded[len(encoded) // 2] ^= 0x10
+            results[index] = bytes(encoded), results[index][1]
+
+
+def get_fault_path(site_path: Path, kind: str) -> Path:
+    return site_path / f"fault-{kind}"
+
+
+def _take_requested_fault(kind: str) -> bool:
+    path = get_fault_path(Path(sys.argv[2]), kind)
+    if kind in WRONG_KERNEL_KINDS:
+        return path.exists()
+    try:
+        path.unlink()
+    except FileNotFoundError:
+        return False
+    return True
+
+
+if __name__ == "__main__":
+    ComputeFaults(_take_requested_fault, random.Random(Path(sys.argv[2]).name)).install_faults()
+    main(sys.argv[1:])

@@ -1,0 +1,70 @@
+"""How far a merged model is from its base, and how far the signed distances of its updates allow it to be.
+
+The bound holds for every input, so it never rejects a correct merge. spec/merge.md derives its factors.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import ml_dtypes
+
+from swarmledger.merge import native
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.ring import rotation
+from swarmledger.merge.ring.rotation import RunInput
+from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, Buffer, SchemaError
+from swarmledger.merge.validation import check_chunk
+
+# The largest ratio of an encoded difference's norm to that of the exact difference.
+_NORM_FACTORS = {"lossless": 1.0, "int8": 1.05, "int4": 2.7, "int2": 7.0, "masked": 4.0}
+# Rounding to the dtype at most doubles a difference, and so does the correction of non-negative blocks.
+_ROUNDING_FACTOR = 4.0
+# Squares underflow below the first distance, and may overflow above the second.
+_MIN_DISTANCE, _MAX_DISTANCE = 1e-15, 1e140
+# Errors that are proportional to the weights, in units of the dtype's precision: the rounding of a float64 sum, and the
+# dither of a masked 16-bit float.
+_FLOAT64_NOISE_FACTOR, _DITHER_NOISE_FACTOR = 4096, 32
+
+
+def compute_max_distance(
+    updates: Sequence[tuple[int, float]], rule_name: str, clip_distance: float | None, encodings: tuple[str, str]
+) -> float:
+    """`updates` has each sample count and distance. `encodings` are those of the updates and of the merged chunks."""
+    if rule_name == "median":
+        distance = math.hypot(*(distance for _, distance in updates))
+    else:
+        limit = clip_distance if rule_name == "clipped_mean" and clip_distance else math.inf
+        distance = sum(count * min(distance, limit) for count, distance in updates) / sum(count for count, _ in updates)
+    max_distance = _ROUNDING_FACTOR * math.prod(_NORM_FACTORS[name] for name in encodings) * distance + _MIN_DISTANCE
+    return max_distance if max_distance < _MAX_DISTANCE else math.inf
+
+
+def measure_distances(
+    layout: ModelLayout, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer], *, is_masked: bool
+) -> dict[int, float | None]:
+    """Return each chunk's distance from its base beyond the noise of its dtypes, or None if a value is not finite."""
+    kernels = native.kernels if native.is_enabled() else rotation
+    runs = []
+    for index, chunk in chunks.items():
+        for dtype, offset, byte_count in layout.get_segments(index):
+            if NUMPY_DTYPES[dtype] in FLOAT_DTYPES:
+                data, base = (memoryview(item)[offset : offset + byte_count] for item in (chunk, bases[index]))
+                runs.append((index, dtype, RunInput(data, base, native.KERNEL_TYPES.index(dtype))))
+    distances = dict.fromkeys(chunks, 0.0)
+    invalid_indices = set()
+    for (index, dtype, run), (square, _) in zip(runs, kernels.measure_runs(tuple(r for *_, r in runs)), strict=True):
+        if not math.isfinite(square):
+            try:
+                check_chunk(layout, index, chunks[index])
+            except SchemaError:
+                invalid_indices.add(index)
+        distance = math.sqrt(square)
+        if dtype == "F64" or (is_masked and dtype != "F32"):
+            limits = ml_dtypes.finfo(NUMPY_DTYPES[dtype])
+            base_norm = math.sqrt(kernels.measure_runs((run._replace(data=bytes(len(run.base))),))[0][0])
+            base_norm += float(limits.tiny) * math.sqrt(len(run.base))
+            factor = _FLOAT64_NOISE_FACTOR if dtype == "F64" else _DITHER_NOISE_FACTOR
+            distance -= factor * float(limits.eps) * base_norm
+        if distance > 0:
+            distances[index] = math.hypot(distances[index], distance)
+    return {index: None if index in invalid_indices else distance for index, distance in distances.items()}

@@ -1,0 +1,132 @@
+"""The checks of one stage's chunks: of an update's encoding, a sum, or the combination of sums.
+
+No result leaves a stage unless all of this holds:
+
+| Check | Detects |
+|---|---|
+| Two runs give the same digest. | A transient fault in the computation |
+| The inputs and the base have their digests after both runs. | A changed buffer, which both runs would read |
+| For a sample of the chunks, the NumPy kernels give that digest too. | A kernel that is wrong in every run |
+
+A run computes its own digest, so the receiver detects any later change of the result.
+"""
+
+import itertools
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
+
+from swarmledger.errors import SwarmLedgerError, TransientError
+from swarmledger.merge import native
+from swarmledger.merge.codecs.quantized import get_exact_layout
+from swarmledger.merge.manifest import get_digest, hash_chunks
+from swarmledger.merge.schema import Buffer
+from swarmledger.round.checks.health import KernelHealth
+from swarmledger.storage.models import StoredModel
+from swarmledger.transfer.chunks import EncodedChunk
+
+DetailsT = TypeVar("DetailsT")
+
+_MAX_ATTEMPT_COUNT = 3
+# The NumPy kernels are several times slower. See journal/checked-merges.md.
+SAMPLE_INTERVAL = 256
+
+
+class ComputedChunk(NamedTuple, Generic[DetailsT]):
+    """`details` are the other results of the computation. Their rounding may differ in the NumPy kernels."""
+
+    chunk: EncodedChunk
+    details: DetailsT
+
+
+ComputeChunks: TypeAlias = Callable[[Mapping[int, Buffer]], dict[int, ComputedChunk[DetailsT]]]
+"""Takes chunks of the base model by their indices, and returns the results at those indices. It has no side effect."""
+
+
+class StageCheck:
+    """Thread-safe. The sample is the first chunk of each combination of dtypes, and one in `SAMPLE_INTERVAL`.
+
+    While the peer is faulty, or with `is_exhaustive`, it is every chunk.
+    """
+
+    def __init__(self, health: KernelHealth, *, is_exhaustive: bool = False) -> None:
+        self._health = health
+        self._is_exhaustive = is_exhaustive
+        self._chunk_numbers = itertools.count()
+        self._verified_kinds: set[object] = set()
+
+    def compute_chunks(
+        self,
+        base: StoredModel,
+        indices: Collection[int],
+        compute: ComputeChunks[DetailsT],
+        last_index: int,
+        verify_inputs: Callable[[], object] = lambda: None,
+    ) -> dict[int, ComputedChunk[DetailsT]]:
+        """Return the checked results, raise the error on which the runs agree, or raise MismatchError.
+
+        The stage's `last_index` is sampled too, which detects a fault that began after its first chunk.
+        """
+        layout = base.content.layout
+        parts = get_exact_layout(layout).parts
+        kinds = {
+            index: (
+                bool(parts[index].runs),
+                bool(parts[index].exact_slices),
+                *(s.dtype for s in layout.get_segments(index)),
+            )
+            for index in indices
+        }
+        sample = self._select_sample(kinds, base.model_hash[0], last_index)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
+            first, second = _run_computation(compute, bases), _run_computation(compute, bases)
+            sampled_bases = bases if isinstance(first, Exception) else {index: bases[index] for index in sample}
+            with native.use_numpy_kernels():
+                reference = _run_computation(compute, sampled_bases) if sampled_bases else {}
+            verify_inputs()
+            if hash_chunks([*bases.values()]) != [get_digest(base.manifest, index) for index in bases]:
+                # This raises if the file is corrupt, and not only the buffer.
+                base.read_chunk_set(indices)
+                cause = f"a buffer of the base model's chunks {sorted(indices)} changed"
+            elif _describe_outcome(first, indices) != _describe_outcome(second, indices):
+                cause = f"two computations of the chunks {sorted(indices)} differ"
+            elif _list_digests(first, sample) != _list_digests(reference, sample):
+                cause = f"the native and the NumPy kernels differ in one of the chunks {sorted(sampled_bases)}"
+            elif isinstance(first, Exception):
+                raise first
+            else:
+                self._verified_kinds.update(kinds[index] for index in sample)
+                return first
+            self._health.record_mismatch(cause)
+            sample = set(indices)
+        raise self._health.record_fault(cause)
+
+    def _select_sample(self, kinds: Mapping[int, object], offset: int, last_index: int) -> set[int]:
+        if self._is_exhaustive or self._health.is_faulty:
+            return set(kinds)
+        sample = {index for index in kinds if (next(self._chunk_numbers) + offset) % SAMPLE_INTERVAL == 0}
+        sample.update({kind: index for index, kind in kinds.items() if kind not in self._verified_kinds}.values())
+        return sample | (kinds.keys() & {last_index})
+
+
+_Outcome: TypeAlias = dict[int, ComputedChunk[DetailsT]] | SwarmLedgerError
+
+
+def _run_computation(compute: ComputeChunks[DetailsT], bases: Mapping[int, Buffer]) -> _Outcome[DetailsT]:
+    """A fault can also make valid input look malformed, so such an error is a result to compare."""
+    try:
+        return compute(bases)
+    except TransientError:
+        raise
+    except SwarmLedgerError as error:
+        return error.with_traceback(None)
+
+
+def _describe_outcome(outcome: _Outcome[Any], indices: Collection[int]) -> object:
+    if isinstance(outcome, Exception):
+        return str(outcome)
+    return [(outcome[index].chunk.digest, outcome[index].details) for index in indices]
+
+
+def _list_digests(outcome: _Outcome[Any], indices: Collection[int]) -> list[bytes] | None:
+    return None if isinstance(outcome, Exception) else [outcome[index].chunk.digest for index in indices]

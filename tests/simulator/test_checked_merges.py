@@ -1,0 +1,171 @@
+"""One faulty machine changes no committed bit. The simulator compares every committed model with the reference."""
+
+import asyncio
+import math
+
+import numpy as np
+import pytest
+
+from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
+from simulator.compute_faults import inject_compute_fault, is_fault_pending
+from swarmledger import tuning
+from swarmledger.api.warnings import find_warnings
+from swarmledger.merge import native
+from swarmledger.peer.view import create_view
+from swarmledger.planning.mismatches import MismatchHandler
+from swarmledger.round.checks import self_test
+from swarmledger.round.reduce import PlainReducer
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_until,
+)
+
+STUDIES = {
+    "lossless": {"founder_count": 4},
+    "median": {"founder_count": 3, "merge": "median"},
+    "int4": {"founder_count": 3, "compression": "int4", "merge": "clipped_mean", "clip_distance": 20.0},
+    "groups": {"founder_count": 8, "compression": "int8", "max_group_size": 2},
+    "secure": {"founder_count": 5, "secure_aggregation": True},
+}
+
+
+def list_faulty_names(study):
+    members = study.checker.state.members
+    return {members[index].name for entry in study.checker.entries.values() for index in entry.faulty_members}
+
+
+def assert_only_site_is_named(study, faulty_site):
+    assert list_faulty_names(study) == {faulty_site.name}
+    for site in study.sites:
+        alerts = [alert for alert in find_warnings(create_view(site.peer)) if alert.code == "merge_mismatch"]
+        assert [alert.subjects for alert in alerts] == [[faulty_site.name]]
+
+
+def get_owner_weight(study, site):
+    return study.checker.state.owner_weights[study.checker.state.members.indices[site.key]]
+
+
+def corrupt_sums(study, site, value):
+    """Make the native and the NumPy sums of `site` equally wrong, which none of its own checks detects."""
+    sum_inputs = PlainReducer.sum_inputs
+
+    def compute_wrong_sum(reducer, index, inputs, base):
+        sums = bytearray(sum_inputs(reducer, index, inputs, base))
+        if study.get_current_site() is site:
+            sums[-8:] = np.float64(value).tobytes()
+        return sums
+
+    PlainReducer.sum_inputs = compute_wrong_sum
+
+
+@pytest.mark.parametrize("study_name", STUDIES)
+def test_bit_flip_in_each_stage_changes_no_model(study_name):
+    async def run_scenario(study):
+        site = study.sites[1]
+        for kind in (*BIT_FLIP_KINDS, *["masked_sum"] * (study_name == "secure")):
+            with inject_compute_fault(kind, site):
+                await wait_until(study, lambda kind=kind: not is_fault_pending(kind, site), kind)
+            await wait_for_more_rounds(study, 1)
+        await wait_for_full_round(study)
+        assert all(entry.updates for entry in study.checker.entries.values())
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES[study_name])
+
+
+def test_bit_flip_in_a_mask_makes_the_sum_unrecoverable():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        while not study.checker.counters["excluded as sum_unrecoverable"]:
+            # A new scale replaces the flipped upload.
+            assert study.checker.state.round < 6
+            with inject_compute_fault("mask", study.sites[1]):
+                await wait_for_more_rounds(study, 1)
+        await wait_for_full_round(study)
+
+    assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])
+
+
+@pytest.mark.parametrize("kind", WRONG_KERNEL_KINDS)
+@pytest.mark.parametrize("study_name", ["lossless", "groups", "secure"])
+def test_member_with_a_wrong_kernel_owns_no_chunks_until_it_passes_the_self_test(study_name, kind):
+    async def run_scenario(study):
+        site = study.sites[1]
+        await wait_for_full_round(study)
+        await asyncio.sleep(0.05)
+        with inject_compute_fault(kind, site):
+            for _ in range(3):
+                await wait_for_more_rounds(study, 1)
+                entry = get_latest_entry(study)
+                assert entry.faulty_members and len(entry.excluded) == (kind == "encoding_kernel")
+                assert get_owner_weight(study, site) == 0
+        await wait_until(study, lambda: get_owner_weight(study, site), "a passed self-test")
+        await wait_for_more_rounds(study, 2)
+        assert not get_latest_entry(study).faulty_members
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES[study_name])
+
+
+def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_merge():
+    async def run_scenario(study):
+        site, sum_deltas, bases = study.sites[1], native.kernels.sum_deltas, []
+
+        def compute_wrong_sum(inputs, base, element_type):
+            sums = sum_deltas(inputs, base, element_type)
+            if study.get_current_site() is not site:
+                return sums
+            if bytes(base) not in bases:
+                bases.append(bytes(base))
+            return sums if bases.index(bytes(base)) < 6 else (1.001 * np.frombuffer(sums)).tobytes()
+
+        tuning.WORK_BATCH_BYTES = 1024
+        native.kernels.sum_deltas = compute_wrong_sum
+        await wait_for_more_rounds(study, 1)
+        assert list_faulty_names(study) == {site.name} and not get_latest_entry(study).excluded
+
+    assert_scenario_passes(run_scenario, 3, parameter_count=20_000)
+
+
+def test_failed_self_test_at_the_start_is_recorded():
+    async def run_scenario(study):
+        site = study.sites[1]
+        self_test.run_self_test = lambda: ["int2 mean"] * (study.get_current_site() is site)
+        site.stop_process(loses_power=False)
+        study.start_site(site)
+        await wait_for_more_rounds(study, 2)
+        assert get_owner_weight(study, site) == 0
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, 3)
+
+
+@pytest.mark.parametrize("value", [1e30, math.inf, math.nan])
+def test_owner_of_an_impossible_chunk_is_replaced(value):
+    async def run_scenario(study):
+        corrupt_sums(study, study.sites[1], value)
+        await wait_for_more_rounds(study, 3)
+        assert not get_latest_entry(study).excluded
+        assert_only_site_is_named(study, study.sites[1])
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=2000)
+
+
+@pytest.mark.parametrize("value", [1e30, math.inf])
+def test_impossible_model_gets_no_vote_although_the_leader_proposes_it(value):
+    async def run_scenario(study):
+        def is_proposed():
+            directives = (site.peer.replica.election.directive for site in study.sites if site.peer)
+            return any(directive and directive.entry for directive in directives)
+
+        corrupt_sums(study, study.sites[1], value)
+        MismatchHandler.select_results = lambda handler: handler._table.results
+        await wait_until(study, is_proposed, "a proposed entry")
+        await asyncio.sleep(3)
+        assert study.checker.state.round == 0
+        assert not any(site.peer.replica.voter.current.accepted_entry for site in study.sites)
+
+    assert_scenario_passes(run_scenario, 4, parameter_count=2000)
