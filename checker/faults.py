@@ -28,7 +28,10 @@ PROCESS_SCENARIOS = (
     *("delete_models", "delete_log"),
 )
 # These need all members on this machine.
-STUDY_SCENARIOS = ("audit", "kill_majority", "checkpoint", "wrong_hash", "idle_leader", "non_serving", "wrong_values")
+STUDY_SCENARIOS = (
+    *("audit", "kill_majority", "checkpoint"),
+    *("wrong_hash", "idle_leader", "non_serving", "withholding", "wrong_values"),
+)
 # These also need the proxies.
 LINK_SCENARIOS = (
     *("partition", "partition_leader", "split"),
@@ -333,6 +336,9 @@ class FaultInjector(FaultActions):
 
     async def inject_non_serving(self) -> None:
         await self.run_faulty_peer("non_serving", 4)
+
+    async def inject_withholding(self) -> None:
+        await self.run_faulty_peer("withholding", 4)
 
     async def inject_idle_leader(self) -> None:
         await self.run_faulty_peer("idle_leader", 6)

@@ -36,7 +36,8 @@ BIT_FLIP_KINDS = (
 )
 MASKED_BIT_FLIP_KINDS = ("masked_sum", "mask")
 """Only secure rounds have these. A wrong `mask` makes the round's sum unrecoverable."""
-WRONG_KERNEL_KINDS = ("sum_kernel", "encoding_kernel")
+WRONG_KERNEL_KINDS = ("sum_kernel", "encoding_kernel", "shared_sum", "shared_encoding")
+"""The last two change the results of the native and the NumPy kernels alike, as a wrong CPU does."""
 
 
 class ComputeFaults:
@@ -86,6 +87,11 @@ class ComputeFaults:
             after("partial_sum", reducer, "sum_inputs", flip_result)
         for codec in (LosslessCodec, QuantizedCodec, RingCodec):
             after("difference", codec, "combine_sums", flip_result)
+        for codec in (LosslessCodec, QuantizedCodec):
+            self._replace_arguments("shared_sum", codec, "sum_inputs", _repeat_last_input)
+        self._replace_arguments("shared_sum", RingCodec, "combine_sums", _increment_sample_count)
+        self._replace_arguments("shared_encoding", Codec, "encode_chunks", _skip_first_chunk)
+        self._replace_arguments("shared_encoding", RingCodec, "measure_chunks", _skip_first_chunk)
         for name in ("sum_deltas", "sum_codes"):
             after("sum_kernel", native.kernels, name, lambda sums, *_: sums and (1.25 * np.frombuffer(sums)).tobytes())
         after("sum_kernel", native.kernels, "undo_rotation", lambda _, values, __: _negate_values(values, np.float32))
@@ -118,6 +124,14 @@ class ComputeFaults:
 
         mock.patch.object(owner, name, call_function).start()
 
+    def _replace_arguments(self, kind: str, owner: object, name: str, replace: Callable[..., tuple[Any, ...]]) -> None:
+        function = getattr(owner, name)
+
+        def call_method(instance: object, *arguments: Any, **options: Any) -> Any:
+            return function(instance, *(replace(*arguments) if self._take_fault(kind) else arguments), **options)
+
+        mock.patch.object(owner, name, call_method).start()
+
     def _patch_result(self, kind: str, owner: object, name: str, corrupt: Callable[..., Any]) -> None:
         """`corrupt` takes the result and the arguments. It changes one in place, or returns another result."""
         function = getattr(owner, name)
@@ -128,6 +142,18 @@ class ComputeFaults:
             return (corrupt(result, *arguments) or result) if has_input and self._take_fault(kind) else result
 
         mock.patch.object(owner, name, call_function).start()
+
+
+def _repeat_last_input(index: int, inputs: list[Any], base: Buffer) -> tuple[Any, ...]:
+    return index, [inputs[0]._replace(data=inputs[-1].data), *inputs[1:]], base
+
+
+def _increment_sample_count(*arguments: Any) -> tuple[Any, ...]:
+    return *arguments[:3], arguments[3] + 1, *arguments[4:]
+
+
+def _skip_first_chunk(chunks: dict[int, Buffer], bases: dict[int, Buffer], *arguments: Any) -> tuple[Any, ...]:
+    return chunks | {index: bases[index] for index in sorted(chunks)[:1]}, bases, *arguments
 
 
 def _negate_values(data: memoryview, dtype: type) -> None:

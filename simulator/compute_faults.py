@@ -4,6 +4,7 @@ import contextlib
 import functools
 import random
 from collections.abc import Iterator
+from typing import Any
 from unittest import mock
 
 from harness.compute_faults import WRONG_KERNEL_KINDS, ComputeFaults
@@ -31,7 +32,11 @@ def is_fault_pending(kind: str, site: Site) -> bool:
 def skip_needless_self_tests() -> None:
     """A self-test takes as long as several simulated rounds, and fails only with an injected fault."""
     run_self_test = self_test.run_self_test
-    mock.patch.object(self_test, "run_self_test", lambda: run_self_test() if _active_faults else []).start()
+
+    def run_needed_test(*arguments: Any, **options: Any) -> list[str]:
+        return run_self_test(*arguments, **options) if _active_faults else []
+
+    mock.patch.object(self_test, "run_self_test", run_needed_test).start()
 
 
 def _take_fault(kind: str) -> bool:

@@ -228,6 +228,8 @@ class FaultInjector:
         if schedule.founder_count - sum(change.kind in ("remove", "leave") for change in schedule.changes) > 1:
             with inject_stalling_fault("wrong_hash", site):
                 yield
+        else:
+            self._study.checker.counters.update({"fault wrong_hash": -1, "skipped faults": 1})
 
     def inject_bit_flip(self, site: Site) -> Iterator[None]:
         with inject_compute_fault(self._generator.choice((*BIT_FLIP_KINDS, *MASKED_BIT_FLIP_KINDS)), site):
@@ -242,7 +244,7 @@ class FaultInjector:
             yield
 
     def inject_non_serving(self, site: Site) -> Iterator[None]:
-        with inject_stalling_fault("non_serving", site):
+        with inject_stalling_fault(self._generator.choice(("non_serving", "withholding")), site):
             yield
 
     def inject_reset(self, site: Site) -> Iterator[None]:

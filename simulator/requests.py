@@ -27,6 +27,8 @@ _WITHDRAWAL_PROBABILITY = 0.2
 _REPETITION_PROBABILITY = 0.75
 _MAX_PAUSE_INTERVALS = 0.25
 _MAX_MISTAKE_DELAY_INTERVALS = 8
+# The operators must have ended within the timeout of the progress check's first goal.
+_MAX_MISTAKE_DELAY_SECONDS = 300
 _SPREAD_TIMEOUT_SECONDS = 60
 
 
@@ -113,7 +115,8 @@ class SettingsOperators:
         mistake, correction = {_KEYS[0]: _VALUES[0]}, {_KEYS[0]: _VALUES[1]}
         is_first = site is self._study.sites[0]
         if not is_first:
-            await asyncio.sleep(self._generator.uniform(1, _MAX_MISTAKE_DELAY_INTERVALS) * interval_seconds)
+            delay_seconds = self._generator.uniform(1, _MAX_MISTAKE_DELAY_INTERVALS) * interval_seconds
+            await asyncio.sleep(min(delay_seconds, _MAX_MISTAKE_DELAY_SECONDS))
         for values in (mistake, correction) if is_first else (mistake,):
             is_acknowledged = False
             while not (is_acknowledged or self._study.is_healed):

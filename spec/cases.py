@@ -159,6 +159,7 @@ FURTHER_COUNTEREXAMPLES = {"COPY_IS_DETECTED": ("removed", "grown_3", "moved")}
 # Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {
     "COMMIT_BY_SUCCESSOR": "ballots",
+    "COMMIT_PAST_IDLE_LEADER": "ballots",
     "COMMIT_BY_ALL_MEMBER_BALLOT": "disks_3",
     "COMMIT_BY_MEMBER_THAT_LOST_STATE": "disks_5",
     "COMMIT_AFTER_LOST_MODEL": "copies_4",

@@ -199,6 +199,10 @@ inline propose_retention(has_parent_model) {
 #define COMMIT_BY_MEMBER_THAT_LOST_STATE (this.is_all_member && HAS(self.lost_rounds, r))
 #define COMMIT_BY_SUCCESSOR (this.entry != b)
 #define COMMIT_BY_MEMBER_WITHOUT_MODEL (!MEMBER_STORED(p))
+/* The leader of ballot 1 has a majority's promises, is running, has proposed nothing, and has not seen this ballot. */
+#define IS_IDLE_LEADER(q) (HAS(peer[q].proposing_ballots, 1) && RANK(peer[q].disk.promised[0]) < this.rank)
+#define IS_FIRST_FOLLOWER(q) HAS(peer[q].counted_ballots, 1)
+#define COMMIT_PAST_IDLE_LEADER (b == 2 && COUNT(IS_IDLE_LEADER) > 0 && 2 * COUNT(IS_FIRST_FOLLOWER) > PEERS)
 #define HAS_FIRST_VOTE(q) HAS(peer[q].vote_ballots, 1)
 #define REPLACES_FIRST_ENTRY (b == 2 && this.entry == b && COUNT(HAS_FIRST_VOTE) > 0)
 #define COMMIT_AFTER_LOST_MODEL (this.is_all_member && REPLACES_FIRST_ENTRY)

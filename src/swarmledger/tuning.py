@@ -126,6 +126,8 @@ PROBE_REPLY_TIMEOUTS = 1 / 2
 PROBE_CHUNK_BYTES = 9 * KIB
 # Bounds the time from the repair of a degraded link to its use. A lost probe costs the link a new connection.
 MAX_PROBE_DELAY_TIMEOUTS = 12
+# A member that passes probes and sends no chunks is awaited again after this many rounds, and then twice as many.
+MIN_WITHHOLDING_ROUND_COUNT = 16
 # Half of the limit of a link's TLS keys, which leaves time to replace the link.
 RENEWAL_BYTES = 128 * 1024 * MIB
 

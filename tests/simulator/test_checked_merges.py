@@ -1,6 +1,7 @@
 """One faulty machine changes no committed bit. The simulator compares every committed model with the reference."""
 
 import asyncio
+import itertools
 import math
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from simulator.compute_faults import inject_compute_fault, is_fault_pending
+from simulator.stalling_faults import inject_stalling_fault
 from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
 from swarmledger.merge import native
@@ -30,6 +32,18 @@ STUDIES = {
     "groups": {"founder_count": 8, "compression": "int8", "max_group_size": 2},
     "secure": {"founder_count": 5, "secure_aggregation": True},
 }
+FURTHER_STUDIES = {
+    "clipped": {"founder_count": 3, "merge": "clipped_mean", "clip_distance": 20.0},
+    "int2": {"founder_count": 3, "compression": "int2"},
+    "secure_int2": {"founder_count": 5, "secure_aggregation": True, "compression": "int2"},
+    "secure_groups": {"founder_count": 12, "secure_aggregation": True, "max_group_size": 8},
+}
+# The median has no native sum.
+WRONG_KERNEL_CASES = [
+    pytest.param(*case, marks=[pytest.mark.slow] * ("groups" in case[0]))
+    for case in itertools.product(STUDIES | FURTHER_STUDIES, WRONG_KERNEL_KINDS)
+    if case != ("median", "sum_kernel")
+]
 
 
 def list_faulty_names(study):
@@ -89,7 +103,22 @@ def test_bit_flip_in_a_mask_makes_the_sum_unrecoverable():
     assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])
 
 
-@pytest.mark.parametrize("kind", WRONG_KERNEL_KINDS)
+@pytest.mark.parametrize(("study_name", "kind"), WRONG_KERNEL_CASES)
+def test_member_with_a_wrong_kernel_is_named_in_its_first_round(study_name, kind):
+    async def run_scenario(study):
+        site = study.sites[1]
+        await wait_for_full_round(study)
+        await asyncio.sleep(0.05)
+        with inject_compute_fault(kind, site):
+            await wait_for_more_rounds(study, 1)
+            assert list_faulty_names(study) == {site.name} and get_owner_weight(study, site) == 0
+            entry = get_latest_entry(study)
+            assert entry.updates and bool(entry.excluded) == ("encoding" in kind)
+
+    assert_scenario_passes(run_scenario, parameter_count=2000, **(STUDIES | FURTHER_STUDIES)[study_name])
+
+
+@pytest.mark.parametrize("kind", ["sum_kernel", "encoding_kernel"])
 @pytest.mark.parametrize("study_name", ["lossless", "groups", "secure"])
 def test_member_with_a_wrong_kernel_owns_no_chunks_until_it_passes_the_self_test(study_name, kind):
     async def run_scenario(study):
@@ -130,10 +159,25 @@ def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_m
     assert_scenario_passes(run_scenario, 3, parameter_count=20_000)
 
 
+@pytest.mark.parametrize("job_seconds", [1e-5, 0.05], ids=["first_result", "last_result"])
+def test_member_with_a_wrong_model_hash_is_named(job_seconds):
+    async def run_scenario(study):
+        site = study.sites[1]
+        site.hardware.job_seconds = job_seconds
+        await wait_for_full_round(study)
+        with inject_stalling_fault("wrong_hash", site):
+            await wait_for_more_rounds(study, 1)
+            await asyncio.sleep(1)
+        await wait_for_more_rounds(study, 2)
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, 5)
+
+
 def test_failed_self_test_at_the_start_is_recorded():
     async def run_scenario(study):
         site = study.sites[1]
-        self_test.run_self_test = lambda: ["int2 mean"] * (study.get_current_site() is site)
+        self_test.run_self_test = lambda *_, **__: ["int2 mean"] * (study.get_current_site() is site)
         site.stop_process(loses_power=False)
         study.start_site(site)
         await wait_for_more_rounds(study, 2)

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from simulator.stalling_faults import inject_stalling_fault
+from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.peer.view import create_view
@@ -162,12 +163,13 @@ async def assert_site_is_bypassed(study, site, baseline_seconds):
     assert dict(get_latest_entry(study).excluded).keys() == {study.sites.index(site)}
 
 
+@pytest.mark.parametrize("kind", ["non_serving", "withholding"])
 @pytest.mark.parametrize(("member_count", "settings"), TOPOLOGIES)
-def test_member_that_serves_nothing_delays_one_round(member_count, settings):
+def test_member_that_serves_nothing_delays_one_round(member_count, settings, kind):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 1)
         site, baseline_seconds = study.sites[4], await measure_longest_round(study, 2)
-        with inject_stalling_fault("non_serving", site):
+        with inject_stalling_fault(kind, site):
             await assert_site_is_bypassed(study, site, baseline_seconds)
             assert get_latest_entry(study).excluded == ((4, ExclusionReason.UPLOAD_TOO_SLOW),)
             assert list_subjects(study.sites[0], "link_degraded")[0] == site.name
@@ -175,6 +177,20 @@ def test_member_that_serves_nothing_delays_one_round(member_count, settings):
         await wait_until(study, lambda: not list_subjects(study.sites[0], "link_degraded"), "no warning", 80)
 
     assert_scenario_passes(run_scenario, member_count, **EARLY_SETTINGS, **settings)
+
+
+def test_withholding_member_without_a_trainer_delays_rounds_at_doubling_distances():
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        (site := study.sites[4]).trainer_task.cancel()
+        await wait_for_more_rounds(study, 2, 100)
+        tuning.MIN_WITHHOLDING_ROUND_COUNT = 4
+        with inject_stalling_fault("withholding", site):
+            await wait_for_more_rounds(study, 16, 600)
+        times = study.sites[0].peer.replica.clock.recent_rounds
+        assert [item.round for item in times if item.commit_seconds > 1] == [4, 9, 18]
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=12_000)
 
 
 @pytest.mark.slow

@@ -60,6 +60,8 @@ class DownloadServices(NamedTuple):
     scheduler: TransferScheduler
     decoder: ChunkDecoder
     context: TaskContext
+    record_model: Callable[[ModelId], None]
+    """Gets each computed and each expected ID, and detects a manifest with two hashes."""
 
 
 class Download:
@@ -212,11 +214,14 @@ class Download:
             self._assembly = None
             services.scheduler.cancel_transfer(self._transfer)
             await assembly.close()
+        result = ModelId(model.model_hash, hash_manifest(model.manifest))
+        for model_id in filter(None, (self.target, result)):
+            services.record_model(model_id)
         if hashes_twice:
             repeated = await ModelAssembly(model.content, self.digests, services.context, True).hash_model()
+            services.record_model(ModelId(repeated.model_hash, result.manifest_hash))
             if repeated.model_hash != model.model_hash:
                 raise CorruptModelError(None, f"the model of round {self.round_number} gave two different hashes")
-        result = ModelId(model.model_hash, hash_manifest(model.manifest))
         if self.target not in (None, result):
             raise CorruptModelError(None, f"the chunks of round {self.round_number} give another model")
         self.result = result

@@ -18,6 +18,7 @@ from swarmledger.protocol.messages import (
     DataRequest,
     Directive,
     ModelChunkRequest,
+    ModelId,
     ModelManifestRequest,
     ProbeRequest,
     ReleaseRequest,
@@ -76,11 +77,12 @@ class DataPath:
         self.health = LinkHealth(history, rpc, router, context)
         self.client = client = DataClient(rpc, router, self.health, context.get_timeout_seconds)
         scheduler = TransferScheduler(layout, router, traffic, bandwidth, context)
-        download_services = DownloadServices(store, scheduler, ChunkDecoder(layout), context)
+        self.kernel_health = KernelHealth(signer.key, lambda: history.state.settings, context)
+        decoder = ChunkDecoder(layout)
+        download_services = DownloadServices(store, scheduler, decoder, context, self.kernel_health.record_model)
         self.downloader = Downloader(download_services, client, self._find_holders)
         self.catch_up = CatchUp(history, store, self.downloader, context)
         self._model_server = ModelServer(store)
-        self.kernel_health = KernelHealth(signer.key, context)
         self._services = RoundServices(
             signer=signer,
             disk=disk,
@@ -145,6 +147,8 @@ class DataPath:
         self.catch_up.take_download(download)
         faulty_keys = [self._history.get_members(entry.round).keys[index] for index in entry.faulty_members]
         self.kernel_health.handle_commit(entry.round, faulty_keys)
+        self.kernel_health.record_model(ModelId(entry.model_hash, entry.manifest_hash))
+        self.health.handle_commit(entry)
         self.bandwidth.open_round()
         self.probe.open_round()
         previous = self._history.get_settings(entry.round)

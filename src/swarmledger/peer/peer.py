@@ -363,7 +363,8 @@ class Peer:
         if replica.publish_status(self.create_status(), self._create_progress, self.now):
             self.stepper.wake()
         self.driver.start_actions()
-        deadline = self._compute_deadline() if deadline is None else deadline
+        # This peer's own heartbeat can make a review due.
+        deadline = self._compute_deadline() if deadline is None else min(deadline, detector.next_review_at)
         return StepResult(deadline, replica.get_exact_deadline(self.now), detector.tick_seconds, len(detector.online))
 
     def _compute_deadline(self) -> float:

@@ -2,7 +2,6 @@
 
 import logging
 import math
-from collections.abc import Iterable
 
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.member_table import MemberTable
@@ -30,9 +29,9 @@ class MismatchHandler:
         """The owners whose chunks made a model impossible."""
         self._bound = MergeBound(draft.state.settings)
 
-    def list_faulty_members(self, other_keys: Iterable[Key]) -> tuple[int, ...]:
-        """Return the entry's `faulty_members`, which include `other_keys`."""
-        indices = {self._members.indices[key] for key in (*self._table.mismatched, *other_keys)}
+    def list_faulty_members(self) -> tuple[int, ...]:
+        """Return the entry's `faulty_members`."""
+        indices = {self._members.indices[key] for key in self._table.mismatched}
         return tuple(sorted(indices | self._accused_indices))
 
     def select_results(self) -> dict[Key, MergeResult]:

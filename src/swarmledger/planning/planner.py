@@ -7,7 +7,6 @@
 | `ListPredictor` | Which list the members merge before the seal |
 | `SlowMemberHandler` | The owners, and which slow sites to drop |
 | `StallMonitor` | New owners or another leader when nothing progresses |
-| `ResultTally` | The model on which the members agree |
 | `MismatchHandler` | When the merge is repeated, and which members are faulty |
 | `ListPolicy` | What differs between plain and masked updates |
 """
@@ -28,7 +27,7 @@ from swarmledger.planning.mismatches import MismatchHandler
 from swarmledger.planning.owners import Owners
 from swarmledger.planning.plan import Phase, PlanDraft, RoundPlan
 from swarmledger.planning.prediction import ListPredictor
-from swarmledger.planning.results import ResultTally
+from swarmledger.planning.results import find_agreed_model
 from swarmledger.planning.slow_members import SlowMemberHandler
 from swarmledger.planning.stalls import StallMonitor
 from swarmledger.protocol.failure_detector import FailureDetector
@@ -66,7 +65,6 @@ class Planner:
         self._mismatches = MismatchHandler(self._draft, self._table)
         self._predictor = ListPredictor(self._draft, self._table)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
-        self._results = ResultTally(self._state.members.majority)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
         self._frozen_until = -math.inf
@@ -91,10 +89,6 @@ class Planner:
     @property
     def excluded_updates(self) -> tuple[UpdateHeader, ...]:
         return self._collector.excluded_updates
-
-    @property
-    def dissenting_keys(self) -> Set[Key]:
-        return self._results.dissenting_keys
 
     @property
     def step_count(self) -> int:
@@ -134,7 +128,7 @@ class Planner:
         if draft.decided_list is None and (decided_list := self._history.state.masked_list):
             self._collector.adopt_decision(decided_list)
         results = self._mismatches.select_results()
-        draft.propose_merged_model(self._results.find_agreed_model(draft.attempt_id, results))
+        draft.propose_merged_model(find_agreed_model(results.values(), self._state.members.majority))
         is_frozen = self._is_awaiting_confirmations() or self._is_list_frozen()
         if self.plan.model is None and now >= self._next_review_at and not is_frozen:
             self._next_review_at = now + self._detector.tick_seconds
@@ -158,7 +152,7 @@ class Planner:
         return tuple((index, self.get_exclusion_reason(key)) for index, key in keys if key not in listed_keys)
 
     def list_faulty_members(self) -> tuple[int, ...]:
-        return self._mismatches.list_faulty_members(self.dissenting_keys)
+        return self._mismatches.list_faulty_members()
 
     def get_exclusion_reason(self, key: Key) -> ExclusionReason:
         collector = self._collector

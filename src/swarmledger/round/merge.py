@@ -155,7 +155,7 @@ class Merge:
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        check = StageCheck(self._health, is_exhaustive=self.attempt > 0)
+        check = StageCheck(self._health, is_merge=True, is_exhaustive=self.attempt > 0)
 
         def count_batch_chunks() -> int:
             """Return how many chunks' inputs a thread loads at once."""

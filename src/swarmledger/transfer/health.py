@@ -10,6 +10,9 @@ is a small request, and then one for a chunk of padding that needs several packe
 | No chunk has arrived on any route since an earlier round | Not serving | See `planning/degraded_members.py` |
 
 The probes continue with exponential backoff, and the first one that succeeds restores the link.
+
+A source whose probes pass is *withholding* if it sent no chunk in a whole round, and the entry blames it as slow. It
+counts as not serving until it sends a chunk, restarts, or gets another try after a doubling number of rounds.
 """
 
 import asyncio
@@ -17,9 +20,10 @@ import dataclasses
 import logging
 import math
 from collections.abc import Awaitable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from swarmledger import tuning
+from swarmledger.ledger.entry import Entry, ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
 from swarmledger.protocol.messages import ChunkProbeRequest, ChunkReply, ProbeRequest
@@ -57,6 +61,12 @@ class _Suspicion:
     is_probing: bool = False
 
 
+class _Withholding(NamedTuple):
+    process_id: bytes | None
+    end_round: int
+    round_count: int
+
+
 def create_probe_reply() -> BulkReply:
     async def produce_chunk() -> tuple[object, Payload]:
         return pack_chunks([EncodedChunk(bytes(tuning.PROBE_CHUNK_BYTES), b"", "")], 0.0)
@@ -76,6 +86,11 @@ class LinkHealth:
         self._sources: dict[Key, _Source] = {}
         self._suspicions: dict[Key, _Suspicion] = {}
         self._slow_until: dict[Key, float] = {}
+        self._withholdings: dict[Key, _Withholding] = {}
+        self._delivering_keys: set[Key] = set()
+        """The sources that have sent a chunk in this round, or were in the middle of one."""
+        self._probed_processes: dict[Key, bytes | None] = {}
+        """The sources that were asked for chunks in this round, and have passed a probe in it or were withholding."""
 
     @property
     def _reply_seconds(self) -> float:
@@ -84,11 +99,30 @@ class LinkHealth:
     def list_degraded_members(self, *, is_unserved: bool = False) -> tuple[int, ...]:
         """Return the member indices of the degraded links. With `is_unserved`, only those that no relay replaces."""
         state = self._history.state
-        return tuple(
-            state.members.indices[key]
+        keys = [
+            key
             for key, item in self._suspicions.items()
-            if item.is_degraded and key in state.members and (not is_unserved or item.unserved_round < state.round)
-        )
+            if item.is_degraded and (not is_unserved or item.unserved_round < state.round)
+        ]
+        for key, withholding in self._withholdings.items():
+            link = self._links.by_key.get(key)
+            if state.round < withholding.end_round and (link is None or link.process_id == withholding.process_id):
+                keys.append(key)
+        return tuple(state.members.indices[key] for key in dict.fromkeys(keys) if key in state.members)
+
+    def handle_commit(self, entry: Entry) -> None:
+        """Find the withholding sources. Call after the history has taken `entry`."""
+        members, state = self._history.get_members(entry.round), self._history.state
+        for key, process_id in self._probed_processes.items() if entry.updates else ():
+            if key in self._delivering_keys or key not in members or key not in state.members:
+                continue
+            is_dropped = (members.indices[key], ExclusionReason.UPLOAD_TOO_SLOW) in entry.excluded
+            previous = self._withholdings.get(key)
+            is_active = previous and previous.process_id == process_id and entry.round <= previous.end_round
+            if not is_active and (is_dropped or not entry.owner_weights[state.members.indices[key]]):
+                round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
+                self._withholdings[key] = _Withholding(process_id, entry.round + round_count, round_count)
+        self._delivering_keys, self._probed_processes = set(), {}
 
     def list_slow_keys(self) -> list[Key]:
         """Return the members whose links have recently been busy with one reply from one review to the next."""
@@ -102,6 +136,8 @@ class LinkHealth:
         if not self._is_waiting(source):
             source.waiting_since = now
         source.request_count += 1
+        if withholding := self._withholdings.get(key):
+            self._probed_processes.setdefault(key, withholding.process_id)
         if not source.has_timer:
             self._review_source(key, source)
         try:
@@ -112,6 +148,9 @@ class LinkHealth:
         finally:
             source.request_count -= 1
         source.waiting_since, source.refused_at = self._context.get_time(), -math.inf
+        self._delivering_keys.add(key)
+        if self._withholdings.pop(key, None):
+            self._context.on_change()
         if suspicion := self._suspicions.get(key):
             self._record_delivery(suspicion)
         return reply
@@ -167,6 +206,8 @@ class LinkHealth:
         is_delivered, *relayed = await asyncio.gather(*(self._probe_route(key, item) for item in (link, *relays)))
         suspicion.is_probing = False
         is_refused = is_delivered is None and link.is_live and self._links.by_key.get(key) is link
+        if is_delivered:
+            self._probed_processes[key] = link.process_id
         if is_delivered or (is_refused and not link.is_suspected and not suspicion.failure_count):
             self._restore_link(key)
             return
@@ -203,6 +244,7 @@ class LinkHealth:
     def _record_slow_link(self, key: Key) -> None:
         expires_at = self._context.get_time() + tuning.LATE_TIMEOUTS * self._context.get_timeout_seconds()
         self._slow_until[key] = expires_at
+        self._delivering_keys.add(key)
         self._links.on_change()
 
         def expire_record() -> None:

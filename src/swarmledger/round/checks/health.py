@@ -6,10 +6,14 @@ passes. A faulty peer owns no chunks, and the leader repeats a merge in which it
 """
 
 import asyncio
+import collections
 import logging
+from collections.abc import Callable
 
 from swarmledger.errors import TransientError
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import Key
+from swarmledger.protocol.messages import ModelId
 from swarmledger.round.checks import self_test
 from swarmledger.runtime.context import TaskContext
 
@@ -18,6 +22,7 @@ logger = logging.getLogger(__name__)
 # The first delay lets the leader see the fault. It doubles, because the self-test may miss a data-dependent fault.
 _MIN_RETEST_TIMEOUTS = 2
 _MAX_RETEST_SECONDS = 600.0
+_RECENT_MODEL_COUNT = 8
 
 
 class MismatchError(TransientError):
@@ -25,15 +30,17 @@ class MismatchError(TransientError):
 
 
 class KernelHealth:
-    """Worker threads may call the `record_` methods. The self-test runs when it is created."""
+    """Worker threads may call `record_mismatch` and `record_fault`. The self-test runs when it is created."""
 
-    def __init__(self, key: Key, context: TaskContext) -> None:
+    def __init__(self, key: Key, get_settings: Callable[[], StudySettings], context: TaskContext) -> None:
         self.is_faulty = False
         self.recorded_rounds: dict[Key, int] = {}
         """The last round whose entry names each member as faulty, of those that this process has committed."""
         self._has_mismatch = False
         self._key = key
+        self._get_settings = get_settings
         self._context = context
+        self._recent_models = collections.deque[ModelId](maxlen=_RECENT_MODEL_COUNT)
         self._retest_seconds = 0.0
         self._retest_job = context.create_job()
         self.test_kernels()
@@ -58,6 +65,14 @@ class KernelHealth:
         self._context.tasks.loop.call_soon_threadsafe(self._context.on_change)
         return MismatchError(cause)
 
+    def record_model(self, model: ModelId) -> None:
+        """Take a model that this peer has hashed or that other members agree on. Its manifest determines its hash."""
+        if any(other.manifest_hash == model.manifest_hash and other != model for other in self._recent_models):
+            self._recent_models.clear()
+            self.record_mismatch(f"the model with the manifest {model.manifest_hash.hex()} gave two hashes")
+        else:
+            self._recent_models.append(model)
+
     def handle_commit(self, round_number: int, faulty_keys: list[Key]) -> None:
         self.recorded_rounds.update(dict.fromkeys(faulty_keys, round_number))
         if self._key in faulty_keys:
@@ -71,6 +86,16 @@ class KernelHealth:
     def test_kernels(self) -> None:
         if failed_names := self_test.run_self_test():
             self.record_fault(f"the kernel self-test failed for {', '.join(failed_names)}")
+
+    def verify_study_kernels(self, *, is_merge_tested: bool) -> None:
+        """Raise MismatchError unless the study's cases of the self-test pass. A single failure is only a mismatch."""
+        for is_last_attempt in (False, True):
+            if not (failed_names := self_test.run_self_test(self._get_settings(), is_merge_tested=is_merge_tested)):
+                return
+            cause = f"the kernel self-test failed for {', '.join(failed_names)}"
+            if is_last_attempt:
+                raise self.record_fault(cause)
+            self.record_mismatch(cause)
 
     async def _retest_kernels(self) -> None:
         min_seconds = _MIN_RETEST_TIMEOUTS * self._context.get_timeout_seconds()

@@ -1,5 +1,6 @@
 """A known-answer test of the kernels: it merges a fixed model with every encoding and merge rule.
 
+A peer runs all cases at its start and after a mismatch, and its study's cases in each encoding and each merge.
 spec/merge.md defines the merged bytes, so the expected digests are the same on every CPU, with or without `csrc/`.
 """
 
@@ -7,10 +8,12 @@ import functools
 import hashlib
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.masking.checksums import apply_checksum
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import MergeInput, create_codec
@@ -27,29 +30,57 @@ logger = logging.getLogger(__name__)
 
 _SAMPLE_COUNTS = (3, 100, 4321)
 _CLIP_DISTANCE = 0.25
+# Some kernels take only chunks of one dtype. Each float dtype has such a chunk of 1 KiB, and the third one is mixed.
 _TENSORS = [
-    *(TensorSpec(f"{dtype}.weight", dtype, (17, 35)) for dtype in ("F64", "F32", "BF16", "F16")),
-    TensorSpec("bias", "F32", (21,)),
-    TensorSpec("counts", "I32", (5,)),
+    TensorSpec("a", "F64", (8, 16)),
+    TensorSpec("b", "F32", (16, 16)),
+    TensorSpec("c", "F32", (5, 35)),
+    TensorSpec("d", "F32", (61,)),
+    TensorSpec("e", "I32", (20,)),
+    TensorSpec("f", "BF16", (16, 32)),
+    TensorSpec("g", "F16", (13, 35)),
 ]
 
-_Merged = tuple[list[Buffer], float]
-"""The chunks of a merged model, and the sum of the updates' squared distances."""
+_Stages = Iterator[list[Buffer]]
+"""Yields the encoded updates with their distance, and then the chunks of the merged model."""
 
 
-def run_self_test() -> list[str]:
-    """Return the names of the cases whose merged model is wrong."""
+class _Case(NamedTuple):
+    encoding: str
+    rule_name: str
+    expected_digests: tuple[str, str]
+    code_bits: int = 0
+
+
+def run_self_test(settings: StudySettings | None = None, *, is_merge_tested: bool = True) -> list[str]:
+    """Return the names of the cases with a wrong result. With `settings`, run only those that such a study uses."""
     failed_names = []
-    for name, (merge_updates, expected_digest) in _CASES.items():
+    for case in _CASES if settings is None else _select_cases(settings):
+        expected_digests = case.expected_digests[: 1 + is_merge_tested]
         try:
-            chunks, squared_distance = merge_updates()
-            digest = hashlib.sha256(b"".join(hash_chunks(chunks)) + f"{squared_distance:.3g}".encode()).hexdigest()[:16]
+            stages = _merge_masked_updates(case.code_bits) if case.code_bits else _merge_plain_updates(case)
+            digests = tuple(_compute_digest(next(stages)) for _ in expected_digests)
         except Exception as error:
-            digest = repr(error)
-        if digest != expected_digest:
-            logger.error("the kernel self-test %r gives %s, expected %s", name, digest, expected_digest)
-            failed_names.append(name)
+            digests = (repr(error),)
+        if digests != expected_digests:
+            failed_names.append(name := f"{case.encoding}{case.code_bits or ''} {case.rule_name}")
+            logger.error("the kernel self-test %r gives %s, expected %s", name, digests, expected_digests)
     return failed_names
+
+
+def _select_cases(settings: StudySettings) -> list[_Case]:
+    plain_key = settings.merged_encoding, settings.merge
+    is_masked = settings.secure_aggregation
+    return [case for case in _CASES if (case.encoding, case.rule_name) == plain_key or (is_masked and case.code_bits)]
+
+
+def _compute_digest(chunks: list[Buffer]) -> str:
+    return hashlib.sha256(b"".join(hash_chunks(chunks))).hexdigest()[:16]
+
+
+def _encode_distance(squared_distance: float) -> bytes:
+    """The order of its sum is not specified, so only three digits count."""
+    return f"{squared_distance:.3g}".encode()
 
 
 @functools.cache
@@ -67,21 +98,23 @@ def _create_models() -> tuple[ModelLayout, list[dict[int, Buffer]]]:
     return layout, [dict(enumerate(data[offset : offset + size] for offset, size in ranges)) for data in models]
 
 
-def _merge_plain_updates(compression: str, rule_name: str) -> _Merged:
+def _merge_plain_updates(case: _Case) -> _Stages:
     layout, (bases, *updates) = _create_models()
-    codec = create_codec(layout, compression, rule_name, _CLIP_DISTANCE, b"seed")
+    codec = create_codec(layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed")
     encoded = {
         count: codec.encode_chunks(update, bases, count, str(count))
         for update, count in zip(updates, _SAMPLE_COUNTS, strict=True)
     }
+    results = [update[index] for update in encoded.values() for index in bases]
+    yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
     chunks = []
     for index, base in bases.items():
         sums = codec.sum_inputs(index, [MergeInput(item[index][0], count, 1) for count, item in encoded.items()], base)
         chunks.append(codec.decode_merged(index, codec.combine_sums(index, [sums], sum(_SAMPLE_COUNTS), base), base))
-    return chunks, sum(square for update in encoded.values() for _, square in update.values())
+    yield chunks
 
 
-def _merge_masked_updates(code_bits: int) -> _Merged:
+def _merge_masked_updates(code_bits: int) -> _Stages:
     layout, (bases, *updates) = _create_models()
     ring_layout = get_ring_layout(layout)
     codec = RingCodec(layout, "mean", None, b"seed", code_bits)
@@ -98,22 +131,26 @@ def _merge_masked_updates(code_bits: int) -> _Merged:
             squared_distance += chunk.squared_distance
     apply_masks(sums, masks)
     # A wrong keystream would cancel in the merged model.
-    chunks: list[Buffer] = [bytes(sums[0])]
+    yield [*sums.values(), _encode_distance(squared_distance)]
+    chunks = []
     apply_masks(sums, masks, is_removal=True)
     for index, base in bases.items():
         apply_checksum(sums[index], is_removal=True)
         encoded = codec.combine_sums(index, [sums[index]], len(updates), sum(_SAMPLE_COUNTS), base, scale)
         chunks.append(codec.decode_merged(index, encoded, base))
-    return chunks, squared_distance
+    yield chunks
 
 
-_CASES: dict[str, tuple[Callable[[], _Merged], str]] = {
-    "lossless mean": (functools.partial(_merge_plain_updates, "lossless", "mean"), "b47bff124e2f43e5"),
-    "lossless median": (functools.partial(_merge_plain_updates, "lossless", "median"), "f8488951df1f66d6"),
-    "lossless clipped_mean": (functools.partial(_merge_plain_updates, "lossless", "clipped_mean"), "0a090d060d8f4e6a"),
-    "int8 mean": (functools.partial(_merge_plain_updates, "int8", "mean"), "bf9e96b8428ce0f3"),
-    "int4 clipped_mean": (functools.partial(_merge_plain_updates, "int4", "clipped_mean"), "704b73e8cf9ecc16"),
-    "int2 mean": (functools.partial(_merge_plain_updates, "int2", "mean"), "823209ecee4cfad3"),
-    "masked 16 bits": (functools.partial(_merge_masked_updates, 16), "4b5499f9106f083d"),
-    "masked 24 bits": (functools.partial(_merge_masked_updates, 24), "22bf7592ef3742ac"),
-}
+_CASES = (
+    _Case("lossless", "mean", ("c48e3e7d52ec1f8f", "975c5acd8a9967ce")),
+    _Case("lossless", "clipped_mean", ("c48e3e7d52ec1f8f", "17edb56baa38aa9c")),
+    _Case("lossless", "median", ("c48e3e7d52ec1f8f", "1124defb73ec8246")),
+    _Case("int8", "mean", ("6843543de6e6aa9c", "9a5a677c2e95ed92")),
+    _Case("int8", "clipped_mean", ("6843543de6e6aa9c", "6841e253f4a23e6f")),
+    _Case("int4", "mean", ("54d542a16ff82f94", "e209c5be68d61b2a")),
+    _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
+    _Case("int2", "mean", ("500bce27b92e5653", "b6646047ac584d82")),
+    _Case("int2", "clipped_mean", ("500bce27b92e5653", "ed628468740401a9")),
+    _Case("masked", "mean", ("1188761d6a43f68a", "9593d285fa655aee"), 16),
+    _Case("masked", "mean", ("936ba264bff991fd", "9593d285fa655aee"), 24),
+)

@@ -7,6 +7,7 @@ No result leaves a stage unless all of this holds:
 | Two runs give the same digest. | A transient fault in the computation |
 | The inputs and the base have their digests after both runs. | A changed buffer, which both runs would read |
 | For a sample of the chunks, the NumPy kernels give that digest too. | A kernel that is wrong in every run |
+| With the last chunk, the study's cases of the self-test pass. | A fault that NumPy shares, as a wrong CPU's is |
 
 A run computes its own digest, so the receiver detects any later change of the result.
 """
@@ -48,8 +49,9 @@ class StageCheck:
     While the peer is faulty, or with `is_exhaustive`, it is every chunk.
     """
 
-    def __init__(self, health: KernelHealth, *, is_exhaustive: bool = False) -> None:
+    def __init__(self, health: KernelHealth, *, is_merge: bool = False, is_exhaustive: bool = False) -> None:
         self._health = health
+        self._is_merge = is_merge
         self._is_exhaustive = is_exhaustive
         self._chunk_numbers = itertools.count()
         self._verified_kinds: set[object] = set()
@@ -95,6 +97,8 @@ class StageCheck:
             elif isinstance(first, Exception):
                 raise first
             else:
+                if last_index in indices:
+                    self._health.verify_study_kernels(is_merge_tested=self._is_merge)
                 self._verified_kinds.update(kinds[index] for index in sample)
                 return first
             self._health.record_mismatch(cause)
