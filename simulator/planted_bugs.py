@@ -17,12 +17,12 @@ import msgspec
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import Proposer, VoterReport
 from swarmledger.ledger import contributions
+from swarmledger.ledger import reports as score_reports
 from swarmledger.ledger import state as ledger_state
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.keep_best import BestModels
 from swarmledger.merge.ring.withholding import ExposureRule
 from swarmledger.peer import driver, submission
-from swarmledger.protocol import proposals
 from swarmledger.replica import voter
 from swarmledger.round import submit
 from swarmledger.round.reduce import PlainReducer
@@ -200,9 +200,9 @@ def plant_sealed_list_unmasked() -> None:
 
 
 def plant_evaluation_replaces_metrics() -> None:
-    """A newer evaluation supersedes all metrics of a pending one, including those that it does not name."""
+    """A newer evaluation supersedes all metrics of an earlier one, including those that it does not name."""
 
-    @_wrap_function(proposals, "is_superseded")
+    @_wrap_function(score_reports, "is_superseded")
     def ignore_names(_: Any, report: Any, others: Any) -> bool:
         return any(other.version >= report.version for other in others)
 

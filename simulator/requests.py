@@ -83,7 +83,7 @@ class SettingsOperators:
                 is_concerned = any(request.values.keys() & values.keys() for values in later_values)
                 if request.proposal_id and not (request.is_withdrawal or is_concerned):
                     for member in members:
-                        approvers = member.peer.gossip.pending.approvers if member.peer else {}
+                        approvers = member.peer.pending.approvers if member.peer else {}
                         if site.key not in approvers.get(bytes.fromhex(request.proposal_id), ()):
                             yield f"{member.name} lacks the approval of {request.values} by {site.name}"
 
@@ -106,7 +106,7 @@ class SettingsOperators:
                 if request.proposal_id and ids and ids.issubset(request.withdrawn_ids) and is_last:
                     self._checker.counters["renewals checked"] += 1
                     for member in self._study.members:
-                        approved = member.peer.gossip.pending.select_approved_by(site.key) if member.peer else {}
+                        approved = member.peer.pending.select_approved_by(site.key) if member.peer else {}
                         if SetSettings(request.values) not in [proposal.change for proposal in approved.values()]:
                             yield f"{member.name} lacks the renewal of {request.values} by {site.name}"
 

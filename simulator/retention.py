@@ -50,7 +50,7 @@ def _is_wait_over(
     if age < timeout_merges[0]:
         return False
     recent_entries = entries[merge_rounds[-timeout_merges[0]] - 1 :]
-    keys = {item.signer for entry in recent_entries for item in entry.evaluations}
+    keys = {item.signer for entry in recent_entries for item in entry.list_evaluations()}
     keys.update(item.signer for entry in recent_entries for item in entry.updates if item.base_model_metrics)
     member_names = set(checker.history.list_names(checker.member_keys[round_number - 1]))
     return age >= timeout_merges[1] or member_names.intersection(checker.history.list_names(keys)) <= values.keys()
@@ -66,7 +66,7 @@ def _collect_values(checker: Checker, metric: str, lineages: list[list[int]]) ->
             (name,) = checker.history.list_names([update.signer])
             scores[lineages[entry.round - 1][-1]].setdefault(name, (weight, update.base_model_metrics[metric]))
     admission_rounds = {key: number for number, keys in reversed(list(enumerate(checker.member_keys))) for key in keys}
-    evaluations = [item for entry in entries for item in entry.evaluations if metric in item.metrics]
+    evaluations = [item for entry in entries for item in entry.list_evaluations() if metric in item.metrics]
     for item in sorted(evaluations, key=lambda item: (admission_rounds[item.signer], item.sequence, item.signature)):
         (name,) = checker.history.list_names([item.signer])
         scores[lineages[item.round][-1]][name] = item.sample_count, item.metrics[metric]

@@ -257,6 +257,21 @@ MAX_BACKFILL_DOWNLOAD_COUNT = 16
 SCRUB_BYTES_PER_SECOND = 1e5
 SCRUB_INTERVAL_RANGE_SECONDS = 5.0, 300.0
 
+# A leader waits this long for each member that has sent no command, so that concurrent requests share a decision.
+COMMAND_DELAY_SECONDS_PER_MEMBER = 0.001
+# While a list is sealed, commands wait this long for its entry. A decision in flight would delay that entry.
+SEALED_COMMAND_DELAY_TIMEOUTS = 0.5
+# A command waits while the members vote on an entry, which needs their downloads. The client's timeout is 30 s.
+MIN_COMMAND_TIMEOUT_SECONDS = 20.0
+MAX_BATCH_COMMAND_COUNT = 64
+MAX_DECISION_COMMAND_BYTES = MIB
+# These bound the size of an entry, which repeats its round's decisions. A paused round that reaches one ends.
+MAX_DECISION_COUNT = 1000
+MAX_ROUND_COMMAND_BYTES = 8 * MIB
+# No entry repeats the decisions after the finish, so only memory limits them.
+FINISHED_LOG_LIMIT_FACTOR = 32
+MAX_FINISHED_SITE_COMMAND_COUNT = 2048
+
 # A deadline waits only for a download that can still end within the rounds of a catch-up.
 assert MAX_AWAITED_DOWNLOAD_INTERVALS < CATCH_UP_ROUND_COUNT
 assert SCRUB_INTERVAL_RANGE_SECONDS[0] < SCRUB_INTERVAL_RANGE_SECONDS[1]

@@ -11,8 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from swarmledger.doctor.checks import inspect_site
+from swarmledger.ledger.commands.records import Command, SetAddress
+from swarmledger.ledger.entry import Ballot, Certificate, CommittedDecision, Decision
 from swarmledger.ledger.genesis import format_genesis
-from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, SignedApprovals
+from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember
 from swarmledger.ledger.segment import Fork, Segment
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.ledger.views import describe_entry
@@ -20,8 +22,9 @@ from swarmledger.site.audit import create_bundle, find_model_round
 from swarmledger.site.bundle_file import write_bundle
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
-from swarmledger.storage.data_directory import APPROVALS_PREFIX, FORK_NAME, check_directory_markers
+from swarmledger.storage.data_directory import FORK_NAME, check_directory_markers
 from swarmledger.storage.database import CorruptDatabaseError, Database
+from swarmledger.storage.decisions import build_decision_values, read_decisions
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import load_history, store_snapshot
 from swarmledger.storage.votes import read_voter, write_voter
@@ -102,7 +105,13 @@ def test_doctor_of_a_stopped_site_dials_the_announced_address():
     site = Site(Path("site"))
     key = next(founder.key for founder in site.read_genesis().founders if founder.key != site.read_public_key())
     with open_database() as database:
-        database.write({APPROVALS_PREFIX + key.hex(): SignedApprovals(key, b"", 1, "moved.invalid:7400", ())})
+        history, stored = load_history(database, site.read_genesis()), read_decisions(database)
+        for committed in stored:
+            history.append_decision(committed.decision)
+        commands = (Command(key, b"", 1, SetAddress("moved.invalid:7400")),)
+        decision = Decision(*history.state.position, history.state.head_hash, commands=commands)
+        committed = CommittedDecision(decision, Certificate(Ballot(1, key, b""), ()))
+        database.write(build_decision_values(stored, [*stored, committed]))
     addresses = {target.fingerprint: target.address for target in inspect_site(site, [], 1).targets}
     assert addresses[format_fingerprint(key)] == "moved.invalid:7400"
 

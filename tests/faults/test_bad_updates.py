@@ -189,7 +189,7 @@ def test_evaluation_is_refused_with_its_cause(create_cluster):
         (0, {}, "at least one"),
         (0, {"auc": "high"}, "metrics"),
         (0, {str(index): 1.0 for index in range(33)}, "the limit is 32"),
-        (0, {"auc": 0.5}, "not yet on a majority"),
+        (0, {"auc": 0.5}, "has not committed"),
     ):
         with pytest.raises(HttpStatusError, match=cause):
             put_evaluation(cluster[0], round_number, **metrics)

@@ -1,12 +1,10 @@
 """A site serves no score whose correction it has acknowledged, and a reboot alone refuses no read."""
 
-import contextlib
 import os
 import shutil
 
 import pytest
 
-from swarmledger.client.http import HttpStatusError
 from swarmledger.storage.identity import STAMP_NAMES
 from tests.support.cluster import run_command, wait_until
 from tests.support.faults import get_refusal
@@ -100,8 +98,7 @@ def test_recovered_disk_of_a_finished_study_serves_scores_after_reboots_but_not_
     assert get_refusal(lambda: list_scores(peer)) in {(503, "recovering"), (503, "no_quorum")}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback with a reboot looks like a power loss")
-def test_peer_serves_no_corrected_score_after_a_block_level_rollback_and_a_reboot(create_study):
+def test_scores_are_unconfirmed_after_a_block_level_rollback_and_a_reboot(create_study):
     cluster = create_study(3, start=False, round_interval_seconds=600)
     cluster.start()
     put_score(peer := cluster[0], 0.99)
@@ -117,5 +114,9 @@ def test_peer_serves_no_corrected_score_after_a_block_level_rollback_and_a_reboo
         path.write_bytes(content)
     peer.start()
     wait_until(peer.get_status)
-    with contextlib.suppress(HttpStatusError):
-        assert list_scores(peer) == [0.1]
+    assert not peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"]
+    for member in cluster[1:]:
+        run_command("confirm-disk", member.path)
+        member.start()
+    wait_until(lambda: peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"])
+    assert list_scores(peer) == [0.1]

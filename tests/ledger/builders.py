@@ -4,11 +4,14 @@ import hashlib
 
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.records import sign_command
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, hash_value
 from swarmledger.ledger.entry import (
     Ballot,
     Certificate,
     CommittedEntry,
+    Decision,
     Entry,
     Evaluation,
     ExclusionReason,
@@ -22,7 +25,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.state import apply_changes, validate_committed_entry
+from swarmledger.ledger.state import apply_changes, validate_committed_entry, validate_decision
 
 SITE_COUNT = 12
 
@@ -85,6 +88,17 @@ class Study:
             for index in site_indices
         )
 
+    def create_command(self, site_index, operation):
+        sequence = CommandChecker(self.state).get_next_sequence(self.keys[site_index])
+        return sign_command(self.signers[site_index], sequence, operation)
+
+    def commit_commands(self, commands):
+        decision = Decision(*self.state.position, self.state.head_hash, commands=tuple(commands))
+        self.history.append_decision(decision, validate_decision(self.state, decision))
+
+    def commit_operation(self, site_indices, operation):
+        self.commit_commands(self.create_command(index, operation) for index in site_indices)
+
     def create_claim(self, site_index, incarnation):
         previous_incarnation = self.state.members.get_member(self.keys[site_index]).incarnation
         return self.signers[site_index].sign_record(IncarnationClaim(b"", b"", previous_incarnation, incarnation))
@@ -109,6 +123,7 @@ class Study:
             next_leader=next_members[0].key,
             owner_weights=bytes(len(next_members)),
             was_deadline_extended=False,
+            decisions=state.decisions,
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
         )

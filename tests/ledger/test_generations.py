@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.approvals import ApprovalTable
+from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import (
     AddMember,
@@ -15,7 +17,7 @@ from swarmledger.ledger.governance import (
     count_common_subjects,
 )
 from swarmledger.protocol.changes import select_changes
-from swarmledger.protocol.proposals import PendingProposals, create_proposal
+from swarmledger.protocol.proposals import PendingProposals, create_proposal, may_be_leftover
 from tests.ledger.builders import Study, create_member
 from tests.ledger.test_validation import assert_refused
 
@@ -24,8 +26,11 @@ REMOVAL = RemoveMember(JOINER.name, JOINER.key)
 
 
 def create_pending(study, proposals, approvers=(0, 1, 2)):
-    """The approval records are newer than those in the entries."""
-    return PendingProposals(study.history, [*proposals, *study.create_approvals(proposals, approvers, sequence=2)])
+    """Index approvals as an upgrade imports them. Unlike those of commands, they may contradict each other."""
+    table = ApprovalTable(study.state)
+    imported = [item for item in proposals if item.is_deliberate or not may_be_leftover(study.history, item.change)]
+    table.import_approvals(study.create_approvals(proposals, approvers), imported)
+    return PendingProposals(study.history, table.create_state())
 
 
 def commit_format_3_change(study, change):
@@ -54,9 +59,10 @@ def commit_format_3_change(study, change):
 def test_applied_change_ends_exactly_the_proposals_that_share_a_subject(applied, other, is_ended):
     study = Study()
     proposal = study.create_proposal(other)
-    pending, approvals = create_pending(study, [proposal]), study.create_approvals([proposal], (0, 1))
+    study.commit_operation(range(3), ChangeApprovals((proposal,)))
+    pending, approvals = PendingProposals(study.history), study.create_approvals([proposal], (0, 1))
     study.commit_change(applied)
-    pending.handle_commit()
+    pending.index_state(study.state.command_state)
     assert study.create_proposal(other).generation == count_common_subjects(applied, other)
     assert list(pending.ended.values()) == [proposal] * is_ended
     assert list(pending.approved.values()) == [proposal] * (not is_ended)

@@ -105,6 +105,5 @@ def test_peer_without_the_old_entries_defers_a_proposal_of_format_3_until_it_has
     assert list(select_changes(study.history, pending, {}).proposals.values()) == proposals
     assert select_revert(study.history, pending) is None
     study.history.adopt_history(complete)
-    pending.handle_commit()
     assert list(select_changes(study.history, pending, {}).proposals.values()) == proposals
     assert select_revert(study.history, pending) == revert

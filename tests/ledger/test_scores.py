@@ -9,7 +9,6 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.views import describe_best_round, describe_evaluations
-from swarmledger.protocol.proposals import PendingProposals
 from tests.ledger.builders import Study
 from tests.ledger.test_retention import commit_round
 
@@ -47,19 +46,8 @@ def test_each_metric_keeps_its_newest_value_and_count_in_any_order_and_repetitio
     ]
     expected = {"auc": (30, 0.625), "dice": (400, 0.25), "f1": (10, 0.75), "recall": (30, 1.0)}
     for order in itertools.permutations([*evaluations, evaluations[0]]):
-        pending = PendingProposals(study.history)
-        for evaluation in order:
-            pending.add_records(pending.select_new_records([evaluation]))
-        assert pending.digest == PendingProposals(study.history, evaluations).digest
-        for records in (order, pending.evaluations.values()):
-            scoreboard = study.history.scoreboard.copy_with_evaluations(records)
-            assert {name: scoreboard.get_values(0, name)[study.keys[0]] for name in expected} == expected
-
-
-def test_repeated_evaluation_replaces_its_pending_record():
-    study = Study()
-    evaluations = [study.create_evaluation(0, 0, sequence, auc=0.5) for sequence in range(3)]
-    assert list(PendingProposals(study.history, evaluations).evaluations.values()) == evaluations[-1:]
+        scoreboard = study.history.scoreboard.copy_with_evaluations(order)
+        assert {name: scoreboard.get_values(0, name)[study.keys[0]] for name in expected} == expected
 
 
 def test_only_a_stated_count_is_shown_and_the_training_count_is_the_default_weight():

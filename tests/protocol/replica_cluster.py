@@ -83,7 +83,6 @@ class ReplicaCluster:
             has_tried_every_address=lambda: True,
             has_model_file=lambda model_hash: True,
             holds_model=lambda model: True,
-            has_transferred_evaluations=lambda entry: True,
             may_claim_incarnation=lambda incarnation: True,
             get_layout=lambda: create_layout(self.study.genesis),
             get_update_bytes=lambda: 1000,

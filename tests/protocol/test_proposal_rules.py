@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.conflicts import find_incompatibility, is_combination_valid, is_contradiction
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.formats import format_3_proposals
 from swarmledger.ledger.governance import (
@@ -14,9 +15,8 @@ from swarmledger.ledger.governance import (
     SetSettings,
     is_in_effect,
 )
-from swarmledger.protocol.changes import ChangeSet, select_approvals, select_changes, select_revert
-from swarmledger.protocol.conflicts import find_incompatibility, is_combination_valid, is_contradiction
-from swarmledger.protocol.proposals import PendingProposals, create_proposal, has_read_quorum
+from swarmledger.protocol.changes import select_changes, select_revert
+from swarmledger.protocol.proposals import create_proposal
 from tests.ledger.builders import Study, create_member
 from tests.ledger.test_generations import JOINER, MEMBER, OTHER_JOINER, commit_format_3_change, create_pending
 from tests.ledger.test_restored_settings import FINISH, create_revert
@@ -24,15 +24,6 @@ from tests.ledger.test_restored_settings import FINISH, create_revert
 MEDIAN, INT8 = SetSettings({"merge": "median"}), SetSettings({"compression": "int8"})
 PAUSE, RESUME = SetLifecycle("pause"), SetLifecycle("resume")
 REMOVAL = RemoveMember(MEMBER.name, MEMBER.key)
-
-
-def create_pending_by_site(study, proposals_by_site):
-    records = [
-        record
-        for index, proposals in proposals_by_site.items()
-        for record in (*proposals, *study.create_approvals(proposals, [index], sequence=2))
-    ]
-    return PendingProposals(study.history, records)
 
 
 def create_trained_study(merge_count, **settings):
@@ -141,35 +132,6 @@ def test_removal_and_replacement_by_two_majorities_contradict_unless_the_member_
     for approvers, is_contradicted in (((0, 1), True), ((0, 1, 2), False)):
         reasons = select_changes(study.history, create_pending(study, proposals, approvers), {}).deferral_reasons
         assert ["contradicts" in reason for reason in reasons.values()] == [is_contradicted] * 2
-
-
-@pytest.mark.parametrize(("change", "record_count"), [(MEDIAN, 3), (REMOVAL, 5)])
-def test_entry_has_the_records_of_a_majority_or_all_if_the_members_change(change, record_count):
-    study = Study(5)
-    pending = create_pending(study, [Proposal(change, 0)], range(5))
-    changes = ChangeSet(pending.approved, (), study.state.configuration, {})
-    assert len(select_approvals(study.state, pending, changes)) == record_count
-
-
-@pytest.mark.parametrize(
-    ("has_records", "is_expected"),
-    [([True, True], True), ([True], False), ([True, False], False), ([True, False, False], True)],
-)
-def test_read_quorum_meets_every_majority_on_an_intact_disk(has_records, is_expected):
-    study = Study()
-    assert has_read_quorum(study.state.members, dict(zip(study.keys, has_records, strict=False))) == is_expected
-
-
-def test_approval_record_from_before_a_removal_does_not_count_after_the_readmission():
-    study, proposal = Study(), Proposal(MEDIAN, 0)
-    old_records = [proposal, *study.create_approvals([proposal], [2], sequence=9)]
-    restored = PendingProposals(study.history, old_records)
-    for change in (REMOVAL, AddMember(MEMBER)):
-        study.commit_change(change)
-    study.commit_entry(study.create_entry())
-    restored.handle_commit()
-    assert not restored.proposals and not restored.select_new_records(old_records)
-    assert create_pending(study, [proposal], [2]).proposals
 
 
 def test_peer_that_lacks_the_later_rounds_keeps_a_revert_to_its_newest_model():

@@ -102,3 +102,25 @@ async def restore_with_earlier_clock(study, site, backup):
     study.start_site(site)
     while site.peer is None:
         await asyncio.sleep(0.001)
+
+
+def discard_messages(site, is_discarded):
+    """Make the replica of `site` ignore the selected messages. Return a function that ends this."""
+    replica = site.peer.replica
+    handle_message = replica.handle_message
+    replica.handle_message = lambda source, message, now: (
+        not is_discarded(message) and handle_message(source, message, now)
+    )
+    return lambda: vars(replica).pop("handle_message")
+
+
+def withhold_decisions(site):
+    """Make `site` neither vote for nor commit a decision. Return a function that ends this."""
+    replica = site.peer.replica
+    replica.replication.advance_replication = lambda *_: None
+    replica.voter.validate_proposal = lambda _: None
+    return lambda: (vars(replica.replication).pop("advance_replication"), vars(replica.voter).pop("validate_proposal"))
+
+
+def get_leader(study):
+    return next(site for site in study.sites if site.peer and site.peer.replica.election.leadership)

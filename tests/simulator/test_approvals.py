@@ -5,7 +5,7 @@ import pytest
 from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import SetLifecycle, SetSettings
 from swarmledger.peer.approvals import propose_change, withdraw_approval
-from swarmledger.protocol.messages import ProposalSyncRequest
+from swarmledger.protocol.messages import EntriesRequest
 from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -17,7 +17,7 @@ from tests.simulator.test_catch_up import intercept_requests
 
 
 async def assert_refused(request):
-    with pytest.raises(RequestError, match="has not read them from enough members"):
+    with pytest.raises(RequestError, match="has not caught up with a majority"):
         await request
 
 
@@ -32,7 +32,7 @@ def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal
             return (await study.loop.start_task(site.process, propose_change(site.peer, change)))["proposal_id"]
 
         async def fail_pulls(_, request):
-            if isinstance(request, ProposalSyncRequest) and not is_healed:
+            if isinstance(request, EntriesRequest) and not is_healed:
                 raise RpcError("the link failed")
 
         first_id = await approve_change(SetLifecycle("pause"))
@@ -42,7 +42,7 @@ def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal
         second_id = await approve_change(SetSettings({"min_updates": 2}))
         intercept_requests(study, site, fail_pulls)
         await restore_with_earlier_clock(study, site, backup)
-        await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
+        await wait_until(study, lambda: site.peer.replica.quorum.has_quorum, "the quorum")
 
         async def change_approvals():
             if is_withdrawal:
@@ -54,11 +54,12 @@ def test_restored_site_with_an_earlier_clock_changes_its_approvals(is_withdrawal
         await study.loop.start_task(site.process, assert_refused(withdraw_approval(site.peer, first_id)))
         assert not site.peer.replica.voter.is_trusted
         is_healed = True
+        await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
         expected_ids = await change_approvals()
         await wait_for_more_rounds(study, 6)
         for member in study.sites:
-            record = member.peer.gossip.pending.approval_records[site.key]
-            assert {proposal_id.hex() for proposal_id in record.proposal_ids} == expected_ids
-            assert {proposal_id.hex() for proposal_id in member.peer.gossip.pending.proposals} == expected_ids
+            approved = member.peer.pending.select_approved_by(site.key)
+            assert {proposal_id.hex() for proposal_id in approved} == expected_ids
+            assert {proposal_id.hex() for proposal_id in member.peer.pending.proposals} == expected_ids
 
     assert_scenario_passes(run_scenario, 3)

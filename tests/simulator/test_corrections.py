@@ -1,7 +1,6 @@
 """A site's correction outlasts its mistake and a restart, but not a later decision of the site or of the members."""
 
 import asyncio
-from unittest import mock
 
 import pytest
 
@@ -10,7 +9,7 @@ from simulator.operators import apply_change
 from simulator.requests import FIRST_CORRECTION_SEED
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer import approvals
-from swarmledger.peer.own_records import OwnRecords
+from swarmledger.peer.queries import has_own_records
 from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_for_more_rounds, wait_until
 from tests.simulator.test_checkpoints import suspend_entry_backfill
 from tests.simulator.test_proposal_requests import (
@@ -26,7 +25,7 @@ from tests.simulator.test_score_copies import restart_with_disk
 
 
 def list_approved_changes(site):
-    return [proposal.change for proposal in site.peer.gossip.pending.select_approved_by(site.key).values()]
+    return [proposal.change for proposal in site.peer.pending.select_approved_by(site.key).values()]
 
 
 @pytest.mark.parametrize("is_in_effect", [False, True])
@@ -109,27 +108,6 @@ def test_correction_of_two_mistakes_outlasts_both():
     assert_scenario_passes(run_scenario, 3)
 
 
-def test_correction_is_not_renewed_if_it_excludes_an_approved_change():
-    async def run_scenario(study):
-        await open_round(study)
-        site, *others = study.sites
-        median, mistake = SetSettings({"merge": "median"}), SetSettings({"merge": "mean"})
-        await apply_change(study, median)
-        await open_round(study)
-        for change in (mistake, median):
-            await propose_at_sites(study, [site], change)
-        site.peer.own_records.start_job = lambda: None
-        await propose_at_sites(study, others, mistake)
-        await wait_for_more_rounds(study, 1)
-        await asyncio.sleep(0.2)
-        await propose_at_sites(study, others, SetSettings({"compression": "int8"}))
-        del site.peer.own_records.start_job
-        await wait_for_more_rounds(study, 3)
-        assert study.checker.state.settings.compression == "int8" and not list_approved_changes(site)
-
-    assert_scenario_passes(run_scenario, 3)
-
-
 @pytest.mark.parametrize("is_correction_first", [False, True])
 def test_approving_all_does_not_undo_a_concurrent_correction(is_correction_first):
     async def run_scenario(study):
@@ -184,7 +162,7 @@ def test_correction_is_renewed_after_the_loss_of_the_disk(is_offline, checkpoint
             await wait_for_more_rounds(study, 6)
         suspend_entry_backfill()
         restart_with_disk(study, site, SimulatedDisk(site.generator))
-        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        await wait_until(study, lambda: site.peer and has_own_records(site.peer), "the records")
         assert site.peer.history.is_complete == (checkpoint_round_count is None)
         await propose_at_sites(study, [third], set_rate(10))
         await wait_for_more_rounds(study, 3)
@@ -358,14 +336,13 @@ async def apply_corrected_revert(study):
     return mistake, response["proposal_id"]
 
 
-def test_repeated_revert_ends_a_correction_that_awaits_its_renewal():
+def test_repeated_revert_ends_a_correction_that_an_entry_has_renewed():
     async def run_scenario(study):
         site = study.sites[0]
-        with mock.patch.object(OwnRecords, "_is_approval_record_outdated", return_value=False):
-            mistake, _ = await apply_corrected_revert(study)
-            await wait_for_more_rounds(study, 3)
-            assert not list_approved_changes(site)
-            assert list_states(await propose_at_sites(study, [site], mistake)) == ["applied"]
+        mistake, _ = await apply_corrected_revert(study)
+        await wait_for_more_rounds(study, 3)
+        assert list_approved_changes(site)
+        assert list_states(await propose_at_sites(study, [site], mistake)) == ["applied"]
         await wait_for_more_rounds(study, 3)
         assert not list_approved_changes(site)
 
@@ -380,8 +357,11 @@ def test_repeated_revert_is_refused_until_a_majority_has_its_withdrawal(is_by_id
         await wait_for_more_rounds(study, 3)
         assert list_approved_changes(site)
         request = (approvals.approve_proposal, proposal_id) if is_by_id else (approvals.propose_change, mistake)
-        isolate_site(study, site)
+        paths = isolate_site(study, site)
         assert list_states([await send_request(study, site, *request) for _ in range(2)]) == ["no_quorum"] * 2
+        study.fabric.unblock_paths(paths)
+        await wait_for_more_rounds(study, 3)
+        assert list_states([await send_request(study, site, *request)]) == ["applied"]
         assert not list_approved_changes(site)
 
     assert_scenario_passes(run_scenario, 3, min_updates=2)

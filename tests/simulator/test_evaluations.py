@@ -8,43 +8,32 @@ import pytest
 
 from simulator.operators import apply_change
 from swarmledger.errors import RequestError
-from swarmledger.ledger.governance import RemoveMember
+from swarmledger.ledger.commands.records import list_evaluations
+from swarmledger.ledger.governance import RemoveMember, SetLifecycle
 from swarmledger.peer.approvals import confirm_disk
-from swarmledger.peer.evaluations import submit_evaluation
+from swarmledger.peer.evaluations import create_scoreboard, submit_evaluation
 from swarmledger.peer.view import get_peer_state
-from swarmledger.protocol import proposals
-from swarmledger.protocol.messages import ProposalRequest
-from swarmledger.replica import entry_builder
-from swarmledger.transport.rpc import RpcError
 from tests.simulator.scenarios import (
     assert_scenario_passes,
+    isolate_site,
     restore_with_earlier_clock,
     wait_for_more_rounds,
     wait_until,
 )
-from tests.simulator.test_catch_up import intercept_requests
 
 
-def test_leavers_hand_over_the_evaluations_that_only_they_hold():
+def test_score_that_only_leavers_have_stored_is_recorded():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
         *leavers, survivor = study.sites
-        store_records, entry_limit = survivor.peer.gossip.store_records, entry_builder.MAX_ENTRY_EVALUATION_COUNT
-
-        async def store_without_early_evaluations(records):
-            if not records.evaluations or len(study.checker.state.members) == 1:
-                await store_records(records)
-
-        # No entry and no other member gets the evaluation, as if it had come after the departures were proposed.
-        survivor.peer.gossip.store_records = store_without_early_evaluations
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = 0
-        await study.loop.start_task(leavers[0].process, submit_evaluation(leavers[0].peer, 1, 40, {"dice": 0.5}))
+        paths = isolate_site(study, survivor)
+        await study.loop.start_task(leavers[0].process, report_score(leavers[0], 0.5))
+        study.fabric.unblock_paths(paths)
         for site in leavers:
             await apply_change(study, RemoveMember(site.name, site.key))
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = entry_limit
         await wait_until(study, lambda: all(get_peer_state(site.peer) == "removed" for site in leavers), "the release")
         await wait_for_more_rounds(study, 2)
-        assert study.checker.history.scoreboard.get_values(1, "dice") == {leavers[0].key: (40, 0.5)}
+        assert survivor.peer.history.scoreboard.get_values(1, "auc") == {leavers[0].key: (40, 0.5)}
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -72,52 +61,33 @@ def test_restored_site_with_an_earlier_clock_replaces_its_recorded_score():
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.parametrize("fault", ["offline", "failing", "unresponsive", "incomplete_pull"])
-def test_restored_site_with_an_earlier_clock_replaces_a_score_that_only_one_member_holds(fault):
+@pytest.mark.parametrize("action", ["pause", "finish"])
+@pytest.mark.parametrize("is_holder_stopped", [False, True])
+def test_restored_site_with_an_earlier_clock_replaces_a_score_that_only_one_member_holds(is_holder_stopped, action):
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
+        await apply_change(study, SetLifecycle(action))
+        await asyncio.sleep(2)
         site, holder, other = study.sites
-        entry_limit = entry_builder.MAX_ENTRY_EVALUATION_COUNT
-        store_records = other.peer.gossip.store_records
-        is_healed = False
-
-        async def store_without_first_score(records):
-            if not any(item.metrics == {"auc": 0.1} for item in records.evaluations):
-                await store_records(records)
-
-        async def disturb_holder(destination, request):
-            if destination == holder.key and isinstance(request, ProposalRequest) and not is_healed:
-                if fault == "failing":
-                    raise RpcError("the link failed")
-                if fault == "unresponsive":
-                    await wait_until(study, lambda: is_healed, "the holder's reply")
-
-        # No entry records a score, as after the final round.
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = 0
-        other.peer.gossip.store_records = store_without_first_score
-        backup = site.disk.copy_files()
+        paths, backup = isolate_site(study, other), site.disk.copy_files()
         await study.loop.start_task(site.process, report_score(site, 0.1))
-        await wait_for_more_rounds(study, 2)
-        # Each reply to a pull has as many scores as an entry, and so omits 0.1.
-        proposals.MAX_ENTRY_EVALUATION_COUNT = 0
-        intercept_requests(study, site, disturb_holder)
-        await restore_with_earlier_clock(study, site, backup)
-        await wait_until(study, lambda: site.peer.replica.quorum.is_recovered, "the recovery")
-        if fault == "offline":
+        study.fabric.unblock_paths(paths)
+        paths = isolate_site(study, holder)
+        if is_holder_stopped:
             holder.stop_process(loses_power=True)
-            await wait_until(study, lambda: holder.key not in site.peer.replica.detector.online, "the detection")
+        await restore_with_earlier_clock(study, site, backup)
         correction = study.loop.start_task(site.process, report_score(site, 0.9))
-        await asyncio.wait([correction], timeout=3 * site.peer.replica.detector.timeout_seconds)
-        is_healed = True
-        if fault == "offline":
+        await asyncio.sleep(3 * site.peer.replica.detector.timeout_seconds)
+        assert not correction.done()
+        study.fabric.unblock_paths(paths)
+        if is_holder_stopped:
             study.start_site(holder)
             await wait_until(study, lambda: holder.peer, "the start")
             await study.loop.start_task(holder.process, confirm_disk(holder.peer))
-        await correction
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = proposals.MAX_ENTRY_EVALUATION_COUNT = entry_limit
-        await wait_for_more_rounds(study, 6)
-        assert not holder.peer.gossip.pending.evaluations
-        assert study.checker.history.scoreboard.get_values(1, "auc") == {site.key: (40, 0.9)}
+        await asyncio.wait_for(correction, 60)
+        await asyncio.sleep(10)
+        for member in study.sites:
+            assert create_scoreboard(member.peer).get_values(1, "auc") == {site.key: (40, 0.9)}
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -139,19 +109,18 @@ def test_restarted_site_reports_a_score_with_a_bare_majority():
 
 @pytest.mark.parametrize("offline_indices", [(), (0, 1), (0, 4), (2, 3), (1, 5)])
 def test_majority_of_a_study_with_small_groups_stores_each_acknowledged_score(offline_indices):
+    def has_stored_score(peer, site):
+        voted_value = peer.replica.voter.current.accepted_value
+        evaluations = list_evaluations(voted_value.commands if voted_value else ())
+        return site.key in create_scoreboard(peer).copy_with_evaluations(evaluations).get_values(1, "auc")
+
     async def report_and_count_holders(study, site):
         await report_score(site, 0.9)
-        return sum(
-            any(item.signer == site.key for item in other.peer.gossip.pending.evaluations.values())
-            for other in study.sites
-            if other.peer is not None
-        )
+        return sum(has_stored_score(other.peer, site) for other in study.sites if other.peer is not None)
 
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
-        # The six members form groups of one and two. No entry records a score, as after the final round.
-        entry_limit = entry_builder.MAX_ENTRY_EVALUATION_COUNT
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = 0
+        # The six members form groups of one and two.
         for index in offline_indices:
             study.sites[index].stop_process(loses_power=True)
         for site in (site for index, site in enumerate(study.sites) if index not in offline_indices):
@@ -159,7 +128,6 @@ def test_majority_of_a_study_with_small_groups_stores_each_acknowledged_score(of
                 study.loop.start_task(site.process, report_and_count_holders(study, site)), 60
             )
             assert holder_count >= study.checker.state.members.majority
-        entry_builder.MAX_ENTRY_EVALUATION_COUNT = entry_limit
         await wait_for_more_rounds(study, 3)
         assert len(study.checker.history.scoreboard.get_values(1, "auc")) == 6 - len(offline_indices)
 
@@ -176,7 +144,7 @@ async def stop_second_site_after_a_score(study):
 
 def test_score_without_a_majority_is_refused_after_one_failure_timeout_that_shrinks():
     async def expect_refusal(site):
-        with pytest.raises(RequestError, match="not yet on a majority"):
+        with pytest.raises(RequestError, match="has not committed"):
             await submit_evaluation(site.peer, 1, 40, {"auc": 0.2})
 
     async def run_scenario(study):

@@ -149,7 +149,7 @@ def test_change_that_a_full_disk_cannot_vote_for_does_not_block_a_retention_poli
         }
         earlier_change = asyncio.ensure_future(apply_change(study, changes[change_type]))
         await asyncio.sleep(30)
-        assert full_site.peer.gossip.pending.approved
+        assert full_site.peer.pending.approved
         change = asyncio.ensure_future(apply_change(study, SetSettings({"retention.keep_last": 1})))
         await wait_until(study, lambda: change.done() and earlier_change.done(), "both changes")
 
@@ -283,7 +283,7 @@ def test_change_that_is_due_after_an_undetected_failure_does_not_block_a_retenti
         earlier_change = asyncio.ensure_future(apply_change(study, SetSettings({"round_interval_seconds": 5.0})))
         failed_site = study.sites[full_index - offset]
         peer = failed_site.peer
-        await wait_until(study, lambda: peer.gossip.pending.approved, "the approval")
+        await wait_until(study, lambda: peer.pending.approved, "the approval")
         await asyncio.sleep(peer.replica.clock.deadline - peer.now - 0.5)
         assert not earlier_change.done()
         failed_site.stop_process(loses_power=True)

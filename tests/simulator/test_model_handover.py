@@ -17,7 +17,13 @@ from swarmledger.peer.approvals import propose_change, withdraw_approval
 from swarmledger.peer.evaluations import submit_evaluation
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.storage.models import get_model_name
-from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_leader,
+    wait_for_more_rounds,
+    wait_until,
+    withhold_decisions,
+)
 from tests.simulator.test_checkpoints import suspend_entry_backfill
 from tests.simulator.test_model_copies import list_warning_codes, replace_disk, wait_until_voting
 
@@ -498,17 +504,13 @@ def test_check_fails_until_the_pending_scores_are_on_a_majority_of_the_other_dis
         await wait_for_more_rounds(study, 3)
         await apply_change(study, SetLifecycle(action))
         await asyncio.sleep(5)
-        scorer, gossip = study.sites[0], study.sites[2].peer.gossip
-
-        async def refuse_records(records):
-            raise TimeoutError
-
-        store_records, gossip.store_records = gossip.store_records, refuse_records
+        scorer = get_leader(study)
+        resume_decisions = withhold_decisions(next(site for site in study.sites if site is not scorer))
         await study.loop.start_task(scorer.process, submit_evaluation(scorer.peer, 2, 40, {"auc": 0.9}))
         assert await run_check(study, scorer) == ["under_replicated"]
-        gossip.store_records = store_records
+        resume_decisions()
         assert await run_check(study, scorer) == []
-        assert gossip.pending.evaluations
+        assert all(site.peer.history.state.list_commands() for site in study.sites)
 
     assert_scenario_passes(run_scenario, 3)
 

@@ -1,7 +1,6 @@
 """A vote of a deposed leader cannot apply a change whose approvals were withdrawn since."""
 
 import asyncio
-from unittest import mock
 
 import pytest
 
@@ -9,8 +8,6 @@ from simulator.operators import apply_change
 from swarmledger.ledger.governance import RemoveMember
 from swarmledger.peer.approvals import withdraw_approval
 from swarmledger.peer.evaluations import submit_evaluation
-from swarmledger.peer.record_quorum import NO_RECORDS
-from swarmledger.protocol import changes
 from tests.simulator.scenarios import assert_scenario_passes, isolate_site, wait_until
 from tests.simulator.test_proposal_requests import (
     PAUSE,
@@ -38,10 +35,10 @@ def test_vote_of_an_isolated_leader_does_not_override_a_withdrawal(is_leader_wit
         site = successor if is_leader_withdrawing else follower
         proposal_id = (await propose_at_sites(study, [site], set_rate(1)))[0]["proposal_id"]
         await send_request(study, isolated, withdraw_approval, proposal_id)
-        assert not study.checker.state.decisions
+        await asyncio.sleep(1)
         paths = isolate_site(study, isolated)
         assert list_states(await propose_at_sites(study, [isolated], set_rate(1))) == ["no_quorum"]
-        assert isolated.peer.replica.voter.current.accepted_entry
+        assert isolated.peer.replica.voter.current.accepted_decision
         assert (await send_request(study, site, withdraw_approval, proposal_id))["state"] == "withdrawn"
         assert successor.peer.replica.election.leadership
         study.fabric.unblock_paths(paths)
@@ -56,41 +53,20 @@ def test_vote_of_an_isolated_leader_does_not_override_a_withdrawal(is_leader_wit
     assert_scenario_passes(run_scenario, 3)
 
 
-def test_later_ballot_answers_no_request_before_it_has_ended_its_instance():
-    async def run_scenario(study):
-        leader, successor, follower = await pause_study(study)
-        successor.peer.gossip.request_leader_report = lambda: None
-        leader.stop_process(loses_power=False)
-        await wait_until(study, lambda: successor.peer.replica.election.leadership, "a ballot")
-        assert list_states(await propose_at_sites(study, [follower], set_rate(1))) == ["no_quorum"]
-        del successor.peer.gossip.request_leader_report
-        for rate in (1, 2):
-            assert list_states(await propose_at_sites(study, [follower], set_rate(rate))) == ["pending"]
-        assert len(study.checker.state.decisions) == 1
-
-    assert_scenario_passes(run_scenario, 3)
-
-
-@pytest.mark.parametrize("has_reservation", [False, True])
-def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores(has_reservation):
+def test_vote_of_an_isolated_leader_for_other_members_does_not_block_scores():
     async def run_scenario(study):
         isolated, successor, follower = await pause_study(study)
         # The leader proposes its own removal while it still counts the others as online.
         await propose_at_sites(study, [isolated], set_rate(1))
+        await asyncio.sleep(1)
         paths = isolate_site(study, isolated)
-        # The others must not learn of the approval, so they cannot report verified copies for it.
-        with mock.patch.object(changes, "_check_readiness"):
-            await propose_at_sites(study, [isolated], RemoveMember(isolated.name, isolated.key))
-        assert isolated.peer.replica.voter.current.accepted_entry.changes_members
+        await propose_at_sites(study, [isolated], RemoveMember(isolated.name, isolated.key))
+        assert isolated.peer.replica.voter.current.accepted_decision.commands
         await asyncio.sleep(10)
-        isolated.peer.gossip.pending.select_missing_records = lambda request: NO_RECORDS
         study.fabric.unblock_paths(paths)
         await asyncio.sleep(10)
         follower.stop_process(loses_power=False)
-        if not has_reservation:
-            # As after a restart, the first call then stores no record.
-            successor.peer.own_records._reserved_incarnation = b""
-        assert isolated in study.members and isolated.peer.replica.voter.current.accepted_entry
+        assert isolated in study.members and isolated.peer.replica.voter.current.accepted_decision
         assert "metrics" in await send_request(study, successor, submit_evaluation, 1, 40, {"auc": 0.3})
 
     assert_scenario_passes(run_scenario, 3)

@@ -22,7 +22,9 @@ def test_follower_refuses_a_setting_that_is_invalid_after_an_own_removal(is_defe
         follower = min(others, key=lambda site: len(site.peer.replica.detector.online.keys() - {leaver.key}))
         assert len(follower.peer.replica.detector.online.keys() - {leaver.key}) < 6
         await propose_at_sites(study, [leaver], RemoveMember(leaver.name, leaver.key))
-        assert follower.peer.gossip.pending.approved
+        # Every removal is deferred until the members have verified their models.
+        await asyncio.sleep(2)
+        assert follower.peer.pending.approved
         # With 11 members, the smallest group is too small for a secure sum.
         responses = await propose_at_sites(study, [follower], SetSettings({"secure_aggregation": True}))
         assert leaver in study.members and list_states(responses) == [expected_state]
@@ -42,13 +44,13 @@ def test_site_that_is_removed_while_it_approves_all_reports_no_skipped_proposal(
             await propose_at_sites(study, [first], change)
             study.checker.approvers[hash_value(change)].add(site.key)
         await asyncio.sleep(0.5)
-        publish_approvals = approvals.publish_approvals
+        peer, submit_command = site.peer, site.peer.commands.submit_command
 
-        async def publish_until_removal(peer, *arguments):
-            await publish_approvals(peer, *arguments)
+        async def submit_until_removal(*arguments):
+            await submit_command(*arguments)
             await peer.stepper.wait_until(lambda: peer.key not in peer.history.state.members)
 
-        approvals.publish_approvals = publish_until_removal
+        peer.commands.submit_command = submit_until_removal
         assert await send_request(study, site, approvals.approve_all_proposals) == {"state": "not_member"}
 
     assert_scenario_passes(run_scenario, 5)
@@ -61,14 +63,14 @@ def test_approval_that_overlaps_the_removal_of_its_site_is_refused(is_by_id):
         first, *_, site = study.sites
         (response,) = await propose_at_sites(study, [first], set_rate(1))
         await propose_at_sites(study, [site], RemoveMember(site.name, site.key))
-        publish_approvals = approvals.publish_approvals
+        peer, submit_command = site.peer, site.peer.commands.submit_command
 
-        async def publish_after_removal(peer, *arguments):
+        async def submit_after_removal(*arguments):
             await peer.stepper.wait_until(lambda: peer.key not in peer.history.state.members)
-            await publish_approvals(peer, *arguments)
+            await submit_command(*arguments)
 
         assert site in study.members
-        with mock.patch.object(approvals, "publish_approvals", publish_after_removal):
+        with mock.patch.object(peer.commands, "submit_command", submit_after_removal):
             if is_by_id:
                 response = await send_request(study, site, approvals.approve_proposal, response["proposal_id"])
             else:

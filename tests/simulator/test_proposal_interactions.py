@@ -24,7 +24,7 @@ def test_stopped_peer_of_a_finished_study_confirms_a_replaced_disk_unless_rolled
         await stop_rounds(study, "finish")
         site, _, offline_site = study.sites
         restart_with_disk(study, site, SimulatedDisk(site.generator))
-        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the records")
         snapshot = site.disk.create_snapshot()
         assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.3})
         offline_site.stop_process(loses_power=False)
@@ -35,7 +35,7 @@ def test_stopped_peer_of_a_finished_study_confirms_a_replaced_disk_unless_rolled
             confirm_data_directory(site.disk, study.genesis, site.key, site.generator.randbytes)
         study.start_site(site)
         await asyncio.sleep(5)
-        assert site.peer.gossip.has_records != is_rolled_back
+        assert site.peer.replica.voter.is_trusted != is_rolled_back
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -46,7 +46,7 @@ def test_replaced_disk_of_a_finished_study_is_confirmed_after_reboots_unless_rol
         await stop_rounds(study, "finish")
         site, _, offline_site = study.sites
         restart_with_disk(study, site, SimulatedDisk(site.generator))
-        await wait_until(study, lambda: site.peer and site.peer.gossip.has_records, "the records")
+        await wait_until(study, lambda: site.peer and site.peer.replica.voter.is_trusted, "the records")
         snapshot = site.disk.create_snapshot()
         assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.3})
         offline_site.stop_process(loses_power=False)
@@ -59,7 +59,7 @@ def test_replaced_disk_of_a_finished_study_is_confirmed_after_reboots_unless_rol
             study.start_site(site)
         await asyncio.sleep(5)
         assert await send_request(study, site, confirm_disk) == ({"state": "lost_state"} if is_rolled_back else None)
-        assert site.peer.gossip.has_records != is_rolled_back
+        assert site.peer.replica.voter.is_trusted != is_rolled_back
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -75,7 +75,7 @@ def test_corrected_removal_does_not_readmit_a_member_that_leaves_later():
         await propose_at_sites(study, [leaver], removal)
         await wait_for_more_rounds(study, 4)
         assert leaver not in study.members
-        assert not any(site.peer.gossip.pending.proposals for site in others)
+        assert not any(site.peer.pending.proposals for site in others)
 
     assert_scenario_passes(run_scenario, 4)
 

@@ -11,12 +11,12 @@ from simulator.runner import run_simulations
 from simulator.simulation import run_seed
 from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands import approvals as approval_table
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert, SetLifecycle, SetSettings
-from swarmledger.peer import approvals, own_records
+from swarmledger.peer import approvals
 from swarmledger.peer.view import create_view, get_peer_state
-from swarmledger.protocol.messages import ProposalSyncRequest, StoreRequest
-from swarmledger.transport.rpc import RpcError
+from swarmledger.protocol.messages import EntriesRequest
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     isolate_site,
@@ -25,6 +25,7 @@ from tests.simulator.scenarios import (
     wait_for_next_leader,
     wait_for_phase,
     wait_until,
+    withhold_decisions,
 )
 from tests.simulator.test_catch_up import intercept_requests
 from tests.simulator.test_schedules import assert_seeds_pass
@@ -100,7 +101,7 @@ def test_majority_restores_the_value_in_effect(mistake, correction, is_mistake_a
         await wait_for_more_rounds(study, 3)
         state = study.checker.state
         assert state.is_training and state.settings.training.get("rate", 1) == 1
-        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
+        assert not any(site.peer.pending.proposals for site in study.sites)
         assert list_states(await propose_at_sites(study, study.sites[2:], correction)) == ["applied"]
 
     assert_scenario_passes(run_scenario, 3)
@@ -174,17 +175,11 @@ def test_leader_that_missed_a_withdrawal_and_a_revert_reads_them_before_its_entr
         successor = study.sites[(study.sites.index(leader) + 1) % 3]
         (site,) = (item for item in study.sites if item not in (leader, successor))
         finish_id = (await propose_at_sites(study, [site, leader], FINISH))[0]["proposal_id"]
-        # The next leader gets no push, and pulls only what its ballot needs.
-        successor.peer.gossip._choose_sync_source = lambda skipped_digests: None
-
-        async def fail_pushes(destination, request):
-            if destination == successor.key and isinstance(request, StoreRequest):
-                raise RpcError("the link failed")
-
-        intercept_requests(study, site, fail_pushes)
+        resume_decisions = withhold_decisions(successor)
         target = create_revert(study, study.checker.state.round - 1)
         assert (await send_request(study, site, approvals.withdraw_approval, finish_id))["state"] == "pending"
         assert list_states(await propose_at_sites(study, [site], target)) == ["pending"]
+        resume_decisions()
         await wait_for_more_rounds(study, 3)
         assert not study.checker.state.is_finished and target.model_hash in study.checker.history.retained
 
@@ -237,11 +232,14 @@ def test_unacknowledged_record_of_a_lost_disk_does_not_override_a_withdrawal():
         study.fabric.unblock_paths(paths)
         await wait_until(study, lambda: site.peer.replica.voter.is_trusted, "the recovery")
         assert (await send_request(study, site, approvals.withdraw_approval, finish_id))["state"] == "withdrawn"
+        # The refused requests may have been committed before the withdrawal, but not after it.
+        proposals = site.peer.pending.proposals
         site.stop_process(loses_power=False)
         for item in (site, holder):
             study.start_site(item)
         await wait_for_more_rounds(study, 4)
-        assert not any(item.peer.gossip.pending.proposals for item in study.sites)
+        assert bytes.fromhex(finish_id) not in proposals
+        assert all(item.peer.pending.proposals == proposals for item in study.sites)
 
     assert_scenario_passes(run_scenario, 5)
 
@@ -256,13 +254,14 @@ def test_approving_all_lists_only_what_the_site_has_approved():
         ]
         pause_id = (await propose_at_sites(study, [first], PAUSE))[0]["proposal_id"]
 
-        async def propose_meanwhile(_, request):
-            if isinstance(request, StoreRequest) and not late_requests:
-                late_requests.append(propose_at_sites(study, [second], SetSettings({"training.epochs": 2})))
-                await late_requests[0]
+        async def submit_after_another_proposal(*arguments):
+            await propose_at_sites(study, [second], SetSettings({"training.epochs": 2}))
+            await submit_command(*arguments)
 
-        late_requests = []
-        intercept_requests(study, site, propose_meanwhile)
+        submit_command, site.peer.commands.submit_command = (
+            site.peer.commands.submit_command,
+            submit_after_another_proposal,
+        )
         response = await send_request(study, site, approvals.approve_all_proposals)
         assert response == {"proposal_ids": [pause_id], "skipped_proposal_ids": sorted(contradicting_ids)}
 
@@ -298,15 +297,16 @@ def test_returning_member_serves_nothing_to_a_withdrawn_joiner():
         await wait_for_more_rounds(study, 2)
 
         async def delay_pulls(_, request):
-            if isinstance(request, ProposalSyncRequest):
-                await asyncio.sleep(10)
+            if isinstance(request, EntriesRequest):
+                await asyncio.sleep(max(0, end_time - study.loop.now))
 
+        end_time = study.loop.now + 10
         intercept_requests(study, returning, delay_pulls)
         study.active_sites.append(joiner)
         for site in (returning, joiner):
             study.start_site(site)
-        await wait_until(study, lambda: returning.peer and returning.peer.replica.quorum.is_current, "the catch-up")
-        assert joiner.key in returning.peer.gossip.pending.learners
+        await wait_until(study, lambda: returning.peer and returning.peer.replica.quorum.has_quorum, "the quorum")
+        assert joiner.key in returning.peer.pending.learners
         await wait_for_more_rounds(study, 4)
         assert joiner.peer.history.state.round == 0
 
@@ -371,7 +371,7 @@ def test_site_with_too_many_proposals_can_be_removed():
     async def run_scenario(study):
         await open_round(study)
         *approvers, site = study.sites
-        approvals.MAX_PENDING_PROPOSALS = 1
+        approval_table.MAX_PENDING_PROPOSALS = 1
         await propose_at_sites(study, [site], set_rate(1))
         assert list_states(await propose_at_sites(study, approvers[:1], PAUSE)) == ["too_many_requests"]
         responses = await propose_at_sites(study, approvers, RemoveMember(site.name, site.key))
@@ -390,15 +390,21 @@ def test_ledger_follows_random_requests_under_faults(seeds):
 
 
 def keep_contradicting_approvals():
-    own_records.is_contradiction = lambda *arguments: False
+    approval_table.is_contradiction = lambda *arguments: False
 
 
-def acknowledge_with_one_copy():
-    approvals.publish_approvals = lambda *arguments: asyncio.sleep(0)
+def acknowledge_without_a_commit():
+    approve = approvals._approve_if_compatible
+
+    async def skip_training_changes(peer, proposal):
+        is_skipped = isinstance(proposal.change, SetSettings) and "training.first" in proposal.change.values
+        return {} if is_skipped else await approve(peer, proposal)
+
+    approvals._approve_if_compatible = skip_training_changes
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("plant_bug", [keep_contradicting_approvals, acknowledge_with_one_copy])
+@pytest.mark.parametrize("plant_bug", [keep_contradicting_approvals, acknowledge_without_a_commit])
 def test_random_requests_expose_a_planted_bug(plant_bug):
     def run_with_bug(seed):
         plant_bug()

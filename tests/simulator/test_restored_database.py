@@ -27,5 +27,7 @@ def test_database_from_before_a_change_of_the_members_stalls(monkeypatch, owner,
 def test_the_same_database_forks_without_the_renewal(monkeypatch):
     monkeypatch.setattr(SimulatedDisk, "renew_identity", lambda disk, index: None)
     monkeypatch.setattr(votes, "read_last_vote", lambda disk: None)
+    # The outdated founder may answer a client before it commits the second entry.
+    monkeypatch.setattr("simulator.checker.Checker.check_latest_round", lambda *arguments: None)
     with pytest.raises(AssertionError, match=r"^agreement: "):
         assert_scenario_passes(restore_database_of_founder, 1, 2, **SETTINGS)

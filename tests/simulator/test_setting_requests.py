@@ -4,6 +4,7 @@ import pytest
 
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.peer import approvals
+from swarmledger.peer.queries import wait_for_proposed_commands
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_corrections import list_approved_changes
 from tests.simulator.test_proposal_requests import list_states, open_round, propose_at_sites, send_request
@@ -79,6 +80,7 @@ def test_float_that_an_earlier_release_has_proposed_keeps_its_proposal():
         await open_round(study)
         first, second, third = study.sites
         await propose_at_sites(study, [first], SetSettings({"max_distance_ratio": 300.0}))
+        await send_request(study, second, wait_for_proposed_commands)
         change = approvals.create_settings_change(second.peer, {"max_distance_ratio": 300})
         assert list_states(await propose_at_sites(study, [second], change)) == ["approved"]
         await wait_for_more_rounds(study, 2)

@@ -12,7 +12,6 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.approvals import confirm_disk
 from swarmledger.peer.view import create_view
-from swarmledger.replica import entry_builder
 from swarmledger.storage.models import get_model_name
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -128,7 +127,7 @@ def test_original_whose_copy_may_have_voted_is_reported_and_cannot_be_confirmed(
 
 def test_reboot_beyond_the_limit_of_decisions_is_recorded_in_a_paused_study():
     async def run_scenario(study):
-        entry_builder._MAX_DECISION_COUNT, study.is_healed, site = 2, True, study.sites[2]
+        tuning.MAX_DECISION_COUNT, study.is_healed, site = 2, True, study.sites[2]
         await apply_change(study, SetLifecycle("pause"))
         paused_round = study.checker.state.round
         for _ in range(4):

@@ -7,7 +7,9 @@ import pytest
 
 from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import Proposal, SetSettings, compute_proposal_id
 from swarmledger.peer.approvals import approve_all_proposals, approve_proposal, list_proposals, withdraw_approval
 from swarmledger.peer.view import create_view
@@ -26,13 +28,15 @@ from tests.simulator.test_proposal_requests import (
 @pytest.fixture(autouse=True)
 def use_format_3_genesis(monkeypatch):
     monkeypatch.setattr("simulator.study.LEDGER_FORMAT_VERSION", 3)
+    # These peers must write entries with the proposal rules of format 3, but can approve only through commands.
+    monkeypatch.setattr(get_format_rules(3), "has_commands", True)
 
 
 async def approve_unmarked_proposal(study, site, change):
     """Sign the proposal that release 0.3.0 creates for `change`, and return its ID."""
     proposal = Proposal(change, 0)
     study.checker.approvers[hash_value(change)].add(site.key)
-    await study.loop.start_task(site.process, site.peer.own_records.sign_approvals(lambda: [proposal]))
+    await study.loop.start_task(site.process, site.peer.commands.submit_command(lambda _: ChangeApprovals((proposal,))))
     return compute_proposal_id(study.checker.state.study_id, proposal).hex()
 
 
@@ -40,11 +44,12 @@ def test_requests_before_and_after_the_upgrade_form_one_majority():
     async def run_scenario(study):
         await open_round(study)
         first, second, _ = study.sites
-        await propose_at_sites(study, [second], set_rate(1))
         await approve_unmarked_proposal(study, first, set_rate(1))
+        await asyncio.sleep(1)
+        await propose_at_sites(study, [second], set_rate(1))
         await wait_for_more_rounds(study, 3)
         assert study.checker.state.settings.training == {"rate": 1}
-        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
+        assert not any(site.peer.pending.proposals for site in study.sites)
 
     assert_scenario_passes(run_scenario, 3)
 
@@ -56,7 +61,8 @@ def test_withdrawal_covers_both_proposals_of_a_change(is_marked_id):
         first, second, *_ = study.sites
         (response,) = await propose_at_sites(study, [second], set_rate(1))
         unmarked_id = await approve_unmarked_proposal(study, first, set_rate(1))
-        await asyncio.sleep(3)
+        await asyncio.sleep(1)
+        await approve_unmarked_proposal(study, second, set_rate(1))
         assert list_approved_changes(second) == [set_rate(1)] * 2
         assert list_approved_changes(first) == [set_rate(1)]
         await send_request(study, second, withdraw_approval, response["proposal_id"] if is_marked_id else unmarked_id)
@@ -92,7 +98,8 @@ def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused()
         await open_round(study)
         first, second, _ = study.sites
         (response,) = await propose_at_sites(study, [second], set_rate(1))
-        await approve_unmarked_proposal(study, first, set_rate(1))
+        for site in (first, second):
+            await approve_unmarked_proposal(study, site, set_rate(1))
         await wait_for_more_rounds(study, 3)
         assert study.checker.state.settings.training == {"rate": 1}
 
@@ -159,7 +166,7 @@ def test_rounds_wait_for_an_approved_change_that_may_have_been_overruled(earlier
         assert bool(study.checker.entries[state.round + 1].proposals) == is_repeated
         assert (study.checker.state.settings != state.settings) == is_repeated
         assert not is_repeated or retained_rounds <= first.peer.history.retained.model_hashes.keys()
-        assert not any(site.peer.gossip.pending.proposals for site in study.sites)
+        assert not any(site.peer.pending.proposals for site in study.sites)
 
     assert_scenario_passes(run_scenario, 3)
 

@@ -19,7 +19,7 @@ from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_entry
 from swarmledger.peer.approvals import list_proposals
-from swarmledger.peer.queries import has_left_study
+from swarmledger.peer.queries import has_left_study, has_own_records
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.storage.database import Database
@@ -67,7 +67,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
     history, state, after_round = view.history, view.state, query.after_round
     is_member = view.key in state.members
     is_unconfirmed = not (state.is_finished or (is_member and peer.replica.quorum.is_recovered))
-    has_proposal_records = peer.gossip.may_sign if is_member else not has_left_study(peer)
+    has_proposal_records = has_own_records(peer) if is_member else not has_left_study(peer)
     round_numbers = range(max(after_round, state.round - round_limit, history.first_round - 1) + 1, state.round + 1)
     earlier_rounds = sample_rounds(range(max(after_round + 1, history.first_round), round_numbers.start), round_limit)
     change_rounds = [number for number in history.change_rounds[-_MAX_CHANGE_ROUND_COUNT:] if number > after_round]

@@ -69,7 +69,7 @@ class _FieldCache:
         self._task: asyncio.Task[None] | None = None
 
     async def get_fields(self, peer: Peer, key: Hashable, compute_fields: _FieldFunction) -> dict[str, Any]:
-        version = peer.history.state.round, peer.gossip.pending.digest
+        version = peer.history.state.position
         result = self._results.get(key)
         if self._task is None and peer.history.is_complete and (result is None or result.version != version):
             self._task = asyncio.create_task(self._update_result(peer, key, compute_fields, version))

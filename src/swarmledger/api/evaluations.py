@@ -7,7 +7,7 @@ from swarmledger.api.handling import PEER, create_json_response, parse_query, re
 from swarmledger.api.rounds import ROUND_PATH
 from swarmledger.ledger.views import describe_evaluations
 from swarmledger.peer.evaluations import create_scoreboard, require_own_evaluations, require_scores, submit_evaluation
-from swarmledger.peer.queries import require_known_end
+from swarmledger.peer.queries import is_log_confirmed, require_known_end, wait_for_proposed_commands
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 
 
@@ -36,8 +36,9 @@ async def get_evaluations(request: web.Request) -> web.Response:
     peer, round_number = request.app[PEER], parse_query(request, _EvaluationQuery).round
     await require_own_evaluations(peer)
     await require_scores(peer, round_number)
+    await wait_for_proposed_commands(peer)
     evaluations = describe_evaluations(peer.history, create_scoreboard(peer), round_number)
-    return create_json_response({"evaluations": evaluations})
+    return create_json_response({"evaluations": evaluations, "is_confirmed": is_log_confirmed(peer)})
 
 
 READ_ROUTES = [web.get(f"{ROUND_PATH}/evaluations", get_evaluations)]

@@ -14,7 +14,13 @@ from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import has_left_study, require_history, require_membership, require_own_records
+from swarmledger.peer.queries import (
+    has_left_study,
+    require_history,
+    require_membership,
+    require_own_records,
+    wait_for_proposed_commands,
+)
 from swarmledger.protocol.admissions import assign_site
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.site.directory import parse_new_member
@@ -32,6 +38,7 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
 
 async def list_proposals(request: web.Request) -> web.Response:
     await require_own_records(peer := request.app[PEER])
+    await wait_for_proposed_commands(peer)
     if has_left_study(peer):
         require_membership(peer)
     return create_json_response({"proposals": approvals.list_proposals(get_view(request))})
@@ -39,6 +46,7 @@ async def list_proposals(request: web.Request) -> web.Response:
 
 async def create_proposal(request: web.Request) -> web.Response:
     peer, body = request.app[PEER], await read_json_body(request, _ProposalBody, "invalid_proposal")
+    await wait_for_proposed_commands(peer)
     if body.accept_model_loss and body.type not in ("remove", "replace"):
         raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove" or "replace"')
     if body.type in ("add", "replace"):

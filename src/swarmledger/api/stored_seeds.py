@@ -20,7 +20,7 @@ async def store_seeds(peer: Peer, site: Site) -> None:
     quorum, stored_seeds = peer.replica.quorum, site.read_stored_seeds()
 
     def get_version() -> object:
-        return peer.history.state.round, peer.gossip.pending.digest
+        return peer.history.state.position
 
     version = None
     while peer.config.address is None:
@@ -28,7 +28,7 @@ async def store_seeds(peer: Peer, site: Site) -> None:
             functools.partial(lambda old: quorum.is_current and get_version() != old, version)
         )
         version = get_version()
-        addresses = {key: peer.gossip.pending.get_address(key) for key in peer.get_neighbors()}
+        addresses = {key: peer.pending.get_address(key) for key in peer.get_neighbors()}
         seeds = [value for key, value in addresses.items() if value and (key, value) not in founders][:_MAX_SEED_COUNT]
         if seeds != stored_seeds:
             try:

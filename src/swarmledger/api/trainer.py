@@ -43,11 +43,9 @@ async def hold_lease(request: web.Request) -> web.StreamResponse:
         await peer.trainer.record_training()
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
-            # A client of release 0.3.0 sends no such header, and takes any byte for the end of its lease.
-            while _LEASE_HEADER in request.headers:
+            while True:
                 await asyncio.sleep(_KEEPALIVE_SECONDS)
                 await response.write(b"\n")
-            await asyncio.Future()
     return response
 
 

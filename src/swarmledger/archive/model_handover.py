@@ -59,8 +59,7 @@ class ModelHandover:
         if self._key not in state.members:
             return True
         self._set_goal(("disk", incarnation), self._context.get_time())
-        # A finished study records no disk, so a verification would be wasted.
-        return not state.is_finished and self._are_missing_rounds_safe()
+        return self._are_missing_rounds_safe()
 
     def is_awaiting_copies(self, quorum_gained_at: float | None) -> bool:
         """Return whether this peer is a joiner that must not be admitted. The argument is None until it catches up."""

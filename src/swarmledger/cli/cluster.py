@@ -20,7 +20,8 @@ from swarmledger.site.founding import create_genesis
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.study_file import read_study_settings
 
-_APPROVAL_THREAD_COUNT = 16
+# Concurrent approvals share one decision. Each needs a socket, and a process can often open only 1,024 files.
+_APPROVAL_THREAD_COUNT = 700
 
 _directory_argument = click.argument("directory", metavar="DIR", type=DIRECTORY)
 _host_option = click.option("--host", help="Only the sites that `cluster init --hosts` assigned to this host.")

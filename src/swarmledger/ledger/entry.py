@@ -7,7 +7,9 @@ import enum
 import math
 from collections.abc import Iterable, Mapping, Sequence
 
+from swarmledger.ledger.commands.records import Command, list_evaluations
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
+from swarmledger.ledger.evaluation import Evaluation as Evaluation
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
 from swarmledger.ledger.masked_sums import EarlierSum
@@ -62,20 +64,6 @@ class UpdateHeader(SignedRecord, frozen=True):
     decayed_matrices: tuple[int, ...] = ()
 
 
-class Evaluation(SignedRecord, frozen=True):
-    """A site's signed scores of the model of a committed round. For each metric, the highest `sequence` wins.
-
-    Unless `is_count_stated`, `sample_count` is only the site's weight in a mean, and no output shows it.
-    """
-
-    round: int
-    model_hash: bytes
-    sequence: int
-    sample_count: int
-    metrics: dict[str, float]
-    is_count_stated: bool = True
-
-
 class ExclusionReason(enum.IntEnum):
     OFFLINE = 1
     DEADLINE_MISSED = 2
@@ -126,6 +114,7 @@ class Decision(Record, frozen=True):
     parent_hash: bytes
     incarnation_claims: tuple[IncarnationClaim, ...] = ()
     masked_list: MaskedList | None = None
+    commands: tuple[Command, ...] = ()
 
     @property
     def position(self) -> Position:
@@ -138,8 +127,9 @@ class Entry(Record, frozen=True):
     `owner_weights` has one byte for each member of the next round: its share of the chunks, from its link rate.
     `excluded_updates` has the headers of announced updates that were not merged, as evidence for the outlier rule.
     `decisions` repeats all of the round's decisions, so that the entry's certificate covers them.
-    `evaluations` are those that no earlier entry has. `pinned_rounds` are the targets of pending reverts, whose models
-    this entry does not prune. `checkpoint_hash` and `membership_hash` are those of the state after `decisions`.
+    Since format 5, a leader writes commands in place of `approvals`, `evaluations` and `pending_proposals`.
+    `pinned_rounds` are the targets of pending reverts, whose models this entry does not prune.
+    `checkpoint_hash` and `membership_hash` are those of the state after `decisions`.
     """
 
     format_version: int
@@ -169,6 +159,14 @@ class Entry(Record, frozen=True):
     """If the members change, the proposals that are not applied. `approvals` then has every member's record."""
     faulty_members: tuple[int, ...] = ()
     """The indices of the members at which a check of the merge has found a wrong value, in ascending order."""
+    commands: tuple[Command, ...] = ()
+    """Those that no decision has. `proposals` do not depend on them."""
+
+    def list_commands(self) -> list[Command]:
+        return [*(command for decision in self.decisions for command in decision.commands), *self.commands]
+
+    def list_evaluations(self) -> list[Evaluation]:
+        return [*self.evaluations, *list_evaluations(self.list_commands())]
 
     @property
     def position(self) -> Position:

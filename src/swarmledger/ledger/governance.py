@@ -70,7 +70,7 @@ class Proposal(Record, frozen=True):
 
 
 class Correction(Record, frozen=True):
-    """A site's request, and its earlier proposals that it contradicts (`protocol/corrections.py`).
+    """A site's request, and its earlier proposals that it contradicts (`ledger/commands/corrections.py`).
 
     If `is_confirmation`, the change was in effect, and `proposal` was not approved. No list shows such a correction, so
     it expires: `last_round` is set while nobody approves a replaced proposal, and a later entry is a new decision.
@@ -85,7 +85,7 @@ class Correction(Record, frozen=True):
 
 
 class SignedApprovals(SignedRecord, frozen=True):
-    """A member's address and all proposals that it approves. A higher `sequence` supersedes a lower one."""
+    """Before format 5, a member's address and all proposals that it approves. The highest `sequence` counts."""
 
     sequence: int
     address: str | None
@@ -93,7 +93,6 @@ class SignedApprovals(SignedRecord, frozen=True):
     key_generation: int = 0
     """The counter of the signer's key. A removal raises it, which ends the record also for a readmitted site."""
     corrections: tuple[Correction, ...] = ()
-    """They approve nothing. The signer renews them, also on a new disk, and leaders pin the targets of reverts."""
 
     @classmethod
     def get_signature_type(cls) -> str:

@@ -154,7 +154,7 @@ class BestModels:
         """A cache of the scoreboard's values, by origin round."""
         self._known_size_count = self._entry_round = self._format_version = 0
         self._first_incomplete_round = math.inf
-        """An entry lists the evaluations by round. If it has the maximum number, it may omit any from this round on."""
+        """An entry of format 4 with the maximum number of evaluations may omit any from this round on."""
 
     def add_entry(self, entry: Entry, policy: KeepBest | None) -> None:
         state, known_size_count = self.state, len(self._scoreboard.index.first_data_sizes)
@@ -171,7 +171,7 @@ class BestModels:
             self._policy, self._known_size_count, self._candidates = policy, known_size_count, {}
         is_full = len(entry.evaluations) == MAX_ENTRY_EVALUATION_COUNT
         self._first_incomplete_round = entry.evaluations[-1].round if is_full else math.inf
-        reports = [(item.signer, item.round) for item in entry.evaluations]
+        reports = [(item.signer, item.round) for item in entry.list_evaluations()]
         reports += ((item.signer, entry.round - 1) for item in entry.updates if item.base_model_metrics)
         for key, round_number in reports:
             state.report_rounds[key] = entry.round

@@ -115,7 +115,7 @@ class Scoreboard:
         if revert := find_revert(entry.proposals):
             self.index.reverts[entry.round] = revert.round
         self.origin_rounds.append(entry.round if entry.updates else self.origin_rounds[revert.round if revert else -1])
-        self._add_evaluations(entry.evaluations)
+        self._add_evaluations(entry.list_evaluations())
 
     def add_reports(self, round_number: int, records: Iterable[UpdateHeader | Evaluation]) -> None:
         """Record evaluations of a round's model, and the scores in updates that were trained from it."""

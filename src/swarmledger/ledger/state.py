@@ -7,6 +7,8 @@ from typing import Any
 
 import msgspec
 
+from swarmledger.ledger.commands.machine import CommandChecker, apply_commands, end_round
+from swarmledger.ledger.commands.records import Command, CommandState
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
     DECODE_ERRORS,
@@ -38,6 +40,7 @@ from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import (
     Configuration,
+    JoinChange,
     Proposal,
     Revert,
     apply_proposal,
@@ -88,6 +91,7 @@ class Checkpoint(Record, frozen=True):
     is_paused: bool
     is_finished: bool
     generations: bytes
+    command_state: CommandState = CommandState()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -111,6 +115,12 @@ class StudyState:
     """That of the last merge in which it was above 0."""
     previous_masked_list: MaskedList | None = None
     """That of the last round which had one. It predicts the open round's scale."""
+    command_state: CommandState = dataclasses.field(default_factory=CommandState)
+
+    @property
+    def needs_import(self) -> bool:
+        """Whether the log may lack approvals and evaluations from before format 5 (`formats/format_4_import.py`)."""
+        return not (self.rules.has_commands or self.command_state.import_progress.is_complete)
 
     @property
     def rules(self) -> FormatRules:
@@ -127,7 +137,7 @@ class StudyState:
         """The hash of the last decision or entry. Peers at one position agree on it unless the ledger has forked."""
         return hash_value(self.decisions[-1]) if self.decisions else self.entry_hash
 
-    @property
+    @functools.cached_property
     def masked_list(self) -> MaskedList | None:
         """The only list whose masks the open round ever removes, once it is decided."""
         return find_masked_list(self.decisions)
@@ -177,6 +187,10 @@ class StudyState:
             admitted = [update for update in admitted if update.signer not in outliers]
             outliers |= find_dominant_changes(admitted, self.contribution_rule)
         return outliers
+
+    def list_commands(self) -> list[Command]:
+        """Return those that no entry has yet."""
+        return [command for decision in self.decisions for command in decision.commands]
 
     def is_trusted(self, key: Key, incarnation: bytes) -> bool:
         """Return whether the data directory `incarnation` of `key` is a voter of the open instance."""
@@ -242,7 +256,12 @@ def apply_decision(state: StudyState, decision: Decision) -> StudyState:
     if decision.masked_list and state.masked_list:
         raise LedgerError(f"round {decision.round} has already decided its list of masked updates")
     configuration = apply_changes(state.configuration, (), decision.incarnation_claims)
-    return dataclasses.replace(state, configuration=configuration, decisions=(*state.decisions, decision))
+    return dataclasses.replace(
+        state,
+        configuration=configuration,
+        decisions=(*state.decisions, decision),
+        command_state=apply_commands(state, decision.commands),
+    )
 
 
 def apply_entry(state: StudyState, entry: Entry) -> StudyState:
@@ -257,7 +276,7 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
     if entry.decisions[: len(state.decisions)] != state.decisions:
         raise LedgerError(f"entry {entry.round} does not repeat the {len(state.decisions)} decisions of its round")
     state, entry_hash = apply_decisions(state, entry), hash_value(entry)
-    return StudyState(
+    next_state = StudyState(
         study_id=state.study_id,
         round=entry.round,
         entry_hash=entry_hash,
@@ -277,7 +296,11 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         ),
         median_distance=compute_median_distance(entry.updates) or state.median_distance,
         previous_masked_list=state.masked_list or state.previous_masked_list,
+        command_state=apply_commands(state, entry.commands),
     )
+    admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
+    command_state = end_round(next_state, admitted_keys) if entry.rules.has_commands else CommandState()
+    return dataclasses.replace(next_state, command_state=command_state)
 
 
 def apply_changes(
@@ -315,9 +338,10 @@ def is_claim_applicable(members: MemberSet, claim: IncarnationClaim) -> bool:
 
 
 def validate_decision(state: StudyState, decision: Decision) -> StudyState:
-    """Check every rule that a voter checks, and return the next state."""
-    if state.is_finished:
+    """Check every rule that a voter checks, and return the next state. Decisions continue after the finish."""
+    if state.is_finished and decision.masked_list is not None:
         raise LedgerError(f"the study finished with round {state.round}")
+    CommandChecker(state).check_commands(decision.commands)
     if not all(verify_record(state.study_id, claim) for claim in decision.incarnation_claims):
         raise LedgerError(f"decision {decision.index} of round {decision.round} has a claim with an invalid signature")
     if decision.masked_list is not None:
@@ -343,6 +367,7 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     if entry.rules.has_contribution_rule and entry.updates and not state.masked_list:
         state.contribution_rule.check_updates(f"entry {entry.round}", entry.updates)
     _check_model(state, entry)
+    _check_commands(state, entry)
     _check_approvals(state, entry)
     _check_evaluations(state, entry)
     hashes = (state.checkpoint_hash, state.membership_hash) if entry.rules.has_checkpoints else (b"", b"")
@@ -440,6 +465,12 @@ def _check_model(state: StudyState, entry: Entry) -> None:
         )
 
 
+def _check_commands(state: StudyState, entry: Entry) -> None:
+    if not entry.rules.has_commands and entry.list_commands():
+        raise LedgerError(f"entry {entry.round} has commands, which format {entry.format_version} lacks")
+    CommandChecker(state).check_commands(entry.commands)
+
+
 def _check_evaluations(state: StudyState, entry: Entry) -> None:
     if len(entry.evaluations) > MAX_ENTRY_EVALUATION_COUNT:
         raise LedgerError(f"entry {entry.round} has more than {MAX_ENTRY_EVALUATION_COUNT} evaluations")
@@ -453,6 +484,8 @@ def _check_approvals(state: StudyState, entry: Entry) -> None:
     if not all(verify_record(state.study_id, record) for record in (*entry.approvals, *entry.incarnation_claims)):
         raise LedgerError(f"entry {entry.round} has an approval or an incarnation claim with an invalid signature")
     approvers = index_approvals(entry.approvals)
+    for item in state.command_state.proposals if entry.proposals else ():
+        approvers.setdefault(compute_proposal_id(state.study_id, item.proposal), set()).update(item.approvers)
     for proposal in entry.proposals:
         proposal_id = compute_proposal_id(state.study_id, proposal)
         if not is_approved(proposal.change, approvers.get(proposal_id, set()), state.members):

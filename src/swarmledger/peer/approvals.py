@@ -1,6 +1,7 @@
 """An operator's requests to propose, approve and withdraw changes, and to confirm the disk.
 
-A site's request replaces its approvals of contradicting proposals. Each answer follows `publish_approvals`.
+A site's request replaces its approvals of contradicting proposals. Each answer describes the state after the
+commit of its command.
 """
 
 import asyncio
@@ -8,14 +9,21 @@ import contextlib
 from collections.abc import Callable, Collection
 from typing import Any
 
+from swarmledger import tuning
 from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.approvals import ApprovalTable, has_capacity
+from swarmledger.ledger.commands.conflicts import (
+    find_incompatibility,
+    is_combination_valid,
+    is_contradiction,
+    list_omitted_retention_keys,
+)
+from swarmledger.ledger.commands.records import ChangeApprovals, CommandState
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.governance import (
     Change,
     MembershipChange,
     Proposal,
-    RemoveMember,
-    ReplaceMember,
     Revert,
     SetSettings,
     apply_proposal,
@@ -28,23 +36,26 @@ from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import normalize_numbers
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState
 from swarmledger.ledger.views import describe_change
-from swarmledger.peer.approval_publication import publish_approvals
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.queries import read_entry, require_history, require_membership, require_quorum, require_recovery
+from swarmledger.peer.queries import (
+    read_entry,
+    require_history,
+    require_membership,
+    require_quorum,
+    require_recovery,
+    wait_for_leader_log,
+)
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_target, is_target_pruned, select_changes
-from swarmledger.protocol.conflicts import (
-    find_incompatibility,
-    is_combination_valid,
-    is_contradiction,
-    list_omitted_retention_keys,
-)
 from swarmledger.protocol.messages import DeferralRequest
-from swarmledger.protocol.proposals import list_proposal_ids, needs_repetition
+from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
 from swarmledger.transport.rpc import RpcError
 
-MAX_PENDING_PROPOSALS = 256
+_MAX_CORRECTION_BYTES = 256 * 1024
+_MAX_TOTAL_CORRECTION_BYTES = 32 * 1024 * 1024
+"""A checkpoint has every member's corrections, and must fit into a frame."""
 
 
 def find_member(peer: Peer, name: str, replacement_key: Key | None = None) -> tuple[str, Key]:
@@ -62,7 +73,7 @@ def find_member(peer: Peer, name: str, replacement_key: Key | None = None) -> tu
 def create_settings_change(peer: Peer, values: dict[str, Any]) -> SetSettings:
     """Return one change for 300 and 300.0. A proposal of release 0.3.0, pending or in effect, keeps its own form."""
     state, requested, normalized = peer.history.state, SetSettings(values), SetSettings(normalize_numbers(values))
-    for proposal in peer.gossip.pending.proposals.values():
+    for proposal in peer.pending.proposals.values():
         if isinstance(change := proposal.change, SetSettings):
             if encode_value(normalize_numbers(change.values)) == encode_value(normalized.values):
                 return change
@@ -93,7 +104,8 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
 
     If an entry ends the proposal before the answer, the request applies to the state after that entry.
     """
-    history, pending, replaced = peer.history, peer.gossip.pending, dict[bytes, Proposal]()
+    await wait_for_leader_log(peer)
+    history, pending, replaced = peer.history, peer.pending, dict[bytes, Proposal]()
     while True:
         if isinstance(change, Revert) and (applied_id := _find_applied_id(peer, change)):
             await require_history(peer, change.round)
@@ -102,6 +114,7 @@ async def propose_change(peer: Peer, change: Change) -> dict[str, Any]:
             applied_round = history.applied_proposal_rounds[applied_id]
             return {**_describe_state(peer, applied_id, replaced), "applied_round": applied_round}
         _check_may_approve(peer)
+        await _require_format_3_entries(peer, change)
         proposal = pending.select_proposal(change)
         proposal_id = compute_proposal_id(history.state.study_id, proposal)
         if _needs_proposal(peer, proposal_id, proposal):
@@ -127,9 +140,10 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
     if proposal_id in peer.history.applied_proposal_rounds:
         return _describe_state(peer, proposal_id, await _confirm_applied_proposal(peer, proposal_id))
     _check_may_approve(peer)
-    proposal = (peer.gossip.pending.ended | peer.gossip.pending.proposals)[proposal_id]
+    proposal = (peer.pending.ended | peer.pending.proposals)[proposal_id]
+    await _require_format_3_entries(peer, proposal.change)
     if not _has_ended(peer, proposal):
-        if proposal_id not in peer.gossip.pending.proposals:
+        if proposal_id not in peer.pending.proposals:
             raise RequestError("not_found", f"every approval of proposal {proposal_id.hex()} is withdrawn")
         if needs_repetition(peer.history, proposal):
             proposal = Proposal(proposal.change, proposal.generation, is_deliberate=True)
@@ -150,11 +164,15 @@ async def approve_proposal(peer: Peer, id_prefix: str) -> dict[str, Any]:
 async def approve_all_proposals(peer: Peer) -> dict[str, list[str]]:
     """Skip the proposals that contradict or exclude each other, unless this site has chosen one of them."""
     _check_may_approve(peer)
-    await peer.gossip.synchronize_records()
-    history, pending = peer.history, peer.gossip.pending
+    await wait_for_leader_log(peer)
+    history, pending = peer.history, peer.pending
     proposals = {} if history.state.is_finished else dict(pending.proposals)
-    if _select_compatible_proposals(peer, proposals):
-        await _change_approvals(peer, lambda: _select_compatible_proposals(peer, proposals))
+    if _select_compatible_numbers(peer, pending, proposals):
+        await _change_approvals(
+            peer,
+            lambda base: ChangeApprovals(approved_numbers=_select_compatible_numbers(peer, base, proposals)),
+            proposals,
+        )
     own_proposals = pending.select_approved_by(peer.key)
     approved_ids = {key for key in proposals if _is_applied(peer, key)} | {
         key
@@ -175,13 +193,15 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
     try:
         proposal_id = await _find_proposal_id(peer, id_prefix)
     except RequestError:
-        # A withdrawal before this peer's restart may have reached no majority, which then still has the proposal.
-        if peer.key in history.state.members and not history.state.is_finished:
-            await _change_approvals(peer)
-        raise
+        if peer.key not in history.state.members or history.state.is_finished:
+            raise
+        # The approval of a failed request may be in flight. An empty command follows it, or makes it invalid.
+        await _change_approvals(peer, lambda _: ChangeApprovals())
+        proposal_id = await _find_proposal_id(peer, id_prefix, may_wait=False)
     if proposal_id not in history.applied_proposal_rounds:
         _check_may_approve(peer)
-        await _change_approvals(peer, withdraw=[proposal_id])
+        change = (peer.pending.ended | peer.pending.proposals)[proposal_id].change
+        await _change_approvals(peer, lambda _: ChangeApprovals(withdrawn=(change,)), [proposal_id])
     if round_number := history.applied_proposal_rounds.get(_resolve_id(peer, proposal_id)):
         raise RequestError("invalid_proposal", f"proposal {proposal_id.hex()} was applied in round {round_number}")
     return _describe_state(peer, proposal_id)
@@ -194,9 +214,6 @@ async def confirm_disk(peer: Peer) -> None:
         raise RequestError(
             "lost_state", "another copy of this data directory has run and may have voted, so it cannot be confirmed"
         )
-    # No entry of a finished study records a replaced disk, so only its records can be confirmed.
-    if peer.history.state.is_finished and not voter.may_hold_votes and await peer.gossip.confirm_records():
-        return
     voter.request_confirmation()
     peer.stepper.wake()
     await peer.stepper.wait_until(lambda: not voter.is_confirming)
@@ -254,19 +271,27 @@ async def _confirm_applied_proposal(peer: Peer, proposal_id: bytes) -> dict[byte
     return {}
 
 
+async def _require_format_3_entries(peer: Peer, change: Change) -> None:
+    """Only the entries before a checkpoint show under which ID the other sites approve a proposal of format 3."""
+    if any(item.change == change and needs_repetition(peer.history, item) for item in peer.pending.proposals.values()):
+        await require_history(peer, 0)
+
+
 async def _confirm_change(peer: Peer, change: Change) -> dict[bytes, Proposal]:
-    """Publish a record even if no approval contradicts `change`: a withdrawal of one may not be on a majority yet."""
+    """Commit a command even if no approval contradicts `change`, because that of a failed request may be in flight."""
 
-    def select_proposals() -> list[Proposal]:
-        _check_replaced_retention(peer, change)
-        return []
+    def create_operation(pending: PendingProposals) -> ChangeApprovals:
+        _check_replaced_retention(peer, pending, change)
+        return ChangeApprovals(confirmed=(change,))
 
-    return await _change_approvals(peer, select_proposals, confirm=[change])
+    return await _change_approvals(peer, create_operation)
 
 
-def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) -> list[Proposal]:
+def _select_compatible_numbers(
+    peer: Peer, pending: PendingProposals, proposal_ids: Collection[bytes]
+) -> tuple[int, ...]:
     """Return those that are still pending, and that this site approves or that conflict with no pending proposal."""
-    pending, configuration = peer.gossip.pending, peer.history.state.configuration
+    configuration = peer.history.state.configuration
     changes = [proposal.change for proposal in pending.proposals.values()]
     is_valid = is_combination_valid(configuration, changes)
 
@@ -274,34 +299,51 @@ def _select_compatible_proposals(peer: Peer, proposal_ids: Collection[bytes]) ->
         is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
         return bool(is_incompatible or _find_contradiction(peer, change, pending.proposals))
 
-    return [
-        proposal
+    return tuple(
+        pending.numbers[proposal_id]
         for proposal_id, proposal in pending.proposals.items()
         if proposal_id in proposal_ids and not needs_repetition(peer.history, proposal)
         if peer.key in pending.approvers[proposal_id] or not is_conflicting(proposal.change)
-    ]
+    )
 
 
 async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, Proposal]:
-    def select_proposals() -> list[Proposal]:
-        _check_compatibility(peer, proposal, leader_deferred_ids)
-        _check_replaced_retention(peer, proposal.change)
-        return [proposal]
+    def create_operation(pending: PendingProposals) -> ChangeApprovals:
+        _check_capacity(pending, proposal_id, proposal.change)
+        _check_compatibility(peer, pending, proposal, leader_deferred_ids)
+        _check_replaced_retention(peer, pending, proposal.change)
+        return ChangeApprovals((proposal,))
 
+    proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
     leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
-    replaced = await _change_approvals(peer, select_proposals)
-    if not _is_applied(peer, compute_proposal_id(peer.history.state.study_id, proposal)):
+    replaced = await _change_approvals(peer, create_operation, [proposal_id])
+    if isinstance(proposal.change, Revert):
+        await _await_final_merge(peer)
+    if not _is_applied(peer, proposal_id):
         # A removal since the request has ended this site's approval.
         require_membership(peer)
+        if not _has_ended(peer, proposal):
+            # Other sites' commands may have preceded this one.
+            _check_capacity(peer.pending, proposal_id, proposal.change)
     return replaced
+
+
+async def _await_final_merge(peer: Peer) -> None:
+    """A revert cannot replace the decided list of the last round, and no entry follows that."""
+    history, state = peer.history, peer.history.state
+    if state.masked_list is not None and state.settings.max_rounds == state.round + 1:
+        if not await peer.stepper.wait_until(
+            lambda: history.state.round > state.round, tuning.MIN_COMMAND_TIMEOUT_SECONDS
+        ):
+            raise RequestError("no_quorum", "the last round's merge may precede this revert; repeat the request")
 
 
 async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | None:
     """Return the leader's deferred proposals if the answer may depend on them, or None if this peer knows them."""
-    leader, minority_ids = peer.replica.election.expected_leader, _list_minority_ids(peer)
+    leader, minority_ids = peer.replica.election.expected_leader, _list_minority_ids(peer, peer.pending)
     if peer.history.state.members.group_count == 1 or leader == peer.key:
         return None
-    if not minority_ids or _find_incompatibility(peer, proposal, ()) is None:
+    if not minority_ids or _find_incompatibility(peer, peer.pending, proposal, ()) is None:
         return []
     try:
         async with asyncio.timeout(peer.replica.detector.timeout_seconds):
@@ -312,24 +354,52 @@ async def _fetch_deferred_ids(peer: Peer, proposal: Proposal) -> list[bytes] | N
 
 
 async def _change_approvals(
-    peer: Peer,
-    select_proposals: Callable[[], Collection[Proposal]] = tuple,
-    withdraw: Collection[bytes] = (),
-    confirm: Collection[Change] = (),
+    peer: Peer, create_operation: Callable[[PendingProposals], ChangeApprovals], proposal_ids: Collection[bytes] = ()
 ) -> dict[bytes, Proposal]:
-    """Return the contradicting proposals whose approvals this has withdrawn."""
-    known = peer.gossip.pending.ended | peer.gossip.pending.proposals
-    withdrawn_changes = [known[proposal_id].change for proposal_id in withdraw if proposal_id in known]
+    """Commit a command, unless all of its `proposal_ids` are applied first. Return the approvals that it has ended."""
     if not peer.history.state.is_finished:
         require_quorum(peer)
-    approve, replaced = await peer.own_records.sign_approvals(select_proposals, withdraw, confirm)
-    await publish_approvals(peer, approve, [*confirm, *withdrawn_changes, *(item.change for item in replaced.values())])
+    replaced: dict[bytes, Proposal] = {}
+
+    def create_checked_operation(state: StudyState) -> ChangeApprovals:
+        nonlocal replaced
+        pending, table = PendingProposals(peer.history, state.command_state), ApprovalTable(state)
+        table.change_approvals(peer.key, operation := create_operation(pending))
+        _check_corrections_size(peer, state.command_state, result := table.create_state())
+        kept_numbers = {item.number for item in result.proposals if peer.key in item.approvers}
+        own_proposals = pending.select_approved_by(peer.key)
+        replaced = {key: item for key, item in own_proposals.items() if pending.numbers[key] not in kept_numbers}
+        return operation
+
+    def is_obsolete() -> bool:
+        return bool(proposal_ids) and all(_is_applied(peer, item) for item in proposal_ids)
+
+    await peer.commands.submit_command(create_checked_operation, is_obsolete)
     return replaced
+
+
+def _check_corrections_size(peer: Peer, previous: CommandState, result: CommandState) -> None:
+    """A request that does not enlarge the corrections, such as a withdrawal, is always accepted."""
+    max_bytes = min(_MAX_CORRECTION_BYTES, _MAX_TOTAL_CORRECTION_BYTES // len(peer.history.state.members))
+    previous_count, byte_count = (
+        len(encode_value(dict(item.corrections).get(peer.key))) for item in (previous, result)
+    )
+    if byte_count > max(max_bytes, previous_count):
+        raise RequestError(
+            "too_many_requests",
+            f"this site's corrections and the proposals that they replace would take {byte_count} bytes, and the "
+            f"limit is {max_bytes}; its approvals still count, so first run `swarmledger proposal withdraw`",
+        )
+
+
+def _check_capacity(pending: PendingProposals, proposal_id: bytes, change: Change) -> None:
+    if proposal_id not in pending.proposals and not has_capacity(count := len(pending.proposals), change):
+        raise RequestError("too_many_requests", f"{count} proposals are pending; approve or withdraw some first")
 
 
 def _needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
     """Refuse an invalid change. One that is in effect needs a proposal only to end a contradicting, approved one."""
-    state, pending, change = peer.history.state, peer.gossip.pending, proposal.change
+    state, pending, change = peer.history.state, peer.pending, proposal.change
     try:
         is_redundant = not isinstance(change, Revert) and is_in_effect(state.configuration, state.model_hash, change)
     except LedgerError as error:
@@ -345,10 +415,6 @@ def _needs_proposal(peer: Peer, proposal_id: bytes, proposal: Proposal) -> bool:
                 "`swarmledger proposal withdraw`",
             )
     _check_proposal(peer, proposal)
-    # A site that has used up the limit must not block its own removal.
-    is_exempt = proposal_id in pending.proposals or isinstance(change, RemoveMember | ReplaceMember)
-    if not is_exempt and (count := len(pending.proposals)) >= MAX_PENDING_PROPOSALS:
-        raise RequestError("too_many_requests", f"{count} proposals are pending; approve or withdraw some first")
     return True
 
 
@@ -367,14 +433,15 @@ def _check_proposal(peer: Peer, proposal: Proposal) -> None:
         raise RequestError("invalid_proposal", str(error)) from error
 
 
-def _list_minority_ids(peer: Peer) -> list[bytes]:
+def _list_minority_ids(peer: Peer, pending: PendingProposals) -> list[bytes]:
     """Return the IDs of the other members' own removals that neither this site nor a majority approves."""
-    pending = peer.gossip.pending
     return [key for key in pending.approved if peer.key not in pending.approvers[key] and not pending.has_majority(key)]
 
 
-def _find_incompatibility(peer: Peer, proposal: Proposal, ignored_ids: Collection[bytes]) -> str | None:
-    state, pending = peer.history.state, peer.gossip.pending
+def _find_incompatibility(
+    peer: Peer, pending: PendingProposals, proposal: Proposal, ignored_ids: Collection[bytes]
+) -> str | None:
+    state = peer.history.state
     proposals = pending.approved | pending.select_approved_by(peer.key)
     if compute_proposal_id(state.study_id, proposal) in proposals or _has_ended(peer, proposal):
         return None
@@ -382,12 +449,14 @@ def _find_incompatibility(peer: Peer, proposal: Proposal, ignored_ids: Collectio
     return find_incompatibility(state.configuration, proposal.change, others)
 
 
-def _check_compatibility(peer: Peer, proposal: Proposal, leader_deferred_ids: list[bytes] | None) -> None:
+def _check_compatibility(
+    peer: Peer, pending: PendingProposals, proposal: Proposal, leader_deferred_ids: list[bytes] | None
+) -> None:
     """Refuse what would be refused after the approved changes and this site's. It would wait, and apply much later."""
     # One member's deferred removal of itself must not veto a majority's change.
-    if ignored_ids := set(_list_minority_ids(peer)):
-        ignored_ids &= set(peer.gossip.list_deferred_ids() if leader_deferred_ids is None else leader_deferred_ids)
-    if reason := _find_incompatibility(peer, proposal, ignored_ids):
+    if ignored_ids := set(_list_minority_ids(peer, pending)):
+        ignored_ids &= set(peer.list_deferred_ids() if leader_deferred_ids is None else leader_deferred_ids)
+    if reason := _find_incompatibility(peer, pending, proposal, ignored_ids):
         raise RequestError(
             "invalid_proposal",
             f"after the pending changes that are approved or have this site's approval, {reason}; "
@@ -395,9 +464,9 @@ def _check_compatibility(peer: Peer, proposal: Proposal, leader_deferred_ids: li
         )
 
 
-def _check_replaced_retention(peer: Peer, change: Change) -> None:
+def _check_replaced_retention(peer: Peer, pending: PendingProposals, change: Change) -> None:
     """A request replaces whole approvals. It cannot show whether their other keys still hold, and pruning is final."""
-    for proposal_id, proposal in peer.gossip.pending.select_approved_by(peer.key).items():
+    for proposal_id, proposal in pending.select_approved_by(peer.key).items():
         if keys := list_omitted_retention_keys(peer.history.state.settings, proposal.change, change):
             raise RequestError(
                 "invalid_proposal",
@@ -439,7 +508,7 @@ def _find_applied_id(peer: Peer, change: Change) -> bytes | None:
 
 def _resolve_id(peer: Peer, proposal_id: bytes) -> bytes:
     """Return the ID under which the proposal was applied, or else `proposal_id`. An upgrade can give it two."""
-    history, pending = peer.history, peer.gossip.pending
+    history, pending = peer.history, peer.pending
     proposal = pending.ended.get(proposal_id)
     ids = () if proposal is None else list_proposal_ids(history, proposal)
     return next((item for item in ids if item in history.applied_proposal_rounds), proposal_id)
@@ -454,13 +523,13 @@ def _check_may_approve(peer: Peer) -> None:
     require_recovery(peer)
 
 
-async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:
+async def _find_proposal_id(peer: Peer, id_prefix: str, *, may_wait: bool = True) -> bytes:
     def find_matches() -> list[bytes]:
-        known_ids = {*peer.gossip.pending.proposals, *peer.gossip.pending.ended, *peer.history.applied_proposal_rounds}
+        known_ids = {*peer.pending.proposals, *peer.pending.ended, *peer.history.applied_proposal_rounds}
         return [proposal_id for proposal_id in known_ids if proposal_id.hex().startswith(id_prefix.strip().lower())]
 
     # The proposal may still be on its way from the site that made it.
-    await peer.stepper.wait_until(find_matches, peer.replica.detector.timeout_seconds)
+    await peer.stepper.wait_until(find_matches, peer.replica.detector.timeout_seconds if may_wait else 0)
     if not (matches := find_matches()):
         await require_history(peer, 0)
     if len(matches) != 1:
@@ -471,7 +540,7 @@ async def _find_proposal_id(peer: Peer, id_prefix: str) -> bytes:
 
 
 def _describe_state(peer: Peer, proposal_id: bytes, replaced_ids: Collection[bytes] = ()) -> dict[str, Any]:
-    pending = peer.gossip.pending
+    pending = peer.pending
     if _is_applied(peer, proposal_id):
         state = "applied"
     elif proposal_id in pending.approved:

@@ -8,8 +8,8 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RestartRequiredError
-from swarmledger.ledger.encoding import LedgerError
-from swarmledger.ledger.entry import CommittedEntry, Decision, Entry, check_certificate
+from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Decision, Entry, check_certificate
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, Segment, create_segment, find_fork, validate_records
 from swarmledger.ledger.signing import Key
@@ -33,13 +33,13 @@ from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, TRANSIENT_ERRORS
 from swarmledger.storage.data_directory import (
-    DECISIONS_NAME,
     FORK_NAME,
     MEMBERSHIP_ROUND_NAME,
     WITNESSES_NAME,
     has_other_members,
 )
 from swarmledger.storage.database import Database
+from swarmledger.storage.decisions import build_decision_values
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import CHECKPOINT_NAME
 from swarmledger.storage.votes import write_voter
@@ -60,6 +60,7 @@ class Driver:
     """Reports the end of every action exactly once. A failure is reported after a delay, which paces the retries.
 
     `on_commit` gets each committed entry, and the (round, model hash) pairs that it drops from retention.
+    `on_decision` gets each committed decision.
     `on_checkpoint` is called when the history has skipped to a checkpoint, before `on_commit` for its entry.
     """
 
@@ -73,6 +74,7 @@ class Driver:
         context: TaskContext,
         stepper: Stepper,
         on_commit: Callable[[Entry, list[tuple[int, bytes]]], None],
+        on_decision: Callable[[Decision], None],
         on_checkpoint: Callable[[], None],
     ) -> None:
         self._replica = replica
@@ -83,6 +85,7 @@ class Driver:
         self._context = context
         self._stepper = stepper
         self._on_commit = on_commit
+        self._on_decision = on_decision
         self._on_checkpoint = on_checkpoint
         self._validated: tuple[ValidateValue, StudyState] | None = None
 
@@ -99,7 +102,7 @@ class Driver:
         replica = self._replica
         match request:
             case EntriesRequest():
-                return await self._serve_entries(source, request.first_round, request.max_bytes)
+                return await self._serve_entries(source, request)
             case CheckpointRequest():
                 return await serve_checkpoint(
                     replica.history, self._database, self._context.runtime, request.first_round
@@ -132,10 +135,14 @@ class Driver:
             lambda: self._database.read_entries(first_round, last_round, byte_limit)
         )
 
-    async def _serve_entries(self, source: Key, first_round: int, max_bytes: int | None) -> EntriesReply:
+    async def _serve_entries(self, source: Key, request: EntriesRequest) -> EntriesReply:
         """A former member gets nothing after its last round."""
+        first_round, max_bytes = request.first_round, request.max_bytes
         history, replication = self._replica.history, self._replica.replication
         last_round, decisions, fork = history.state.round, replication.decisions, replication.fork
+        if request.decision_count is not None:
+            known_count = request.decision_count if first_round == last_round + 1 else 0
+            decisions = _limit_decisions(decisions[known_count:], max_bytes or tuning.MAX_ENTRY_REPLY_BYTES)
         if not self._replica.is_participant(source):
             last_round, decisions, fork = history.departures[source].round, (), None
         if not history.is_complete and first_round < (gap_end := history.first_round):
@@ -179,8 +186,9 @@ class Driver:
                 log_commit(self._replica.history, record.entry)
                 self._on_commit(record.entry, dropped)
             else:
-                claim_count = len(record.decision.incarnation_claims)
-                logger.info("round %d: decision %d records %d incarnations", *record.decision.position, claim_count)
+                if claim_count := len(record.decision.incarnation_claims):
+                    logger.info("round %d: decision %d records %d incarnations", *record.decision.position, claim_count)
+                self._on_decision(record.decision)
 
     async def _perform_action(self, action: _ConcurrentAction) -> object:
         match action:
@@ -220,7 +228,7 @@ class Driver:
         entries = create_segment(record for record, _ in write.records).entries
         values: dict[str, object] = {WITNESSES_NAME: write.witnesses}
         if write.records:
-            values[DECISIONS_NAME] = write.decisions or None
+            values |= build_decision_values(self._replica.replication.decisions, write.decisions)
         if membership_rounds := [item.entry.round for item in entries if item.entry.changes_members]:
             values[MEMBERSHIP_ROUND_NAME] = membership_rounds[-1]
         if write.fork is not None:
@@ -256,3 +264,11 @@ class Driver:
                 fork = find_fork(history, [*(own or self._replica.replication.decisions), *remote])
                 other_round, step = round_number, 2 * step
         return fork
+
+
+def _limit_decisions(decisions: tuple[CommittedDecision, ...], max_bytes: int) -> tuple[CommittedDecision, ...]:
+    """Return the first ones, up to that with which their size reaches `max_bytes`."""
+    for index, committed in enumerate(decisions):
+        if (max_bytes := max_bytes - len(encode_value(committed))) <= 0:
+            return decisions[: index + 1]
+    return decisions

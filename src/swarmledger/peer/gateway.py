@@ -27,8 +27,6 @@ from swarmledger.protocol.messages import (
     ModelChunkRequest,
     ModelManifestRequest,
     ModelSurveyRequest,
-    ProposalRecords,
-    ProposalSyncRequest,
     Request,
     RoundRequest,
 )
@@ -49,21 +47,16 @@ class Gateway:
         context: TaskContext,
         serve_request: Callable[[Key, Request], Awaitable[object]],
         request_tick: Callable[[], None],
-        may_serve_learners: Callable[[], bool],
-        is_next_member: Callable[[Key], bool],
     ) -> None:
         self._replica = replica
         self._history = replica.history
         self._context = context
         self._serve_request = serve_request
         self._request_tick = request_tick
-        self._may_serve_learners = may_serve_learners
-        self._is_next_member = is_next_member
         self._get_time = context.tasks.loop.time
 
     def is_authorized(self, key: Key) -> bool:
-        """The votes for a proposed entry may need a link to its joiner, even if an approval was withdrawn since."""
-        return self._replica.is_participant(key) or self._is_next_member(key)
+        return self._replica.is_participant(key)
 
     def may_relay(self, key: Key) -> bool:
         return key in self._history.state.members
@@ -101,7 +94,10 @@ class Gateway:
         return reply
 
     def _may_read_all(self, key: Key) -> bool:
-        return key in self._history.state.members or (self._replica.is_participant(key) and self._may_serve_learners())
+        """The members may have withdrawn a learner's approval while this peer had no quorum."""
+        replica, state = self._replica, self._history.state
+        is_current = replica.quorum.has_quorum and replica.log_confirmed_at >= replica.quorum.gained_at
+        return key in state.members or (replica.is_participant(key) and is_current and not state.needs_import)
 
     def _is_permitted(self, source: Key, request: Request) -> bool:
         members = self._history.state.members
@@ -112,15 +108,12 @@ class Gateway:
         if isinstance(request, ModelSurveyRequest):
             return self._replica.is_participant(source)
         if self._may_read_all(source):
-            return isinstance(request, RoundRequest | ProposalSyncRequest | ModelManifestRequest | ModelChunkRequest)
+            return isinstance(request, RoundRequest | ModelManifestRequest | ModelChunkRequest)
         if (departure := self._history.departures.get(source)) is None:
             return False
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):
             model_hash = departure.model_hash
             return request.model_hash == model_hash and self._replica.environment.has_model_file(model_hash)
-        if isinstance(request, ProposalRecords):
-            is_handover = all(item.round <= departure.round for item in request.evaluations)
-            return is_handover and bool(request.evaluations) and not (request.approval_records or request.proposals)
         return isinstance(request, EntriesRequest)
 
     async def _refuse_on_error(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:

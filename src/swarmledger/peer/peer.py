@@ -18,37 +18,36 @@ from swarmledger.archive.model_copies import ModelCopyTracker
 from swarmledger.archive.model_handover import ModelHandover
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.archive.removal_readiness import RemovalReadiness
-from swarmledger.ledger.entry import Entry
+from swarmledger.ledger.entry import Decision, Entry
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
+from swarmledger.peer.commands import CommandSubmitter
 from swarmledger.peer.data_path import DataPath
 from swarmledger.peer.disk_watchdog import DiskWatchdog
 from swarmledger.peer.driver import Driver
 from swarmledger.peer.entry_backfill import EntryBackfill
 from swarmledger.peer.gateway import Gateway
-from swarmledger.peer.gossip import Gossip
-from swarmledger.peer.own_records import OwnRecords
+from swarmledger.peer.record_import import RecordImport
+from swarmledger.peer.site_commands import SiteCommands
 from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
+from swarmledger.protocol.changes import select_changes
 from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
     DeferralRequest,
-    EvaluationTransferRequest,
     ForwardedRequest,
     ModelCopiesRequest,
     ModelSurveyRequest,
-    ProposalRecords,
-    ProposalSyncRequest,
     ReplicaRequest,
     Request,
-    StoreRequest,
     TrainerState,
 )
 from swarmledger.protocol.pings import LinkActivity
+from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.replica.actions import Environment
 from swarmledger.replica.replica import Replica
 from swarmledger.replica.voter import log_distrust
@@ -121,6 +120,8 @@ class Peer:
         self.tasks = tasks = Tasks(self._handle_transient_error)
         self.stepper = Stepper(tasks, self._run_step)
         history = stored.history
+        self.record_import = RecordImport(stored)
+        self.pending = PendingProposals(history, self.record_import.get_command_state())
 
         self.replica: Replica = Replica(
             signer,
@@ -135,26 +136,15 @@ class Peer:
         replica, detector = self.replica, self.replica.detector
         context = TaskContext(runtime, tasks, self.stepper.wake, lambda: detector.timeout_seconds)
 
-        gateway = Gateway(
-            replica,
-            context,
-            self._serve_request,
-            self.stepper.request_tick,
-            lambda: self.gossip.may_serve_learners,
-            lambda key: self.gossip.transfer.is_next_member(key),
-        )
+        gateway = Gateway(replica, context, self._serve_request, self.stepper.request_tick)
         self.links: Links = Links(signer.key, history.state.study_id, replica.process_id, gateway)
         # A route around a failed relay takes one tick to dial, and another to repeat the calls.
         self.links.on_change = lambda: self.stepper.request_tick(is_urgent=bool(detector.reported_keys))
-        self.dialer: Dialer = Dialer(
-            network, self.links, lambda key: self.gossip.pending.get_address(key), runtime.random
-        )
+        self.dialer: Dialer = Dialer(network, self.links, self.pending.get_address, runtime.random)
         self.router: Router = Router(self.links, self.dialer.request_link)
         self.rpc = rpc = Rpc(self.router, gateway, tasks.start_task, first_call_id=runtime.random.getrandbits(48))
-        self.gossip: Gossip = Gossip(
-            stored, replica, rpc, context, self.stepper, self.dialer.request_link, self._handle_approvals
-        )
-        self.own_records = OwnRecords(signer, config.address, self.gossip, replica, context, self.stepper)
+        self.commands = CommandSubmitter(signer, replica, rpc, self.stepper)
+        self._site_commands = SiteCommands(config.address, self.record_import, replica, self.commands, context)
 
         self.store: ModelStore = ModelStore(ModelFiles(disk, self.layout), history, context)
         self.driver = Driver(
@@ -166,6 +156,7 @@ class Peer:
             context,
             self.stepper,
             self._handle_commit,
+            self._handle_commands,
             self._index_history,
         )
         self.data: DataPath = DataPath(
@@ -184,10 +175,10 @@ class Peer:
         verifier = CopyVerifier(history, stored.database, self.store, context)
         self.copy_survey = CopySurvey(signer.key, history, verifier, rpc, replica.environment.has_route, context)
         self.model_handover: ModelHandover = ModelHandover(
-            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.gossip.pending, context
+            signer.key, history, self.model_replicas, self.copy_survey, lambda: self.pending, context
         )
         self.removal_readiness: RemovalReadiness = RemovalReadiness(
-            signer.key, history, self.model_replicas, verifier, self.copy_survey, lambda: self.gossip.pending, context
+            signer.key, history, self.model_replicas, verifier, self.copy_survey, lambda: self.pending, context
         )
         self._eviction = ModelEviction(history, stored.database, self.store, self.copy_survey, context)
         self.backfill = Backfill(
@@ -257,7 +248,7 @@ class Peer:
 
         A stalled disk suffices, because other sites may suspect that member, and all must choose the same relays.
         """
-        keys, usable_count, get_address = list[Key](), 0, self.gossip.pending.get_address
+        keys, usable_count, get_address = list[Key](), 0, self.pending.get_address
         detector = self.replica.detector
         for key in itertools.islice(filter(get_address, self.history.state.members.keys), DEFAULT_MAX_GROUP_SIZE):
             dial = self.dialer.states.get(get_address(key) or "")
@@ -281,7 +272,7 @@ class Peer:
 
     def _create_environment(self) -> Environment:
         return Environment(
-            get_pending=lambda: self.gossip.pending,
+            get_pending=lambda: self.pending,
             get_linked_keys=lambda: self.links.by_key,
             has_route=lambda key: key not in self.replica.detector.reported_keys and bool(self.router.find_route(key)),
             is_receiving_from=lambda key: self.links.is_receiving_from(key, self.replica.detector.heartbeat_seconds),
@@ -290,7 +281,6 @@ class Peer:
             holds_model=lambda model: (
                 self.store.holds_model(model) and not self.data.session.gather.is_model_rejected(model)
             ),
-            has_transferred_evaluations=lambda entry: self.gossip.transfer.is_complete(entry),
             may_claim_incarnation=self._may_claim_incarnation,
             get_layout=lambda: self.layout,
             get_update_bytes=lambda: self.data.session.update_bytes,
@@ -304,7 +294,7 @@ class Peer:
         return self._disk_watchdog.is_stalled
 
     def _may_claim_incarnation(self, incarnation: bytes) -> bool:
-        has_records = self.gossip.has_records or self.key not in self.history.state.members
+        has_records = not self.history.state.needs_import or self.key not in self.history.state.members
         return self.model_handover.may_claim_incarnation(incarnation) and has_records
 
     def _run_step(self, lag_seconds: float | None) -> StepResult:
@@ -321,7 +311,7 @@ class Peer:
             self._maintain_links()
             self._check_disk()
         replica.advance(self.now)
-        self.gossip.transfer.follow_directive()
+        self.commands.send_batch()
         self.driver.start_actions()
         voted_hashes = directive.voted_model_hashes if (directive := replica.election.directive) else ()
         self.store.verify_current_models(replica.voter.current.accepted_entry, voted_hashes)
@@ -376,8 +366,7 @@ class Peer:
             self.links.next_check_at,
             self.dialer.next_dial_at,
             self.rpc.get_deadline(timeout_seconds),
-            self.gossip.get_deadline(),
-            self.own_records.get_deadline(),
+            self._site_commands.get_deadline(),
             self._disk_watchdog.get_deadline(),
             -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
         )
@@ -416,8 +405,7 @@ class Peer:
     def _start_background_jobs(self) -> None:
         state, detector, quorum = self.history.state, self.replica.detector, self.replica.quorum
         self._maintained_round = state.round
-        self.gossip.start_jobs()
-        self.own_records.start_job()
+        self._site_commands.start_job()
         is_busy = self.data.is_busy or detector.lag_seconds > detector.tick_seconds
         self.maintenance.start_jobs(self.model_replicas.lost_hashes, is_current=quorum.is_current, is_busy=is_busy)
         self.entry_backfill.start_job()
@@ -485,26 +473,19 @@ class Peer:
             model_download_seconds=data.catch_up.download_seconds,
             slow_links=tuple(map(self.history.state.members.indices.__getitem__, data.health.list_slow_keys())),
             disk_delay_seconds=self._disk_watchdog.delay_seconds,
-            approval_digest=self.gossip.pending.approval_digest,
-            has_records=self.gossip.has_records,
         )
+
+    def list_deferred_ids(self) -> list[bytes]:
+        """With several groups, only the leader gets enough heartbeats for a correct result."""
+        statuses = {key: observation.status for key, observation in self.replica.detector.online.items()}
+        return list(select_changes(self.history, self.pending, statuses).deferral_reasons)
 
     async def _serve_request(self, source: Key, request: Request) -> object:
         if isinstance(request, ReplicaRequest):
             return await self.driver.serve_request(source, request)
         match request:
-            case ProposalSyncRequest():
-                return self.gossip.pending.select_missing_records(request)
-            case StoreRequest():
-                await self.gossip.store_marked_records(request.records)
-                return self.gossip.create_report(source)
-            case EvaluationTransferRequest():
-                return await self.gossip.transfer.serve_request(request)
             case DeferralRequest():
-                return self.gossip.list_deferred_ids()
-            case ProposalRecords():
-                await self.gossip.store_records(request)
-                return True
+                return self.list_deferred_ids()
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():
@@ -520,7 +501,7 @@ class Peer:
         """The store goes first, because the next round's session starts from its newest model."""
         self.store.handle_commit(entry, dropped)
         self.data.handle_commit(entry)
-        self.gossip.pending.handle_commit()
+        self._handle_commands(entry)
         if entry.proposals:
             self.links.refresh_authorization()
         self.dialer.close_surplus_links(self.get_neighbors())
@@ -528,13 +509,19 @@ class Peer:
     def _index_history(self) -> None:
         """The history has skipped to a checkpoint, or has gained the entries before it."""
         self.store.index_history()
-        self.gossip.pending.handle_commit()
+        self._index_commands()
         self.links.refresh_authorization()
 
-    def _handle_approvals(self, have_learners_changed: bool) -> None:
-        if have_learners_changed:
+    def _handle_commands(self, value: Entry | Decision) -> None:
+        learners = self.pending.learners
+        self._index_commands()
+        self.commands.handle_commit(value)
+        if self.pending.learners != learners:
             self.links.refresh_authorization()
-        self.stepper.wake()
+
+    def _index_commands(self) -> None:
+        self.record_import.handle_commit()
+        self.pending.index_state(self.record_import.get_command_state())
 
     def _handle_transient_error(self, error: Exception) -> None:
         self.stepper.request_tick()

@@ -1,15 +1,21 @@
 """Committed entries and models, as the local API reads them."""
 
+import asyncio
+import contextlib
+import math
 from collections.abc import AsyncGenerator, AsyncIterator, Coroutine
 from typing import Any
 
+from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.view import get_peer_state, is_removal_unconfirmed
+from swarmledger.protocol.messages import RoundReportRequest
 from swarmledger.runtime.pipeline import run_pipeline
 from swarmledger.storage.models import CorruptModelError, StoredModel
+from swarmledger.transport.rpc import RpcError
 
 _STREAM_BLOCK_BYTES = 2 * 1024 * 1024
 _MAX_STREAM_BLOCK_CHUNKS = 16
@@ -45,12 +51,67 @@ def require_known_end(peer: Peer) -> None:
         require_recovery(peer)
 
 
-async def require_own_records(peer: Peer) -> None:
+def is_log_confirmed(peer: Peer) -> bool:
+    """Return whether this peer has every command that was committed before its start."""
+    return peer.replica.log_confirmed_at > -math.inf
+
+
+def has_own_records(peer: Peer) -> bool:
     """A new or restored disk may lack approvals and scores that this site has acknowledged."""
-    if not peer.gossip.may_sign:
-        require_known_end(peer)
-        if peer.key in peer.history.state.members:
-            await peer.own_records.require_earlier_records()
+    voter = peer.replica.voter
+    return is_log_confirmed(peer) or (voter.is_trusted and voter.distrust_cause is None)
+
+
+async def require_own_records(peer: Peer) -> None:
+    """Wait for up to one failure timeout until `has_own_records`."""
+    if has_own_records(peer):
+        return
+    require_known_end(peer)
+    if peer.key in peer.history.state.members:
+        if not await peer.stepper.wait_until(lambda: has_own_records(peer), peer.replica.detector.timeout_seconds):
+            raise RequestError(
+                "recovering",
+                "this data directory may have lost approvals and scores, and has not read them from enough members; "
+                "start the absent members, or run `swarmledger confirm-disk` where a disk was only rebooted or moved",
+            )
+
+
+async def wait_for_proposed_commands(peer: Peer) -> None:
+    """Another site may have committed and acknowledged them already, so a read waits for up to one heartbeat."""
+    history, directive = peer.history, peer.replica.election.directive
+    if directive is not None and (value := directive.value) is not None and value.commands:
+        timeout_seconds = peer.replica.detector.heartbeat_seconds
+        await peer.stepper.wait_until(lambda: history.state.position > value.position, timeout_seconds)
+
+
+async def wait_for_leader_log(peer: Peer) -> None:
+    """Wait for up to two heartbeats, so that a request's checks see the other sites' acknowledged commands."""
+    if peer.replica.quorum.has_quorum and (leader := peer.replica.election.expected_leader) != peer.key:
+        with contextlib.suppress(RpcError, TimeoutError):
+            async with asyncio.timeout(peer.replica.detector.heartbeat_seconds):
+                report, _ = await peer.rpc.call(leader, RoundReportRequest(), VoterReport)
+                await peer.stepper.wait_until(lambda: peer.history.state.position >= report.position)
+    await wait_for_proposed_commands(peer)
+
+
+async def are_decisions_stored(peer: Peer, copy_count: int) -> bool:
+    """Return whether `copy_count` members report all of this peer's decisions within one failure timeout."""
+    state, detector, holder_keys = peer.history.state, peer.replica.detector, {peer.key}
+
+    async def poll_member(key: bytes) -> None:
+        while key not in holder_keys:
+            with contextlib.suppress(RpcError):
+                if (await peer.rpc.call(key, RoundReportRequest(), VoterReport))[0].position >= state.position:
+                    holder_keys.add(key)
+                    peer.stepper.wake()
+            await asyncio.sleep(detector.heartbeat_seconds)
+
+    polls = [peer.tasks.start_task(poll_member(key)) for key in state.members.keys]
+    try:
+        return await peer.stepper.wait_until(lambda: len(holder_keys) >= copy_count, detector.timeout_seconds)
+    finally:
+        for poll in polls:
+            poll.cancel()
 
 
 def has_left_study(peer: Peer) -> bool:

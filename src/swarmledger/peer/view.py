@@ -128,7 +128,7 @@ def create_view(peer: Peer) -> PeerView:
         now=peer.now,
         state_name=get_peer_state(peer),
         history=peer.history,
-        pending=peer.gossip.pending,
+        pending=peer.pending,
         fork=fork,
         online=replica.detector.online,
         observations=replica.detector.observations,
@@ -194,7 +194,7 @@ def get_peer_state(peer: Peer) -> str:
     if peer.replica.replication.fork is not None:
         return "forked"
     if peer.key not in state.members:
-        if peer.key not in peer.history.departures or peer.key in peer.gossip.pending.learners:
+        if peer.key not in peer.history.departures or peer.key in peer.pending.learners:
             return "finished" if state.is_finished and has_model else "learner"
         if is_removal_unconfirmed(peer):
             return "recovering" if _is_starting(peer) or quorum.is_behind else "no_quorum"

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
+from swarmledger.ledger.commands.conflicts import is_contradiction
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import IncarnationClaim
 from swarmledger.ledger.formats.format_3_proposals import needs_entries
@@ -19,9 +20,7 @@ from swarmledger.ledger.governance import (
     Revert,
     SetLifecycle,
     SetSettings,
-    SignedApprovals,
     apply_proposal,
-    count_required_approvals,
     is_approved,
 )
 from swarmledger.ledger.history import History
@@ -30,7 +29,6 @@ from swarmledger.ledger.secure_mode import check_mode_separation
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.admissions import check_single_key
-from swarmledger.protocol.conflicts import is_contradiction
 from swarmledger.protocol.messages import Status, get_proposal_prefix
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
 
@@ -177,19 +175,6 @@ def select_claims(study_id: bytes, members: MemberSet, online: Mapping[Key, Stat
         for key, status in online.items()
         if (claim := _find_claim(members, status)) and claim.signer == key and verify_record(study_id, claim)
     )
-
-
-def select_approvals(state: StudyState, pending: PendingProposals, changes: ChangeSet) -> tuple[SignedApprovals, ...]:
-    """Return few approval records that together approve every proposal of `changes`, or all for the next members."""
-    if changes.changes_members:
-        return tuple(record for _, record in sorted(pending.approval_records.items()))
-    signers: set[Key] = set()
-    for proposal_id, proposal in changes.proposals.items():
-        approvers = pending.approvers[proposal_id]
-        if not is_approved(proposal.change, approvers & signers, state.members):
-            missing_count = count_required_approvals(proposal.change, state.members) - len(approvers & signers)
-            signers.update(sorted(approvers - signers)[:missing_count])
-    return tuple(pending.approval_records[key] for key in sorted(signers))
 
 
 def has_voting_majority(members: MemberSet, statuses: Mapping[Key, Status]) -> bool:

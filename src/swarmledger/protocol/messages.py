@@ -8,6 +8,7 @@ import msgspec
 
 from swarmledger.consensus.acceptor import Prepare
 from swarmledger.consensus.proposer import VoterReport
+from swarmledger.ledger.commands.records import Command
 from swarmledger.ledger.encoding import Record, hash_value
 from swarmledger.ledger.entry import (
     Ballot,
@@ -15,16 +16,14 @@ from swarmledger.ledger.entry import (
     CommittedEntry,
     Decision,
     Entry,
-    Evaluation,
     ExclusionReason,
     IncarnationClaim,
     Position,
     UpdateHeader,
 )
-from swarmledger.ledger.governance import Proposal, SignedApprovals
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
-from swarmledger.ledger.signing import Key, SignedRecord
+from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
 
@@ -231,9 +230,6 @@ class DataProgress(Record, frozen=True):
     """See `DiskWatchdog.delay_seconds`."""
     slow_links: tuple[int, ...] = ()
     """The member indices of `LinkHealth.list_slow_keys`."""
-    approval_digest: int = 0
-    has_records: bool = True
-    """See `Gossip.has_records`."""
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):
@@ -241,8 +237,6 @@ class Progress(DataProgress, frozen=True, kw_only=True):
 
     directive_version: tuple[int, Ballot, int] | None
     quorum_margin: int
-    proposal_digest: int
-    proposal_sequence_sum: float
     heard_columns: bytes = b""
     """One byte for each member of the sender's group: 1 if the sender hears it."""
 
@@ -351,11 +345,19 @@ class ForkNotice(Record, frozen=True, tag=5):
     evidence: Segment
 
 
+class CommandBatch(Record, frozen=True, tag=9):
+    """The sender's next commands, for the leader. It is repeated until they are committed."""
+
+    commands: tuple[Command, ...]
+
+
 class EntriesRequest(Record, frozen=True, tag=10):
     """`max_bytes` lowers the size limit of the reply, which always has at least one entry."""
 
     first_round: int
     max_bytes: int | None = None
+    decision_count: int | None = None
+    """How many decisions of `first_round` the sender has. If None, the size limit does not apply to decisions."""
 
 
 class EntriesReply(Record, frozen=True):
@@ -391,68 +393,8 @@ class LatestRoundRequest(Record, frozen=True, tag=15):
     """The reply is a round after which none was committed before this request arrived."""
 
 
-class SequenceReservation(SignedRecord, frozen=True):
-    """The signer uses no sequence number above `sequence` until a majority has stored a higher reservation."""
-
-    sequence: int
-
-
-class ProposalRecords(Record, frozen=True, tag=11):
-    """The reply to a ProposalSyncRequest, and a leaver's request to store its evaluations."""
-
-    approval_records: tuple[SignedApprovals, ...]
-    proposals: tuple[Proposal, ...]
-    evaluations: tuple[Evaluation, ...] = ()
-    reservations: tuple[SequenceReservation, ...] = ()
-
-
-class ProposalSyncRequest(Record, frozen=True, tag=12):
-    """`record_ids` are those of the records that the sender holds."""
-
-    record_ids: tuple[bytes, ...]
-    is_approvals_only: bool = False
-
-
-class StoreRequest(Record, frozen=True, tag=17):
-    """The reply is a `RecordReport` from after `records` are durable. They may be empty."""
-
-    records: ProposalRecords
-
-
 class DeferralRequest(Record, frozen=True, tag=18):
     """The reply has the IDs of the approved proposals that the next entry cannot apply."""
-
-
-class EvaluationTransferRequest(Record, frozen=True, tag=19):
-    """Asks the leader to store `evaluations` on a majority of the members that follow its proposed entry."""
-
-    entry_hash: bytes
-    evaluations: tuple[Evaluation, ...]
-
-
-class LeaderReport(Record, frozen=True):
-    """A leader that has read every acknowledged approval, in the first ballot of its instance that can propose.
-
-    `pinned_rounds` is None until it has proposed its entry.
-    """
-
-    ballot: Ballot
-    has_value: bool
-    proposals: tuple[Proposal, ...]
-    pinned_rounds: tuple[int, ...] | None
-
-
-class RecordReport(Record, frozen=True):
-    """`caller_sequence` is the highest sequence number of the caller's reservation and approval record."""
-
-    voter: VoterReport
-    has_records: bool
-    digest: int
-    approval_digest: int
-    caller_sequence: int
-    leader: LeaderReport | None
-    membership_round: int
-    """No later entry that the member has committed, voted for or seen proposed changes the members."""
 
 
 class ModelCopiesRequest(Record, frozen=True, tag=40):
@@ -541,8 +483,7 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
     return max(1, MAX_REQUEST_BYTES // layout.chunk_size)
 
 
-Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice
-ProposalRequest = ProposalRecords | ProposalSyncRequest | StoreRequest | DeferralRequest | EvaluationTransferRequest
+Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice | CommandBatch
 ChunkRequest = RoundChunkRequest | ModelChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
 DataRequest = ChunkRequest | SeedRequest | ModelManifestRequest | ProbeRequest | ChunkProbeRequest
@@ -558,7 +499,7 @@ class ForwardedRequest(Record, frozen=True, tag=27):
 
 RoundRequest = EntriesRequest | CheckpointRequest | RoundReportRequest | LatestRoundRequest
 ReplicaRequest = RoundRequest | AcceptedValueRequest
-Request = ReplicaRequest | ProposalRequest | DataRequest | ForwardedRequest | ModelCopiesRequest | ModelSurveyRequest
+Request = ReplicaRequest | DeferralRequest | DataRequest | ForwardedRequest | ModelCopiesRequest | ModelSurveyRequest
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

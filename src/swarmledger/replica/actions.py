@@ -90,8 +90,6 @@ class Environment(NamedTuple):
     """Also true for a file that awaits verification."""
     holds_model: Callable[[ModelId], bool]
     """True only for a verified, durable model."""
-    has_transferred_evaluations: Callable[[Entry], bool]
-    """Whether the entry or a majority of its next members has each evaluation that this peer may have acknowledged."""
     may_claim_incarnation: Callable[[bytes], bool]
     """Whether no retained model depends on the disk that the incarnation replaces."""
     get_layout: Callable[[], ModelLayout]

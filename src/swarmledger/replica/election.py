@@ -131,6 +131,11 @@ class Election:
                 self.delay_campaign(now)
         return record
 
+    def handle_failed_commit(self, now: float) -> None:
+        """A leader that cannot store a decision would keep the others waiting for its next instance."""
+        if self.leadership is not None:
+            self._resign("the data directory cannot store a committed record", now)
+
     def delay_campaign(self, now: float) -> None:
         """Leave the next turns of this round to the other members, including the outbound-only ones."""
         self._next_campaign_at = now + tuning.LATE_TIMEOUTS * self._detector.timeout_seconds
@@ -245,7 +250,7 @@ class Election:
 
     def _start_ballot(self, now: float) -> None:
         state, voter, current = self._history.state, self._voter, self._table.current
-        if not self._quorum.is_recovered or voter.distrust_cause is not None or self._key not in current:
+        if not self._quorum.has_caught_up or voter.distrust_cause is not None or self._key not in current:
             return
         named_incarnations = self._find_quorum_incarnations()
         if named_incarnations is None or (named_incarnations and not self._has_all_heartbeats(now)):

@@ -4,33 +4,31 @@ import functools
 import math
 from collections.abc import Container, Set
 
+from msgspec.structs import replace
+
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
-from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Decision, Entry, ExclusionReason
+from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.planning.planner import Planner
 from swarmledger.protocol.changes import (
     ChangeSet,
     has_voting_majority,
     list_blocking_ids,
-    select_approvals,
     select_changes,
     select_claims,
     select_revert,
 )
-from swarmledger.protocol.corrections import list_renewable_reverts
 from swarmledger.protocol.messages import ModelId
 from swarmledger.protocol.phases import log_phase
-from swarmledger.protocol.proposals import has_read_quorum
 from swarmledger.protocol.status_table import StatusTable
 from swarmledger.replica.actions import Environment
+from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.reachability import ReachabilityMonitor
-
-# Bounds the entry's size if two data directories of one member keep superseding each other.
-_MAX_DECISION_COUNT = 1000
 
 
 class EntryBuilder:
@@ -41,6 +39,7 @@ class EntryBuilder:
         history: History,
         table: StatusTable,
         planner: Planner,
+        commands: CommandQueue,
         environment: Environment,
         suspended_leaders: Container[Key],
         now: float,
@@ -52,14 +51,9 @@ class EntryBuilder:
         """Whether the ballot's open instance includes the untrusted members."""
         self.required_model: ModelId | None = None
         """The model that the next members must store, or the target of a revert, which the members must verify."""
-        self.has_all_approvals = False
-        """Whether this peer has each approval record that a majority stored before the ballot's promises."""
-        self.approval_sources: list[Key] = []
-        """During a comparison, the members that have promised the ballot and hold other records."""
-        self.compared_inputs = frozenset[bytes]()
-        """The model hashes and proposal IDs for which the comparison was repeated, including the evaluations."""
-        self._is_comparing = True
-        self._compared_members: dict[Key, bool] = {}
+        self._commands = commands
+        self._is_planning = False
+        """Whether the last call of `build_value` has left the round's merge unfinished."""
         self._history = history
         self._table = table
         self._detector = table.detector
@@ -75,9 +69,8 @@ class EntryBuilder:
 
     def build_value(self, deadline: float, now: float) -> Entry | Decision | None:
         state = self._history.state
-        if self._is_comparing:
-            self._compare_approvals()
-        if list_blocking_ids(self._history, self._environment.get_pending()):
+        self._is_planning = False
+        if state.is_finished or state.needs_import or list_blocking_ids(self._history, self._environment.get_pending()):
             self.waited_at = now
             return self._build_decision(now)
         # No entry follows the last round's, so a revert replaces that round's merge.
@@ -91,17 +84,23 @@ class EntryBuilder:
         else:
             entry = self._run_merge(deadline, now)
             if self.planner.plan.masked_list and not state.masked_list:
-                return Decision(*state.position, state.head_hash, masked_list=self.planner.plan.masked_list)
+                return Decision(
+                    *state.position,
+                    state.head_hash,
+                    masked_list=self.planner.plan.masked_list,
+                    commands=self._commands.select_commands(now),
+                )
+            self._is_planning = entry is None
         if entry is None and (self.planner.plan.stall or not state.is_training):
             self.waited_at = now
         self._entry_ready_at = None if entry is None else self._entry_ready_at or now
         is_ready = entry and self._has_live_storing_majority(entry)
         return entry if is_ready else self._build_decision(now)
 
-    def record_approval_source(self, key: Key) -> None:
-        """This peer has pulled the approval records of `key`, one of `approval_sources`."""
-        self._compared_members[key] = key in (online := self._detector.online) and online[key].progress.has_records
-        self.approval_sources = [source for source in self.approval_sources if source != key]
+    def continue_merge(self, deadline: float, now: float) -> None:
+        """Keep the plan current during a decision and the phase 1 after it, so that neither delays the merge."""
+        if self._is_planning:
+            self._update_plan(deadline, now)
 
     def is_model_available(self, model_hash: bytes) -> bool:
         """Return whether an online member holds the model, and a majority of voters holds it or has space for it."""
@@ -148,57 +147,31 @@ class EntryBuilder:
         ready_at = self._entry_ready_at or 0.0
         return sum(key == self._detector.key or online[key].received_at > ready_at for key in keys) >= majority
 
-    def _compare_approvals(self) -> None:
-        """A heartbeat with a promise has a digest from after that promise. Equal digests need no pull."""
-        members, online, self.approval_sources = self._history.state.members, self._detector.online, []
-        own_voter, pending = online[self._detector.key].status.voter, self._environment.get_pending()
-        for key, seen in online.items():
-            has_promised = (seen.status.voter.position, seen.status.voter.promised) == (
-                own_voter.position,
-                own_voter.promised,
-            )
-            if has_promised and key in members and not self._compared_members.get(key):
-                if not self.compared_inputs:
-                    is_equal = seen.progress.approval_digest == pending.approval_digest
-                else:
-                    is_equal = seen.progress.proposal_digest == pending.digest
-                if is_equal or key == self._detector.key:
-                    self._compared_members[key] = seen.progress.has_records
-                elif key not in self._compared_members:
-                    self.approval_sources.append(key)
-        if has_read_quorum(members, self._compared_members):
-            self.has_all_approvals, self._is_comparing, self.approval_sources = True, False, []
-
-    def _lacks_evaluations(self, model: ModelId, changes: ChangeSet) -> bool:
-        """With `keep_best`, any entry may prune, so it needs every evaluation that preceded its merge or approvals."""
-        if changes.configuration.settings.retention.keep_best is None:
-            return False
-        if not (inputs := {model.model_hash, *changes.proposals}) <= self.compared_inputs:
-            self.compared_inputs, self._is_comparing, self._compared_members = self.compared_inputs | inputs, True, {}
-            self._compare_approvals()
-        return self._is_comparing
-
     def _build_decision(self, now: float) -> Decision | None:
-        """Wait one tick, so that claims share a decision, and a merge that is about to end carries them instead.
+        """Claims wait one tick, so that they share a decision, and a merge that is about to end carries them instead.
 
-        An all-member ballot does not wait, because it stalls if any member fails before it ends.
+        An all-member ballot does not wait for them, because it stalls if any member fails before it ends.
         """
-        state = self._history.state
+        state, detector = self._history.state, self._detector
         claims = select_claims(state.study_id, state.members, self._table.claimants)
-        if not claims or len(state.decisions) >= _MAX_DECISION_COUNT:
-            self._claims_seen_at = None
+        self._claims_seen_at = (self._claims_seen_at or now) if claims else None
+        are_claims_due = claims and (self.is_all_member or now - (self._claims_seen_at or now) >= detector.tick_seconds)
+        due_at = self._commands.get_due_time()
+        if self.planner.plan.updates and self._handover_started_at is None:
+            delay_seconds = tuning.SEALED_COMMAND_DELAY_TIMEOUTS * detector.timeout_seconds
+            due_at = max(due_at, self._commands.get_first_arrival() + delay_seconds)
+        if self._commands.is_round_full or not (are_claims_due or now >= due_at):
             return None
-        self._claims_seen_at = self._claims_seen_at or now
-        if not self.is_all_member and now - self._claims_seen_at < self._detector.tick_seconds:
+        if not ((commands := self._commands.select_commands(now)) or are_claims_due):
             return None
         self._claims_seen_at = None
-        return Decision(*state.position, state.head_hash, claims)
+        return Decision(*state.position, state.head_hash, claims, commands=commands)
 
-    def _has_claims_beyond_limit(self) -> bool:
-        """Only an entry can record them. A paused or stalled round then ends without updates."""
+    def _has_records_beyond_limit(self, now: float) -> bool:
+        """Only an entry can record those claims and commands. A paused or stalled round then ends without updates."""
         state = self._history.state
-        return len(state.decisions) >= _MAX_DECISION_COUNT and bool(
-            select_claims(state.study_id, state.members, self._table.claimants)
+        return self._commands.is_round_full and bool(
+            self._commands.select_commands(now) or select_claims(state.study_id, state.members, self._table.claimants)
         )
 
     def _is_revert_possible(self, revert: Revert, now: float) -> bool:
@@ -209,21 +182,28 @@ class EntryBuilder:
         self.required_model = ModelId(revert.model_hash, revert.manifest_hash)
         return now - self._revert_started_at < tuning.ROUND_STALL_TIMEOUTS * self._detector.timeout_seconds
 
-    def _run_merge(self, deadline: float, now: float) -> Entry | None:
+    def _update_plan(self, deadline: float, now: float) -> bool:
+        """Return False if the leader cannot plan yet."""
         state, previous = self._history.state, self.planner.plan
         round_number, is_collecting = state.round + 1, state.is_training and not (previous.updates or state.masked_list)
         if is_collecting and self._reachability.should_resign(state.members, now, is_stalled=bool(previous.stall)):
             self.planner.request_resignation("it has no route to a member that the others hear")
-            return None
+            return False
         if self._has_unseen_members(now, is_collecting=is_collecting):
-            return None
+            return False
         self.planner.set_voter_keys(self._get_voter_keys())
         plan = self.planner.update_plan(deadline, now)
         if plan.updates != previous.updates:
             log_phase(round_number, f"sealed {len(plan.updates)} updates")
         if (plan.owner_weights, plan.excluded_owners) != (previous.owner_weights, previous.excluded_owners):
             log_phase(round_number, f"planned owner weights {list(plan.owner_weights)} without {plan.excluded_owners}")
-        is_base_model_due = plan.commits_base_model or self._has_claims_beyond_limit()
+        return True
+
+    def _run_merge(self, deadline: float, now: float) -> Entry | None:
+        if not self._update_plan(deadline, now):
+            return None
+        plan = self.planner.plan
+        is_base_model_due = plan.commits_base_model or self._has_records_beyond_limit(now)
         if plan.model is None or not (plan.updates or is_base_model_due or self._environment.get_pending().approved):
             self.required_model = self._handover_started_at = None
             return None
@@ -245,16 +225,14 @@ class EntryBuilder:
 
     def _build_entry(self, model: ModelId, revert: Revert | None, now: float) -> Entry | None:
         """Return None while the next members are storing `model`: a majority now can be a minority of those."""
-        if not self.has_all_approvals:
-            return None
         state, pending, online = self._history.state, self._environment.get_pending(), self._detector.online
         statuses = {key: seen.status for key, seen in online.items()}
         # One vote for an entry that cannot commit would bind every later ballot, and block `retention` and decisions.
         if revert is None and not self._can_majority_store(model.model_hash):
             if not self.planner.plan.updates:
                 changes = select_changes(self._history, pending, statuses, allows_membership=False)
-                entry = self._create_entry(model, changes, is_revert=False)
-                return None if entry is None or entry.needs_stored_model else entry
+                entry = self._create_entry(model, changes, now, is_revert=False)
+                return None if entry.needs_stored_model else entry
             if state.masked_list is None:
                 self.planner.discard_list()
                 return None
@@ -271,18 +249,12 @@ class EntryBuilder:
             if now - self._handover_started_at < wait_seconds:
                 return None
             changes = select_model_changes(self._history, pending, statuses, allows_membership=False)
-        return self._create_entry(model, changes, is_revert=revert is not None)
+        return self._create_entry(model, changes, now, is_revert=revert is not None)
 
-    def _create_entry(self, model: ModelId, changes: ChangeSet, *, is_revert: bool) -> Entry | None:
+    def _create_entry(self, model: ModelId, changes: ChangeSet, now: float, *, is_revert: bool) -> Entry:
         """A revert merges nothing, and ignores the announced updates."""
-        if self._lacks_evaluations(model, changes):
-            return None
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
         own_key, online, next_members = self._detector.key, self._detector.online, changes.configuration.members
-        evaluations = [item for item in pending.evaluations.values() if item.round <= state.round]
-        waiting_proposals = tuple(item for key, item in pending.proposals.items() if key not in changes.proposals)
-        waiting_changes = [proposal.change for proposal in waiting_proposals]
-        waiting_changes += list_renewable_reverts(self._history, pending)
         weights = planner.compute_next_weights(next_members)
 
         def is_voting(key: Key) -> bool:
@@ -294,7 +266,7 @@ class EntryBuilder:
         def is_dialable_owner(key: Key) -> bool:
             return weights[next_members.indices[key]] > 0 and is_dialable_voter(key)
 
-        return Entry(
+        entry = Entry(
             format_version=LEDGER_FORMAT_VERSION,
             round=state.round + 1,
             parent_hash=state.entry_hash,
@@ -308,7 +280,7 @@ class EntryBuilder:
             model_hash=model.model_hash,
             manifest_hash=model.manifest_hash,
             proposals=tuple(changes.proposals.values()),
-            approvals=select_approvals(state, pending, changes),
+            approvals=(),
             incarnation_claims=changes.claims,
             next_leader=choose_next_leader(next_members, own_key, is_dialable_owner, is_dialable_voter, is_voting),
             owner_weights=weights,
@@ -317,9 +289,16 @@ class EntryBuilder:
             faulty_members=planner.list_faulty_members(),
             excluded_updates=() if is_revert else planner.excluded_updates,
             decisions=state.decisions,
-            evaluations=tuple(evaluations[:MAX_ENTRY_EVALUATION_COUNT]),
-            pinned_rounds=tuple(sorted({change.round for change in waiting_changes if isinstance(change, Revert)})),
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
-            pending_proposals=waiting_proposals if changes.changes_members else (),
+            commands=self._commands.select_commands(now),
         )
+        return replace(entry, pinned_rounds=_list_pinned_rounds(state, entry))
+
+
+def _list_pinned_rounds(state: StudyState, entry: Entry) -> tuple[int, ...]:
+    """Return the targets of the reverts that are pending after `entry`, which may renew or carry some."""
+    if not (state.command_state.proposals or entry.commands):
+        return ()
+    changes = (item.proposal.change for item in apply_entry(state, entry).command_state.proposals)
+    return tuple(sorted({change.round for change in changes if isinstance(change, Revert)}))

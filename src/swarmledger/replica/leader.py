@@ -72,26 +72,10 @@ class Leader:
         """
         return self._marks.total + self._step_count
 
-    @property
-    def is_first_ballot(self) -> bool:
-        """Whether no lower ballot has proposed a value in this instance, which takes a majority's promises.
-
-        Otherwise a later phase 1 may find a vote that this one has missed, and commit its value.
-        """
-        first_count = sum(not report.has_earlier_promise for report in self._promises.values())
-        return not self.prepare.named_incarnations and first_count >= self._history.state.members.majority
-
-    @property
-    def has_earlier_vote(self) -> bool:
-        """Whether a member holds a vote that this ballot does not repeat."""
-        return self._proposer.value is None and any(report.acceptance for report in self._promises.values())
-
     def open_instance(self, prepare: Prepare) -> None:
         self.prepare = prepare
         self._step_count += 1
         self.builder.is_all_member = bool(prepare.named_incarnations)
-        self.is_first_ballot_required = False
-        """Makes a ballot that is not the first end its instance with an empty decision. It is the first in the next."""
         self._proposer = Proposer(self._history.state, prepare)
         self._promises: dict[Key, VoterReport] = {}
         self._constraint: Acceptance | None = None
@@ -111,6 +95,8 @@ class Leader:
         reports, record = self._record_promises(changed_keys), None
         if self._proposer.value is None and self.resignation_reason is None:
             self._choose_value(voter, deadline, now)
+        if isinstance(self._proposer.value, Decision) or not self._proposer.has_completed_phase_one:
+            self.builder.continue_merge(deadline, now)
         if self._proposer.value is not None and not self._is_decided:
             record = self._collect_votes(self._proposer.value, reports, is_review, now)
         self._update_directive(is_review or self.directive.successor in changed_keys)
@@ -164,8 +150,6 @@ class Leader:
             log_phase(value.round, "proposed")
         elif reason := self.builder.planner.plan.resignation_reason:
             self.resignation_reason = reason
-        elif self.is_first_ballot_required and not self.is_first_ballot:
-            self._proposer.propose_value(Decision(*self.prepare.position, self._history.state.head_hash))
 
     def _collect_votes(
         self, value: Entry | Decision, reports: dict[Key, VoterReport], is_review: bool, now: float

@@ -18,10 +18,12 @@ _THIN_MARGIN_FRACTION = 0.2
 
 
 class Quorum:
-    """A peer votes, leads and answers clients only once `is_recovered`, which never becomes false again."""
+    """A peer votes and leads once it `has_caught_up`, and answers clients once it `is_recovered`. Both stay true."""
 
     def __init__(self, detector: FailureDetector, table: StatusTable, now: float) -> None:
-        self.is_recovered = self.has_quorum = False
+        self.has_caught_up = self.has_quorum = False
+        self.is_recovered = False
+        """Also true in a finished study, whose other members are usually stopped."""
         self.margin = 0
         """How many more voters may fail before rounds stall."""
         self.thin_since: float | None = None
@@ -43,7 +45,9 @@ class Quorum:
         return self.is_recovered and not self.is_behind
 
     def get_deadline(self) -> float:
-        is_steady = self.is_recovered and self._is_confirmed == self.has_quorum
+        is_steady = (
+            self.is_recovered and (self.has_caught_up or not self.has_quorum) and self._is_confirmed == self.has_quorum
+        )
         return math.inf if is_steady else -math.inf
 
     def update_quorum(self, state: StudyState, has_tried_every_address: bool, is_fetching: bool, now: float) -> None:
@@ -77,10 +81,11 @@ class Quorum:
         if self.margin < 0:
             # Only an all-member ballot is possible. The members of a later ledger redial within one failure timeout.
             has_waited = waited_timeouts > (tuning.STALL_TIMEOUTS if is_fetching else 1)
-        if not self.is_recovered and (state.is_finished or (is_confirmed and has_waited and not self.is_behind)):
+        if not self.has_caught_up and is_confirmed and has_waited and not self.is_behind:
             # The campaign turns must not run out during the wait.
-            self.is_recovered, self.gained_at = True, now if self.margin < 0 else self.gained_at
+            self.has_caught_up, self.gained_at = True, now if self.margin < 0 else self.gained_at
             logger.info("caught up with a majority at round %d", state.round)
+        self.is_recovered = self.has_caught_up or state.is_finished
 
     def _compute_margin(self, state: StudyState) -> int:
         """With several groups, a follower may hear a majority but not all, and then takes a coordinator's margin.

@@ -8,6 +8,7 @@ should be true, and emits the actions that close the gap. Each piece of state ha
 | Who is online, and their statuses | `FailureDetector`, indexed by `StatusTable` |
 | Whether there is a majority | `Quorum` |
 | The leader and its directive | `Election`, and its `Leader` while this peer leads |
+| The commands that wait at the leader | `CommandQueue` |
 | The deadline | `RoundClock` |
 | Promises and votes | `Voter` |
 | Records on their way into the ledger, and a fork | `Replication` |
@@ -40,6 +41,7 @@ from swarmledger.protocol.deadlines import get_margin_seconds
 from swarmledger.protocol.failure_detector import FailureDetector, Observation
 from swarmledger.protocol.messages import (
     AcceptedValueRequest,
+    CommandBatch,
     Commit,
     DataProgress,
     DataStatus,
@@ -70,6 +72,7 @@ from swarmledger.replica.actions import (
     ValidateValue,
     Write,
 )
+from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.election import Election
 from swarmledger.replica.entry_builder import EntryBuilder
 from swarmledger.replica.heartbeats import Heartbeats
@@ -109,6 +112,9 @@ class Replica:
         )
         self.replication.decisions, self.replication.fork = decisions, fork
         self.election = Election(history, table, self.quorum, self.voter, environment, self._create_leader)
+        self.commands = CommandQueue(history, self.detector)
+        self.log_confirmed_at = -math.inf
+        """When a leader's phase 1 last showed that this peer has every committed command."""
         self.clock = RoundClock(history, table, now)
         self.latest_round = LatestRound(self.detector, table, environment.has_route, self._actions)
         self.removal_confirmed_at: float | None = None
@@ -134,6 +140,8 @@ class Replica:
         match message:
             case Heartbeat():
                 return self._handle_heartbeat(source, message, now)
+            case CommandBatch():
+                return self.commands.add_batch(source, message.commands, now)
             case ReportRequest() if self.is_participant(source):
                 self._heartbeats.request_report(source)
                 return True
@@ -184,6 +192,8 @@ class Replica:
                 self._is_writing = False
                 if result and action.voter is not None:
                     self.voter.record_stored_state(action.voter)
+                if not result and action.records:
+                    self.election.handle_failed_commit(now)
                 self._stored_fork = action.fork if result else self._stored_fork
             case ValidateValue() if result:
                 self.voter.record_valid_value(action.value)
@@ -227,11 +237,14 @@ class Replica:
         self.quorum.update_quorum(state, self.environment.has_tried_every_address(), self.replication.is_fetching, now)
         self.latest_round.advance_poll(state, self.voter.create_report(), election.directive, now)
         self.clock.update_deadline(self.quorum, election, now)
-        if state.is_finished or self.replication.fork is not None:
+        if self.replication.fork is not None:
             election.leave_election()
         elif record := election.advance_election(self.clock.deadline, now):
             self.replication.record_decided(record)
         directive = election.directive
+        if directive is not None and directive.is_unconstrained and directive.prepare.position == state.position:
+            if directive.prepare.ballot.proposer == election.leader and not self.quorum.is_behind:
+                self.log_confirmed_at = now
         self.clock.record_collection_end(directive is not None and bool(directive.sealed_updates), now)
         self.replication.advance_replication(directive is not None and directive.value is not None, now)
         self.voter.validate_proposal(directive)
@@ -268,8 +281,6 @@ class Replica:
         progress = Progress(
             directive_version=directive.version if directive else None,
             quorum_margin=self.quorum.margin,
-            proposal_digest=self.environment.get_pending().digest,
-            proposal_sequence_sum=float(self.environment.get_pending().sequence_sum),
             heard_columns=self.detector.encode_heard_columns(state.members),
             **asdict(get_progress()),
         )
@@ -299,11 +310,13 @@ class Replica:
         """Return when a tick is due however recent the last one is: for a heartbeat, a silence or the round's end."""
         is_closing = self.election.leadership is not None and now < self.clock.deadline
         round_deadline = self.clock.deadline if is_closing else math.inf
+        if self.election.leadership is not None and (commands_due_at := self.commands.get_due_time()) > now:
+            round_deadline = min(round_deadline, commands_due_at)
         return min(self._heartbeats.next_broadcast_at, self.detector.next_silence_at, round_deadline)
 
     def get_deadline(self) -> float:
         """Return the time before which a tick finds nothing to do, unless a message or a result arrives."""
-        has_ended = self.history.state.is_finished or self.replication.fork is not None
+        has_ended = self.replication.fork is not None
         components = self.quorum, self.clock, self.replication, self.latest_round
         return min(
             self.detector.next_review_at,
@@ -349,7 +362,7 @@ class Replica:
         replication, fork, voter = self.replication, self.replication.fork, self.voter
         records = replication.valid_records if fork is None else ()
         voter.check_records(records)
-        may_vote = self.quorum.is_recovered and fork is None and not records
+        may_vote = self.quorum.has_caught_up and fork is None and not records
         transition = voter.find_transition(self.election.directive if may_vote else None)
         if transition is not None or records or fork is not self._stored_fork:
             self._is_writing = True
@@ -363,7 +376,7 @@ class Replica:
         record = (
             members.get_member(self.key) if self.key in members else environment.get_pending().learners.get(self.key)
         )
-        claim = self.voter.create_claim(record.incarnation) if record and self.quorum.is_recovered else None
+        claim = self.voter.create_claim(record.incarnation) if record and self.quorum.has_caught_up else None
         return claim if claim and environment.may_claim_incarnation(claim.incarnation) else None
 
     def _create_leader(self, prepare: Prepare, now: float) -> Leader:
@@ -381,7 +394,9 @@ class Replica:
             planner.adopt_directive(self.election.directive, self.clock.deadline, now)
         self.clock.copy_extension()
         planner.adopt_extension(self.clock.awaited_keys, self.clock.extended_at)
-        builder = EntryBuilder(history, self.table, planner, environment, self.election.overdue.list_suspensions(), now)
+        builder = EntryBuilder(
+            history, self.table, planner, self.commands, environment, self.election.overdue.list_suspensions(), now
+        )
         return Leader(prepare, history, self.detector, builder, self.is_participant, self._actions)
 
     def _has_quorum(self, members: Mapping[Key, Observation]) -> bool:

@@ -246,7 +246,8 @@ class Replication:
             if self._should_fetch_checkpoint(source):
                 self._actions.append(FetchCheckpoint(source, MemberChain(state, self._history.departures)))
             else:
-                self._actions.append(Call(source, EntriesRequest(state.round + 1, self._batch_bytes)))
+                request = EntriesRequest(state.round + 1, self._batch_bytes, len(state.decisions))
+                self._actions.append(Call(source, request))
 
     def _reject_source(self, source: Key, now: float) -> None:
         """A participant that has other records than those which follow here may be on another branch."""

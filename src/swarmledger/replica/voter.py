@@ -147,9 +147,6 @@ class Voter:
         if value is self._proposed_value:
             self._valid_value = value
 
-    def is_validated(self, value: Entry | Decision) -> bool:
-        return value is self._valid_value
-
     def find_transition(self, directive: Directive | None) -> VoterState | None:
         """Return the state to store next, if any."""
         state, key = self._history.state, self._signer.key
@@ -172,12 +169,8 @@ class Voter:
         return accept_value(self.state, state, key, directive.prepare, value)
 
     def _is_data_stored(self, entry: Entry) -> bool:
-        environment = self._environment
-        if entry.needs_stored_model and not environment.holds_model(ModelId(entry.model_hash, entry.manifest_hash)):
-            return False
-        # Since an earlier vote for the entry, this peer has counted as the holder of no evaluation.
-        needs_transfer = entry.changes_members and entry != self.current.accepted_entry
-        return not needs_transfer or environment.has_transferred_evaluations(entry)
+        model = ModelId(entry.model_hash, entry.manifest_hash)
+        return not entry.needs_stored_model or self._environment.holds_model(model)
 
     def record_stored_state(self, state: VoterState) -> None:
         previous, self.state = self.state, state

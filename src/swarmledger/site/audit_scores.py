@@ -32,7 +32,7 @@ def collect_scores(reader: SiteReader, model_round: int) -> ModelScores:
     evaluations = [item for item in pending if not reader.history.is_recorded(item)]
     updates: list[UpdateHeader] = []
     for committed in reader.iterate_entries(_find_first_round(reader.history, model_round) + 1):
-        evaluations += (item for item in committed.entry.evaluations if item.model_hash == model_hash)
+        evaluations += (item for item in committed.entry.list_evaluations() if item.model_hash == model_hash)
         updates += (item for item in committed.entry.updates if item.base_model_hash == model_hash)
     return ModelScores(
         [item for item in evaluations if item.model_hash == model_hash],

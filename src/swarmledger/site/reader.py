@@ -9,12 +9,15 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.ledger.entry import CommittedEntry, Entry, Evaluation
+from swarmledger.ledger.commands.records import list_evaluations
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Entry, Evaluation
 from swarmledger.ledger.governance import SignedApprovals
 from swarmledger.ledger.history import History
 from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
+from swarmledger.ledger.state import apply_decision
 from swarmledger.ledger.views import describe_entry, describe_genesis
 from swarmledger.site.directory import Site
 from swarmledger.storage.data_directory import (
@@ -27,6 +30,7 @@ from swarmledger.storage.data_directory import (
     check_study,
 )
 from swarmledger.storage.database import CorruptDatabaseError, Database
+from swarmledger.storage.decisions import read_decisions
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.history import create_history, load_history, replay_entries
 from swarmledger.storage.last_vote import is_original_directory
@@ -70,10 +74,9 @@ class SiteReader:
             # The vote is read before the entries, so a vote that a running peer replaces meanwhile is in `history`.
             self.is_current, self.is_rolled_back = check_directory_markers(self.disk, self._database)
             self.voter = read_voter(self._database)
-            self.pending_evaluations = self._database.read_values(EVALUATION_PREFIX, Evaluation)
-            approval_records = self._database.read_values(APPROVALS_PREFIX, SignedApprovals)
-            self.addresses = {record.signer: record.address for record in approval_records}
+            decisions = read_decisions(self._database)
             self.history = load_history(self._database, self.genesis)
+            self._read_pending_records(self._database, decisions)
             self.lost_hashes = self._database.read_value(LOST_MODELS_NAME, list[bytes]) or []
             if is_thorough:
                 self._database.check_integrity()
@@ -96,6 +99,17 @@ class SiteReader:
             self._load_intact_prefix()
         except sqlite3.Error as error:
             raise SwarmLedgerError(f"cannot read the database in {site.data_path}: {error}") from error
+
+    def _read_pending_records(self, database: Database, decisions: tuple[CommittedDecision, ...]) -> None:
+        """`decisions` were read before the entries, so a running peer may have replaced them with one."""
+        state = self.history.state
+        with contextlib.suppress(LedgerError):
+            for committed in decisions:
+                state = apply_decision(state, committed.decision)
+        evaluations = database.read_values(EVALUATION_PREFIX, Evaluation) + list_evaluations(state.list_commands())
+        self.pending_evaluations = list({item.signature: item for item in evaluations}.values())
+        records = database.read_values(APPROVALS_PREFIX, SignedApprovals) if state.needs_import else []
+        self.addresses = {record.signer: record.address for record in records} | dict(state.command_state.addresses)
 
     def __enter__(self) -> Self:
         return self

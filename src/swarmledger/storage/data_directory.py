@@ -12,7 +12,6 @@ from swarmledger.consensus.recovery import (
     VoteWitness,
     check_marker,
     confirm_disk,
-    is_known_lost,
     renew_incarnation,
 )
 from swarmledger.errors import SwarmLedgerError
@@ -26,6 +25,7 @@ from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.storage.database import CorruptDatabaseError, Database
+from swarmledger.storage.decisions import read_decisions
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.history import load_history
 from swarmledger.storage.last_vote import is_original_directory
@@ -35,7 +35,6 @@ from swarmledger.storage.votes import (
     build_known_sequences,
     check_unknown_markers,
     find_identity_index,
-    is_from_earlier_release,
     lacks_last_vote,
     read_marker,
     read_voter,
@@ -44,15 +43,9 @@ from swarmledger.storage.votes import (
 
 WITNESSES_NAME = "witnesses"
 RECOVERED_INCARNATION_NAME = "records_incarnation"
-CONFIRMABLE_INCARNATION_NAME = "confirmable_records_incarnation"
-"""The newest incarnation that only reboots and moves separate from one that has read all records."""
-REBOOTED_INCARNATION_NAME = "rebooted_records_incarnation"
-"""The newest incarnation that only reboots separate from one that has read all records."""
-UNREAD_RECORDS_NAME = "has_unread_records"
-"""Set while that incarnation has not read the records from before the upgrade, which release 0.3.0 may have missed."""
+"""Set by release 0.4.0 on a replaced disk that has read the approvals and scores of the other members."""
 MEMBERSHIP_ROUND_NAME = "membership_round"
-"""The last entry that changed the members and that this disk has applied. It is the only copy of some records."""
-DECISIONS_NAME = "decisions"
+"""The last entry that changed the members and that this disk has applied. See `peer/record_import.py`."""
 FORK_NAME = "fork"
 OFFLINE_LOSS_NAME = "offline_loss"
 """The `OfflineLoss` that a refused `confirm-disk` has stored. The peer's next start deletes it."""
@@ -137,9 +130,6 @@ def open_data_directory(
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
     state = stored.history.state
-    if state.is_finished and is_known_lost(stored.voter, state, key) and is_from_earlier_release(stored.database):
-        # The disk has lost no record of this release, and those of earlier ones have lower sequence numbers.
-        stored.database.write({RECOVERED_INCARNATION_NAME: stored.voter.incarnation, UNREAD_RECORDS_NAME: True})
     values = build_known_sequences(disk, stored.database)
     if not is_offline:
         values[OFFLINE_LOSS_NAME] = None
@@ -148,10 +138,6 @@ def open_data_directory(
         values[OFFLINE_LOSS_NAME] = OfflineLoss(cause is DistrustCause.EMPTY, is_damaged)
     if stored.distrust_cause is not None:
         incarnation = create_token(INCARNATION_SIZE)
-        if _has_confirmable_records(stored) and not stored.distrust_cause.shows_lost_state:
-            values[CONFIRMABLE_INCARNATION_NAME] = incarnation
-        if stored.distrust_cause is DistrustCause.UNCONFIRMED and _has_read_records(stored, REBOOTED_INCARNATION_NAME):
-            values[REBOOTED_INCARNATION_NAME] = incarnation
         stored.voter = renew_incarnation(stored.voter, state, key, stored.distrust_cause, incarnation)
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
         # The marker must also be ahead of the same snapshot after a second rollback.
@@ -178,22 +164,7 @@ def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token:
     """Store the operator's statement that the directory of a stopped peer was not rolled back."""
     stored = open_data_directory(disk, genesis, key, create_token, is_offline=True)
     with contextlib.closing(stored.database):
-        state, voter = stored.history.state, stored.voter
-        # No entry of a finished study records a replaced disk, so only its records can be confirmed.
-        if state.is_finished and is_known_lost(voter, state, key) and _has_confirmable_records(stored):
-            stored.database.write({RECOVERED_INCARNATION_NAME: voter.incarnation})
-        else:
-            write_voter(disk, stored.database, confirm_disk(voter, state, key))
-
-
-def _has_confirmable_records(stored: StoredState) -> bool:
-    return _has_read_records(stored, CONFIRMABLE_INCARNATION_NAME)
-
-
-def _has_read_records(stored: StoredState, successor_name: str) -> bool:
-    """Return whether the voter's incarnation has read all records, or is the value `successor_name`."""
-    names = RECOVERED_INCARNATION_NAME, successor_name
-    return any(stored.database.read_value(name, bytes) == stored.voter.incarnation for name in names)
+        write_voter(disk, stored.database, confirm_disk(stored.voter, stored.history.state, key))
 
 
 def _read_stored_key(database: Database) -> Key | None:
@@ -233,7 +204,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
         check_study(database, genesis)
         database.check_integrity()
         history = load_history(database, genesis)
-        decisions = database.read_value(DECISIONS_NAME, tuple[CommittedDecision, ...]) or ()
+        decisions = read_decisions(database)
         try:
             for committed in decisions:
                 history.append_decision(committed.decision)

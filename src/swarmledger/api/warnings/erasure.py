@@ -6,11 +6,9 @@ from typing import NamedTuple
 
 from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.ledger.entry import MAX_ENTRY_EVALUATION_COUNT, Evaluation
 from swarmledger.peer.peer import Peer
-from swarmledger.peer.record_quorum import Reports
+from swarmledger.peer.queries import are_decisions_stored
 from swarmledger.peer.view import PeerView, create_view, get_peer_state
-from swarmledger.protocol.messages import ProposalRecords
 from swarmledger.runtime.tasks import RETRY_SECONDS
 from swarmledger.text import format_list
 
@@ -30,7 +28,6 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
     # Monitoring reads no copy, and must not fail while one member is still downloading the newest model.
     is_erasing = max_age_seconds < math.inf
     rounds = set(range(peer.history.state.round + 1))
-    evaluations = tuple(peer.gossip.pending.evaluations.values()) if is_erasing else ()
     while not (alerts := find_warnings(view := create_view(peer))) and view.state_name != "removed":
         is_verifying = False
         if is_erasing and view.state.members.keys == (view.key,):
@@ -41,7 +38,7 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
             copy_count = _count_required_copies(view) if is_erasing else 0
             safe_rounds, is_verifying = await peer.copy_survey.find_safe_rounds(rounds, age_seconds, copy_count)
             if not (rounds := rounds - safe_rounds):
-                score_alerts = await _replicate_evaluations(peer, evaluations, copy_count)
+                score_alerts = await _check_decision_copies(peer, copy_count)
                 return CheckResult(find_warnings(create_view(peer)) or score_alerts)
             alert = Alert(
                 "under_replicated",
@@ -54,24 +51,19 @@ async def check_erasure(peer: Peer, max_age_seconds: float) -> CheckResult:
     return CheckResult(alerts)
 
 
-async def _replicate_evaluations(peer: Peer, evaluations: tuple[Evaluation, ...], copy_count: int) -> list[Alert]:
-    """Return no alert once `copy_count` members have synced `evaluations`, which no surveyed entry contains."""
-
-    def is_sufficient(reports: Reports) -> bool:
-        return sum(report.has_records for report in reports.values()) >= copy_count
-
+async def _check_decision_copies(peer: Peer, copy_count: int) -> list[Alert]:
+    """Return no alert once `copy_count` members have stored the decisions that no surveyed entry contains."""
+    state = peer.history.state
     # No acknowledgement has counted a learner's copy.
-    if peer.key not in peer.history.state.members:
+    if not copy_count or peer.key not in state.members or not (state.needs_import or state.list_commands()):
         return []
-    for index in range(0, len(evaluations), MAX_ENTRY_EVALUATION_COUNT):
-        records = ProposalRecords((), (), evaluations[index : index + MAX_ENTRY_EVALUATION_COUNT])
-        if not is_sufficient(await peer.gossip.quorum.collect_reports(records, is_sufficient)):
-            message = (
-                "too few members have confirmed the scores that no entry has recorded; erase no disk, and keep every "
-                "peer running until they are copied"
-            )
-            return [Alert("under_replicated", message)]
-    return []
+    if not state.needs_import and await are_decisions_stored(peer, copy_count):
+        return []
+    message = (
+        "too few members have confirmed the scores that no entry has recorded; erase no disk, and keep every "
+        "peer running until they are copied"
+    )
+    return [Alert("under_replicated", message)]
 
 
 def _count_required_copies(view: PeerView) -> int:

@@ -9,8 +9,8 @@ from swarmledger.text import format_list
 
 def check_replicas(view: PeerView) -> Iterator[Alert]:
     # In a running study, such a disk does not vote, which has its own warning.
-    keys = [key for key, seen in view.get_online_members().items() if not seen.progress.has_records]
-    if view.state.is_finished and (names := view.list_names(keys)):
+    keys = [key for key in view.get_online_members() if view.state.is_finished and view.can_vote(key) is False]
+    if names := view.list_names(keys):
         yield Alert(
             "under_replicated",
             f"the disks of {format_list(names)} may lack scores that no entry has recorded; erase no disk, and keep "

@@ -42,6 +42,8 @@ class FormatRules:
         self.has_lane_checksums = version >= 5
         """The last lane of a masked payload holds a checksum. Before, it is 0."""
         self.records_faulty_members = version >= 5
+        self.has_commands = version >= 5
+        """The log orders approvals and evaluations. Before, an entry has the signed records that it relies on."""
 
 
 @functools.cache

@@ -1,0 +1,115 @@
+"""The rules by which commands change the `CommandState`.
+
+A command is valid if a member signed it with its next sequence number. A valid command always applies. If an entry
+has made it obsolete it has no effect, which its signer sees in the resulting state.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from swarmledger.ledger.commands.approvals import ApprovalTable
+from swarmledger.ledger.commands.context import CommandContext
+from swarmledger.ledger.commands.records import (
+    ChangeApprovals,
+    Command,
+    CommandState,
+    Evaluate,
+    ImportProgress,
+    ImportRecords,
+    Operation,
+    SetAddress,
+    verify_command,
+)
+from swarmledger.ledger.encoding import LedgerError
+from swarmledger.ledger.entry import check_evaluation, check_update_fields
+from swarmledger.ledger.formats import format_4_import
+from swarmledger.ledger.signing import Key, verify_record
+
+FIRST_SEQUENCE = 2**52
+"""It exceeds the sequence number of every evaluation that was signed before format 5."""
+
+
+class CommandChecker:
+    """Checks the commands of one decision or entry, in their order."""
+
+    def __init__(self, context: CommandContext) -> None:
+        self._context = context
+        self._next_sequences = dict(context.command_state.next_sequences)
+
+    def get_next_sequence(self, key: Key) -> int:
+        return self._next_sequences.get(key, FIRST_SEQUENCE)
+
+    def check_commands(self, commands: Iterable[Command]) -> None:
+        context, members = self._context, self._context.configuration.members
+        for command in commands:
+            if command.signer not in members:
+                raise LedgerError(f"a command is not from a member of round {context.round + 1}")
+            name, expected = members.get_member(command.signer).name, self.get_next_sequence(command.signer)
+            if command.sequence != expected:
+                raise LedgerError(f"a command of {name!r} has sequence {command.sequence}; expected {expected}")
+            if not verify_command(context.study_id, command):
+                raise LedgerError(f"a command of {name!r} has an invalid signature")
+            _check_operation(context, command.operation)
+            self._next_sequences[command.signer] = expected + 1
+
+
+def apply_commands(context: CommandContext, commands: Sequence[Command]) -> CommandState:
+    state = context.command_state
+    if not commands:
+        return state
+    addresses, approvals, progress = dict(state.addresses), ApprovalTable(context), state.import_progress
+    for command in commands:
+        match operation := command.operation:
+            case ChangeApprovals():
+                approvals.change_approvals(command.signer, operation)
+            case SetAddress(address):
+                addresses[command.signer] = address
+            case ImportRecords() if context.needs_import and not progress.is_complete:
+                progress = format_4_import.add_records(context, progress, command.signer, operation)
+                if progress.is_complete:
+                    addresses |= {record.signer: record.address for record in progress.approval_records}
+                    approvals.import_approvals(progress.approval_records, progress.proposals)
+    next_sequences = dict(state.next_sequences) | {command.signer: command.sequence + 1 for command in commands}
+    return replace(
+        approvals.create_state(),
+        next_sequences=tuple(next_sequences.items()),
+        addresses=tuple(addresses.items()),
+        import_progress=progress,
+    )
+
+
+def end_round(context: CommandContext, admitted_keys: Collection[Key]) -> CommandState:
+    """Adapt the state to the changes of an entry. `context` follows that entry and its commands."""
+    state, members = context.command_state, context.configuration.members
+    remaining_keys = members.indices.keys() - admitted_keys
+    approvals, next_sequences = ApprovalTable(context), dict(state.next_sequences)
+    approvals.end_round(remaining_keys)
+    # A site's evaluations under a new key must supersede those under its former keys.
+    next_sequences |= dict.fromkeys(admitted_keys, max(next_sequences.values(), default=FIRST_SEQUENCE) + 1)
+    return replace(
+        approvals.create_state(),
+        next_sequences=tuple(next_sequences.items()),
+        addresses=tuple(item for item in state.addresses if item[0] in remaining_keys),
+        import_progress=ImportProgress(),
+    )
+
+
+def _check_operation(context: CommandContext, operation: Operation) -> None:
+    match operation:
+        case Evaluate():
+            check_update_fields(operation.sample_count, None, metrics=operation.metrics)
+            _check_evaluated_round(context, operation.round)
+        case ImportRecords():
+            if operation.round != context.round:
+                raise LedgerError(f"an import follows round {operation.round}; expected {context.round}")
+            if not all(verify_record(context.study_id, record) for record in operation.approval_records):
+                raise LedgerError("an imported approval has an invalid signature")
+            for evaluation in operation.evaluations:
+                check_evaluation(context.study_id, evaluation)
+                _check_evaluated_round(context, evaluation.round)
+
+
+def _check_evaluated_round(context: CommandContext, round_number: int) -> None:
+    if not 0 <= round_number <= context.round:
+        raise LedgerError(f"a command has an evaluation of the uncommitted round {round_number}")

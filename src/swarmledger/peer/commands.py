@@ -1,0 +1,152 @@
+"""Signs this site's commands, and sends them to the leader until the log has them.
+
+A site has one batch in flight. Each command is created from the state after the site's earlier ones, and its sequence
+number makes it valid only there. If another command takes that number, such as one of a failed request or of a lost
+disk, the command is created again. So no signed command needs to be stored, and a site's last request always wins.
+"""
+
+import asyncio
+import dataclasses
+import math
+from collections.abc import Callable
+
+from swarmledger import tuning
+from swarmledger.errors import RequestError
+from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.records import Command, Operation, sign_command
+from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.entry import Decision, Entry
+from swarmledger.ledger.signing import Signer
+from swarmledger.ledger.state import StudyState, apply_decision
+from swarmledger.peer.stepper import Stepper
+from swarmledger.protocol.messages import CommandBatch
+from swarmledger.replica.replica import Replica
+from swarmledger.transport.rpc import Rpc
+
+OperationFactory = Callable[[StudyState], Operation]
+"""Gets the state after the site's earlier commands. It may be called again, and may raise a RequestError."""
+
+
+@dataclasses.dataclass(eq=False)
+class _Request:
+    create_operation: OperationFactory
+    is_import: bool
+    is_committed: bool = False
+    error: RequestError | None = None
+
+
+class CommandSubmitter:
+    def __init__(self, signer: Signer, replica: Replica, rpc: Rpc, stepper: Stepper) -> None:
+        self._signer = signer
+        self._replica = replica
+        self._rpc = rpc
+        self._stepper = stepper
+        self._get_time = asyncio.get_running_loop().time
+        self._requests: dict[_Request, None] = {}
+        """The unanswered ones, in their order."""
+        self._batch: dict[_Request, Command] = {}
+        self._checked_state: StudyState | None = None
+        self._destination: object = None
+        self._resend_at = 0.0
+
+    async def submit_command(
+        self,
+        create_operation: OperationFactory,
+        is_obsolete: Callable[[], bool] = lambda: False,
+        *,
+        is_import: bool = False,
+    ) -> None:
+        """Return once this peer has committed the command, or `is_obsolete`. After an error it may still commit."""
+        request, started_at = _Request(create_operation, is_import), self._get_time()
+        self._requests[request] = None
+        self._stepper.wake()
+        try:
+            while not await self._stepper.wait_until(
+                lambda: request.is_committed or is_obsolete() or request.error, self._replica.detector.tick_seconds
+            ):
+                self._check_timeout(self._get_time() - started_at)
+        finally:
+            self._requests.pop(request, None)
+        if request.error is not None and not is_obsolete():
+            raise request.error
+
+    def get_deadline(self) -> float:
+        return -math.inf if self._requests else math.inf
+
+    def handle_commit(self, value: Entry | Decision) -> None:
+        if self._batch:
+            commands = value.list_commands() if isinstance(value, Entry) else value.commands
+            signatures = {command.signature for command in commands}
+            for request in [request for request, command in self._batch.items() if command.signature in signatures]:
+                request.is_committed = True
+                del self._batch[request]
+                self._requests.pop(request, None)
+
+    def send_batch(self) -> None:
+        """Call this in each step."""
+        replica, now = self._replica, self._get_time()
+        if self._requests.keys().isdisjoint(self._batch) or not self._is_batch_valid():
+            self._batch, self._destination = self._create_batch(), None
+        leader, directive = replica.election.expected_leader, replica.election.directive
+        # A leader that lacks an entry or a decision refuses the batch, so each of its instances gets it again.
+        destination = leader, directive.prepare if directive else None
+        if self._batch and (destination != self._destination or now >= self._resend_at):
+            self._destination, self._resend_at = destination, now + replica.detector.heartbeat_seconds
+            message = CommandBatch(tuple(self._batch.values()))
+            if leader != replica.key:
+                self._rpc.send_message([leader], message)
+            elif replica.handle_message(leader, message, now):
+                self._stepper.wake()
+
+    def _check_timeout(self, waited_seconds: float) -> None:
+        replica, timeout_seconds = self._replica, self._replica.detector.timeout_seconds
+        if replica.quorum.has_quorum:
+            timeout_seconds = max(tuning.STALL_TIMEOUTS * timeout_seconds, tuning.MIN_COMMAND_TIMEOUT_SECONDS)
+        if waited_seconds < timeout_seconds:
+            return
+        if replica.commands.is_round_full:
+            raise RequestError("too_many_requests", "the members' requests since the last round exceed the limit")
+        raise RequestError(
+            "no_quorum",
+            "a majority of the members has not committed this request yet; it may take effect, so repeat it",
+        )
+
+    def _is_batch_valid(self) -> bool:
+        """An invalid batch never becomes valid again, so its replacement cannot repeat a command."""
+        if (state := self._replica.history.state) is not self._checked_state:
+            try:
+                CommandChecker(state).check_commands(self._batch.values())
+            except LedgerError:
+                return False
+            self._checked_state = state
+        return True
+
+    def _create_batch(self) -> dict[_Request, Command]:
+        state, batch, byte_count = self._replica.history.state, dict[_Request, Command](), 0
+        if not self._replica.quorum.has_caught_up:
+            return batch
+        for request in [request for request in self._requests if request.is_import or not state.needs_import]:
+            try:
+                batch[request] = command = self._create_command(state, request)
+            except RequestError as error:
+                request.error = error
+                del self._requests[request]
+                continue
+            byte_count += len(encode_value(command))
+            if len(batch) == tuning.MAX_BATCH_COMMAND_COUNT or byte_count >= tuning.MAX_DECISION_COMMAND_BYTES:
+                break
+            state = apply_decision(state, Decision(*state.position, state.head_hash, commands=(command,)))
+        return batch
+
+    def _create_command(self, state: StudyState, request: _Request) -> Command:
+        key = self._signer.key
+        if key not in state.members:
+            name = self._replica.history.find_name(key)
+            raise RequestError("not_member", f"{name!r} is not a member of round {state.round + 1}")
+        # No entry ends the decisions of a finished study, so one site must not use up their limit.
+        own_count = sum(command.signer == key for command in state.list_commands()) if state.is_finished else 0
+        if own_count >= tuning.MAX_FINISHED_SITE_COMMAND_COUNT:
+            raise RequestError(
+                "too_many_requests", f"this site has reached the limit of {own_count} requests after the finish"
+            )
+        return sign_command(self._signer, CommandChecker(state).get_next_sequence(key), request.create_operation(state))

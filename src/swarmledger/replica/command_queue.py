@@ -1,0 +1,110 @@
+"""The commands that wait at a leader for a decision or an entry. It is volatile, because the sites resend them."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from swarmledger import tuning
+from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.records import Command, ImportRecords, list_evaluations
+from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.ledger.formats import format_4_import
+from swarmledger.ledger.history import History
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.failure_detector import FailureDetector
+
+
+class _Batch(NamedTuple):
+    commands: tuple[Command, ...]
+    first_received_at: float
+    last_received_at: float
+
+
+class CommandQueue:
+    """Holds one batch per member, the oldest first. Each is valid in the newest state, and is proposed whole."""
+
+    def __init__(self, history: History, detector: FailureDetector) -> None:
+        self._history = history
+        self._detector = detector
+        self._batches: dict[Key, _Batch] = {}
+        self._position = 0, 0
+        self._round_byte_count = 0
+        """The size of the commands in the decisions before `_position`."""
+
+    @property
+    def is_round_full(self) -> bool:
+        """Whether only the open round's entry can record anything further. A finished study has no such entry."""
+        self._follow_log()
+        state = self._history.state
+        factor = tuning.FINISHED_LOG_LIMIT_FACTOR if state.is_finished else 1
+        is_large = self._round_byte_count >= factor * tuning.MAX_ROUND_COMMAND_BYTES
+        return not state.needs_import and (is_large or len(state.decisions) >= factor * tuning.MAX_DECISION_COUNT)
+
+    def add_batch(self, key: Key, commands: tuple[Command, ...], now: float) -> bool:
+        """Replace the batch of `key` unless `commands` are invalid. Return whether they are valid and new."""
+        self._follow_log()
+        if (batch := self._batches.get(key)) is not None and batch.commands == commands:
+            self._batches[key] = batch._replace(last_received_at=now)
+            return False
+        is_own = 0 < len(commands) <= tuning.MAX_BATCH_COMMAND_COUNT and all(item.signer == key for item in commands)
+        if not is_own or not self._is_valid(CommandChecker(self._history.state), commands):
+            return False
+        self._batches[key] = _Batch(commands, batch.first_received_at if batch else now, now)
+        return True
+
+    def get_first_arrival(self) -> float:
+        self._follow_log()
+        return next((batch.first_received_at for batch in self._batches.values()), math.inf)
+
+    def get_due_time(self) -> float:
+        """A decision costs each peer time in proportion to the members, and so does the wait for more commands."""
+        first_arrival, member_count = self.get_first_arrival(), len(self._history.state.members)
+        return first_arrival + (member_count - len(self._batches)) * tuning.COMMAND_DELAY_SECONDS_PER_MEMBER
+
+    def select_commands(self, now: float) -> tuple[Command, ...]:
+        """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""
+        self._follow_log()
+        # A site stops resending a command once its request has failed. The command must not take effect much later.
+        expired_at = now - self._detector.timeout_seconds
+        self._batches = {key: batch for key, batch in self._batches.items() if batch.last_received_at > expired_at}
+        selected, byte_count = list[Command](), 0
+        for commands in self._iterate_batches():
+            selected += commands
+            if (byte_count := byte_count + len(encode_value(commands))) >= tuning.MAX_DECISION_COMMAND_BYTES:
+                break
+        return tuple(selected)
+
+    def _iterate_batches(self) -> Iterator[list[Command]]:
+        """Omit the imported records that the log or an earlier batch has. Most members send the same ones."""
+        state = self._history.state
+        progress, signatures = state.command_state.import_progress, None
+        for batch in self._batches.values():
+            commands = list(batch.commands)
+            for index, command in enumerate(commands):
+                if isinstance(command.operation, ImportRecords):
+                    signatures = signatures or {item.signature for item in list_evaluations(state.list_commands())}
+                    records = format_4_import.omit_known_records(state, progress, signatures, command.operation)
+                    progress = format_4_import.add_records(state, progress, command.signer, records)
+                    signatures.update(item.signature for item in records.evaluations)
+                    commands[index] = replace(command, operation=records)
+            yield commands
+
+    def _follow_log(self) -> None:
+        state = self._history.state
+        if state.position == self._position:
+            return
+        if state.position[0] != self._position[0]:
+            self._position, self._round_byte_count = (state.position[0], 0), 0
+        self._round_byte_count += sum(len(encode_value(item.commands)) for item in state.decisions[self._position[1] :])
+        self._position, checker = state.position, CommandChecker(state)
+        self._batches = {key: batch for key, batch in self._batches.items() if self._is_valid(checker, batch.commands)}
+
+    def _is_valid(self, checker: CommandChecker, commands: tuple[Command, ...]) -> bool:
+        try:
+            checker.check_commands(commands)
+        except LedgerError:
+            return False
+        is_import = all(isinstance(command.operation, ImportRecords) for command in commands)
+        return is_import or not self._history.state.needs_import
