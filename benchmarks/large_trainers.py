@@ -156,8 +156,9 @@ class _NoiseOptimizer(torch.optim.Optimizer):
         super().__init__(site.model.parameters(), {"lr": 1.0})
         self._site = site
 
-    def step(self, closure: Callable[[], object] = lambda: None) -> None:
-        closure()
+    def step(self, closure: Callable[[], object] | None = None) -> None:
+        if closure is not None:
+            closure()
         self._site.train_model()
 
 

@@ -58,7 +58,7 @@ def bulk_requests(monkeypatch):
         return read_stream(*arguments)
 
     def record_upload(stream, parts, timeout_seconds):
-        if sum(map(len, parts)) > ELEMENT_COUNT:
+        if sum(map(len, parts := list(parts))) > ELEMENT_COUNT:
             directions.append("upload")
         send_body(stream, parts, timeout_seconds)
 

@@ -221,16 +221,12 @@ def test_unsupported_model_is_refused_without_a_peer(tmp_path, create_model, exp
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("version", [1, 2])
-def test_sharded_model_is_refused_with_the_remedy(tmp_path, version):
-    from torch.distributed import device_mesh, fsdp
+def test_fsdp1_is_refused_with_the_remedy(tmp_path):
+    from torch.distributed import fsdp
 
     torch.distributed.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
     try:
-        if version == 1:
-            model = fsdp.FullyShardedDataParallel(nn.Linear(2, 2), device_id=torch.device("cpu"))
-        else:
-            model = fsdp.fully_shard(nn.Linear(2, 2), mesh=device_mesh.init_device_mesh("cpu", (1,)))
+        model = fsdp.FullyShardedDataParallel(nn.Linear(2, 2), device_id=torch.device("cpu"))
         with pytest.raises(SwarmLedgerError, match=r"is sharded.*use DistributedDataParallel"):
             SwarmCallback(model, tmp_path, sample_count=1).on_train_begin()
     finally:

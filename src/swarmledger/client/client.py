@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, Self, SupportsIndex
 
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
-from swarmledger.client.model import Model, download_model
+from swarmledger.client.model import Model, WeightReceiver, download_model, read_weights
 from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
@@ -54,6 +54,8 @@ class Client:
         else:
             self._connection = ApiConnection.from_site(Path(site_directory).expanduser())
         self.dry_run = dry_run
+        self.receive_weights: WeightReceiver = read_weights
+        """The callbacks replace it, to stream each model into their module."""
         self._is_closed = False
         self._has_warned = False
 
@@ -112,7 +114,7 @@ class Client:
             try:
                 connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
                 selected_round = self._get_latest_round(connection) if round_number is None else round_number
-                return download_model(connection, selected_round, wait_seconds=0)
+                return download_model(connection, selected_round, 0, self.receive_weights)
             except SwarmLedgerError as error:
                 # Retention can prune the newest model between the two requests.
                 is_overtaken = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
@@ -264,7 +266,7 @@ class Client:
 
     def _download_base_model(self, status: Status, wait_seconds: float) -> Model | None:
         try:
-            return download_model(self._connection, status["committed_round"], wait_seconds)
+            return download_model(self._connection, status["committed_round"], wait_seconds, self.receive_weights)
         except HttpStatusError as error:
             # A newer round was committed, or the peer restarted, after `status` was read.
             if error.code in ("pruned", "not_committed"):

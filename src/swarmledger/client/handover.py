@@ -9,7 +9,7 @@ import select
 import socket
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -51,7 +51,7 @@ class Channel:
         finally:
             os.close(descriptors[0])
 
-    def send_update(self, parts: Sequence[memoryview], timeout_seconds: float, request: socket.socket) -> None:
+    def send_update(self, parts: Iterable[memoryview], timeout_seconds: float, request: socket.socket) -> None:
         """Return once the peer has copied all `parts`, or has responded on `request`.
 
         The header, which is the first part, has blocks of its own, so that no chunk spans two blocks.
@@ -71,7 +71,8 @@ class Channel:
             return False
 
         filled_slot_count = update_offset = 0
-        for section in (parts[:1], parts[1:]):
+        parts = iter(parts)
+        for section in ([next(parts)], parts):
             for block in _split_blocks(section, self._slot_bytes):
                 if filled_slot_count < channels.SLOT_COUNT:
                     filled_slot_count += 1

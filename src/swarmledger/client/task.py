@@ -16,7 +16,7 @@ from swarmledger.client.http import ApiConnection, HttpStatusError
 from swarmledger.client.model import Model
 from swarmledger.client.presence import TrainerLease
 from swarmledger.client.retry import Backoff, logger
-from swarmledger.client.update import Metrics, Update
+from swarmledger.client.update import LazyWeights, Metrics, Update
 from swarmledger.errors import SwarmLedgerError
 
 # Refusals that say nothing about the update's validity: the training loop continues.
@@ -79,7 +79,7 @@ class Task:
 
     def submit(
         self,
-        weights: Mapping[str, ArrayLike],
+        weights: Mapping[str, ArrayLike] | LazyWeights,
         sample_count: SupportsIndex,
         *,
         step_count: SupportsIndex | None = None,

@@ -6,10 +6,11 @@ checks the values, and `check_values` applies the same rules for a dry run.
 
 import functools
 import hashlib
+import itertools
 import operator
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import Any, SupportsFloat, SupportsIndex
+from typing import Any, NamedTuple, SupportsFloat, SupportsIndex
 from urllib.parse import urlencode
 
 import msgspec
@@ -40,11 +41,27 @@ class InvalidUpdateError(RequestError):
         super().__init__("invalid_update", message)
 
 
+class LazyWeights(NamedTuple):
+    """Arrays that need not be in memory together. `read_arrays` yields those of its names in order, at each call."""
+
+    types: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]]
+    read_arrays: Callable[[list[str]], Iterable[NDArray[Any]]]
+
+    def list_specs(self) -> list[TensorSpec]:
+        types = self.types.items()
+        return [TensorSpec(name, _DTYPE_NAMES.get(dtype) or dtype.name, shape) for name, (dtype, shape) in types]
+
+    def iterate_parts(self, layout: ModelLayout) -> Iterator[memoryview]:
+        """Yield the bytes of each tensor, in the order of the canonical file."""
+        for array in self.read_arrays([spec.name for spec in layout.tensors]):
+            yield np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+
+
 class Update:
     def __init__(
         self,
         base_model: Model,
-        weights: Mapping[str, ArrayLike],
+        weights: Mapping[str, ArrayLike] | LazyWeights,
         sample_count: SupportsIndex,
         step_count: SupportsIndex | None = None,
         metrics: Metrics | None = None,
@@ -69,27 +86,27 @@ class Update:
         self._query |= {name: msgspec.json.encode(table) for name, table in tables.items()}
         with _convert_validation_errors():
             check_update_fields(self._sample_count, steps, **tables)
-            layout, self._parts = encode_weights(weights)
-            if layout.header != self._layout.header:
-                self._layout.map_header(layout.header[HEADER_PREFIX_BYTES:])
+            self._weights = weights if isinstance(weights, LazyWeights) else _convert_weights(weights)
+            if set(specs := self._weights.list_specs()) != set(self._layout.tensors):
+                self._layout.map_header(ModelLayout(specs).header[HEADER_PREFIX_BYTES:])
             if isinstance(untrained_tensors, str) or not isinstance(untrained_tensors, Iterable):
                 raise SchemaError(f"untrained_tensors must be a collection of names, got {untrained_tensors!r}")
-            self._parts[0] = memoryview(declare_untrained_tensors(layout, list(untrained_tensors)))
+            self._header = declare_untrained_tensors(self._layout, list(untrained_tensors))
 
     def upload(self, connection: ApiConnection, preprocessing_fingerprint: str | None = None) -> str:
         """Make one attempt, and return the update hash."""
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
         if preprocessing_fingerprint is not None:
             path += "&" + urlencode({"preprocessing_fingerprint": preprocessing_fingerprint})
-        file_size = str(len(self._parts[0]) + self._layout.data_size)
+        file_size, parts = str(len(self._header) + self._layout.data_size), self._iterate_parts()
         with connection.use_channel() as channel:
             if channel is None:
                 headers = {"Content-Type": "application/octet-stream", "Content-Length": file_size}
-                request = connection.open_response("PUT", path, headers, self._parts, TRANSFER_TIMEOUT_SECONDS)
+                request = connection.open_response("PUT", path, headers, parts, TRANSFER_TIMEOUT_SECONDS)
             else:
                 headers = {**channel.headers, UPDATE_LENGTH_HEADER: file_size, "Content-Length": "0"}
                 timeout_seconds = min(TRANSFER_TIMEOUT_SECONDS, connection.max_timeout_seconds)
-                send_update = functools.partial(channel.send_update, self._parts, timeout_seconds)
+                send_update = functools.partial(channel.send_update, parts, timeout_seconds)
                 request = connection.open_response("PUT", path, headers, (), TRANSFER_TIMEOUT_SECONDS, send_update)
             with request as response:
                 return str(connection.read_json(response)["update_hash"])
@@ -97,7 +114,7 @@ class Update:
     def compute_hash(self) -> str:
         """Return the update hash of the arrays' current content."""
         digest = hashlib.sha256()
-        for part in self._parts:
+        for part in self._iterate_parts():
             digest.update(part)
         return digest.hexdigest()
 
@@ -105,22 +122,28 @@ class Update:
         layout = self._layout
         splitter = ChunkSplitter(layout, [(0, layout.data_size)])
         with _convert_validation_errors():
-            for part in self._parts[1:]:
+            for part in self._weights.iterate_parts(layout):
                 for offset in range(0, len(part), layout.chunk_size):
                     for index, chunk in splitter.feed(part[offset : offset + layout.chunk_size]):
                         check_chunk(layout, index, chunk, self._sample_count)
 
+    def _iterate_parts(self) -> Iterator[memoryview]:
+        return itertools.chain([memoryview(self._header)], self._weights.iterate_parts(self._layout))
+
 
 def encode_weights(weights: Mapping[str, ArrayLike]) -> tuple[ModelLayout, list[memoryview]]:
     """Return the layout and the canonical file in parts: the header, then each tensor."""
+    lazy_weights = _convert_weights(weights)
+    layout = ModelLayout(lazy_weights.list_specs())
+    return layout, [memoryview(layout.header), *lazy_weights.iterate_parts(layout)]
+
+
+def _convert_weights(weights: Mapping[str, ArrayLike]) -> LazyWeights:
     if not isinstance(weights, Mapping):
         raise SchemaError(f"weights must be a mapping from tensor names to arrays, got {type(weights).__name__}")
     arrays = {name: _convert_array(name, value) for name, value in weights.items()}
-    layout = ModelLayout(
-        TensorSpec(name, _DTYPE_NAMES.get(array.dtype, array.dtype.name), array.shape) for name, array in arrays.items()
-    )
-    tensor_parts = [arrays[spec.name].reshape(-1).view(np.uint8).data for spec in layout.tensors]
-    return layout, [memoryview(layout.header), *tensor_parts]
+    types = {name: (array.dtype, array.shape) for name, array in arrays.items()}
+    return LazyWeights(types, functools.partial(map, arrays.__getitem__))
 
 
 def create_evaluation(metrics: Metrics, sample_count: SupportsIndex | None) -> dict[str, Any]:

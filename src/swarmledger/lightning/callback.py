@@ -14,17 +14,15 @@ from swarmledger.lightning.checkpoints import Checkpoints
 from swarmledger.lightning.evaluation_logs import EvaluationLogs, use_batch_hook_name
 from swarmledger.lightning.limits import TrainerLimits, restore_stop_conditions
 from swarmledger.torch import callback as torch_callback
+from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
 from swarmledger.torch.schedule import is_step_scheduler, save_configuration
-from swarmledger.torch.state import (
-    SHARDING_REMEDY,
-    get_class_names,
-)
+from swarmledger.torch.state import SHARDING_REMEDY
 
-_SHARDING_STRATEGIES = {"FSDPStrategy", "XLAFSDPStrategy", "DeepSpeedStrategy", "ModelParallelStrategy"}
+_REFUSED_STRATEGIES = {"FSDPStrategy", "XLAFSDPStrategy", "DeepSpeedStrategy"}
 _AVERAGING_PROBLEM = (
     "would replace the study's model with an average of this site's local weights; remove it, and average the "
     "committed models in on_merged_model"
@@ -104,8 +102,10 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
                     "on_merged_model, call the module on the batches yourself"
                 )
             return
-        if get_class_names(trainer.strategy) & _SHARDING_STRATEGIES:
-            raise SwarmLedgerError(f"the strategy is {type(trainer.strategy).__name__}: {SHARDING_REMEDY}")
+        if get_class_names(trainer.strategy) & _REFUSED_STRATEGIES:
+            raise SwarmLedgerError(
+                f"{type(trainer.strategy).__name__}: {SHARDING_REMEDY}, which ModelParallelStrategy runs"
+            )
         for callback in trainer.callbacks:
             for class_name in get_class_names(callback) & _PROBLEM_BY_CALLBACK.keys():
                 raise SwarmLedgerError(f"{type(callback).__name__} {_PROBLEM_BY_CALLBACK[class_name]}")

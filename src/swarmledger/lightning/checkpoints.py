@@ -53,7 +53,10 @@ class Checkpoints:
             ):
                 save_checkpoint(trainer, filepath, *arguments, **options)
 
-        get_state_dict = staticmethod(swarm.get_committed_state_dict)
+        def get_state_dict(strategy: Any) -> Any:
+            """The strategy of a sharded module decides whether the checkpoint has shards or whole tensors."""
+            return get_local_state_dict(strategy) if swarm.is_sharded else swarm.get_committed_state_dict()
+
         adapter.add_override(override_members(trainer.strategy, lightning_module_state_dict=get_state_dict))
         adapter.add_override(override_members(trainer, save_checkpoint=save_committed_model))
         adapter.share_method(swarm, trainer, "save_checkpoint")

@@ -10,8 +10,8 @@ import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_list
+from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.overrides import override_members
-from swarmledger.torch.state import get_class_names
 
 
 @contextmanager

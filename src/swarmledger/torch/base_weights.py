@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 
+from swarmledger.torch.dtensors import get_whole_shape, is_dtensor
 from swarmledger.torch.state import get_state, is_dense_tensor, map_modules_by_prefix
 
 
@@ -53,6 +54,8 @@ def group_quantized_names(module: torch.nn.Module) -> list[list[str]]:
 
 
 def _is_quantized_parameter(value: torch.nn.Parameter) -> bool:
+    if is_dtensor(value):
+        return False
     has_codes = not (value.is_floating_point() or value.is_complex()) or hasattr(value, "__tensor_flatten__")
     return has_codes and type(value) is not torch.nn.Parameter and not value.requires_grad
 
@@ -93,4 +96,4 @@ class ComparableState(Mapping[str, torch.Tensor]):
     def get_type(self, name: str) -> tuple[str, tuple[int, ...]]:
         """Return the dtype and the shape, without loading an offloaded tensor."""
         value = self._state[name] if isinstance(self._state[name], torch.Tensor) else self[name]
-        return str(value.dtype).removeprefix("torch."), tuple(value.shape)
+        return str(value.dtype).removeprefix("torch."), get_whole_shape(value)

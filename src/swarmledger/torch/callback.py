@@ -13,12 +13,13 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, TypedDict
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
-from swarmledger.client.task import Outcome
+from swarmledger.client.task import Outcome, Task
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.continuity import ContinuityCheck
@@ -29,9 +30,10 @@ from swarmledger.torch.evaluation import (
     use_evaluation_mode,
     use_mode,
 )
-from swarmledger.torch.local_files import find_state_directory, retry_while_disk_is_full
+from swarmledger.torch.local_files import find_state_directory
+from swarmledger.torch.local_sync import LocalTensorSync
 from swarmledger.torch.local_tensors import LocalTensorKeeper
-from swarmledger.torch.metric_schedule import MetricTrack, RoundScore
+from swarmledger.torch.metric_schedule import RoundScore
 from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.optimization import (
     ProximalTerm,
@@ -45,19 +47,17 @@ from swarmledger.torch.optimization import (
 from swarmledger.torch.pacing import GapPredictor, predict_preparation
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
-from swarmledger.torch.schedule import StudySchedule
+from swarmledger.torch.schedule_set import ScheduleSet, create_metric_error
 from swarmledger.torch.scopes import ScopeStack
-from swarmledger.torch.selection import Patterns
+from swarmledger.torch.selection import Patterns, TensorSelection
 from swarmledger.torch.session import RoundPlan, StudySession
-from swarmledger.torch.state import Tensors, load_tensors, unwrap_model
+from swarmledger.torch.state import unwrap_model
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 from swarmledger.torch.untrained import GradientMonitor
 
 logger = logging.getLogger("swarmledger.torch")
 
 MAX_NON_FINITE_UPDATE_COUNT = 3
-# The steps of a warm-up that a round counts for, in a study without `max_rounds` and without a limit of steps.
-_NOMINAL_STEPS_PER_ROUND = 100
 # The time to evaluate and store the local weights varies, so the reserve for it depends on several rounds.
 _PREPARATION_HISTORY_LENGTH = 8
 # After SIGTERM, an unavailable peer may delay the last update by this long.
@@ -112,7 +112,8 @@ class SwarmCallback:
     `evaluate_model(module)` returns metrics. It runs on every rank, on the unwrapped module, in evaluation mode and
     without gradients: once per round for the merged model, and once for the local weights.
     `evaluation_sample_count` is the number of samples that it scores.
-    `on_merged_model(module, round_number)` runs on rank 0 while the module holds that round's model.
+    `on_merged_model(module, round_number)` runs while the module holds that round's model: on rank 0, or on every rank
+    of a sharded module.
     `on_revert` precedes it with the same arguments if that model undoes earlier rounds. Without it, each
     `AveragedModel` of the module restarts from that model.
     `proximal_mu` adds FedProx's term to the steps of `optimizer`. The state of `optimizer` is reset after a
@@ -173,17 +174,13 @@ class SwarmCallback:
         self._dry_run = dry_run
         self._preprocessing_fingerprint = preprocessing_fingerprint
         self._allow_differing_ties = allow_differing_ties
-        self._schedules: list[StudySchedule] = []
-        self._are_schedulers_checked = False
+        self._schedules = ScheduleSet()
         self._metric_names: set[str] = set()
         self._training: _Training | None = None
         self._step_limit: int | None = None
-        self._steps_per_round = _NOMINAL_STEPS_PER_ROUND
         self._round_fraction = 0.0
         self._gaps = GapPredictor()
         self._load_seconds = 0.0
-        self._disk_wait_seconds = 0.0
-        """How long the last write of local tensors waited for space. Later rounds need not reserve that time."""
         self._preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
         self._uses_batch_hook = False
         self._non_finite_count = 0
@@ -214,16 +211,12 @@ class SwarmCallback:
         """
         metric_names = [monitor] if isinstance(monitor, str) else monitor
         if metric_names and self._evaluate_model is None:
-            raise _create_metric_error(scheduler, metric_names)
-        optimizer = getattr(scheduler, "optimizer", None)
-        if schedule := next((item for item in self._schedules if item.optimizer is optimizer), None):
-            schedule.add_scheduler(scheduler, total_steps, metric_names)
-        else:
-            self._schedules.append(StudySchedule(scheduler, total_steps, metric_names))
+            raise create_metric_error(scheduler, metric_names)
+        self._schedules.attach_scheduler(scheduler, total_steps, metric_names)
         if self.round is not None:
             if metric_names:
                 with self._stop_on_termination():
-                    self._set_scores(self._fetch_scores())
+                    self._schedules.set_scores(self._fetch_scores(), self._metric_names)
             self._set_progress(self._round_fraction)
 
     def on_train_begin(self) -> None:
@@ -232,14 +225,15 @@ class SwarmCallback:
             return
         # Frameworks create the process group after the script has constructed its callbacks.
         self._ranks = RankGroup()
-        self._ranks.collective_functions = self.framework.collective_functions
+        self._ranks.collective_functions |= self.framework.collective_functions
+        selection = TensorSelection(self._model, self._local_tensors, self._ranks)
+        selection.allow_differing_ties, self._shards = self._allow_differing_ties, selection.shards
         state_directory = find_state_directory(self._site_directory)
-        self._replica = Replica(self._model, self._local_tensors, state_directory, self.framework.has_explicit_steps)
+        self._replica = Replica(self._model, selection, state_directory, self.framework.has_explicit_steps)
         self._continuity = ContinuityCheck(self._model, self._optimizers)
-        self._replica.selection.allow_differing_ties = self._allow_differing_ties
-        self._check_schedulers()
+        self._schedules.refuse_unattached_schedulers()
         # The script may construct further schedulers from the study's settings.
-        self._are_schedulers_checked = False
+        self._schedules.is_checked = False
         self._ranks.run_on_rank_zero(self._create_session)
         with self._stop_on_termination():
             self._begin_round()
@@ -271,7 +265,7 @@ class SwarmCallback:
             self.guard.end_epoch()
         else:
             self.guard.end_step()
-        if not self._ranks.run_on_rank_zero(self.guard.has_restored_model):
+        if not any(self._shards.run_on_owners(self.guard.has_restored_model)):
             self._synchronize_if_due()
 
     def on_train_end(self) -> None:
@@ -283,7 +277,7 @@ class SwarmCallback:
         with self._stop_on_termination():
             if not self.should_stop and not self._needs_model:
                 self._run_session(StudySession.announce_stop)
-                has_restored_model = has_trained and self._ranks.run_on_rank_zero(self.guard.has_restored_model)
+                has_restored_model = has_trained and any(self._shards.run_on_owners(self.guard.has_restored_model))
                 if has_restored_model:
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
                 elif has_trained:
@@ -314,7 +308,7 @@ class SwarmCallback:
         if self._training is not None:
             self.guard.release()
             self._continuity.release()
-            self._keeper.release()
+            self._local_sync.keeper.release()
             self._replica.local_state.release()
             self._replica.release_layers()
             # The loop may have trained on until the end of its epoch after the study finished.
@@ -324,6 +318,11 @@ class SwarmCallback:
     def guard(self) -> ModelGuard:
         self._get_training()
         return self._replica.guard
+
+    @property
+    def is_sharded(self) -> bool:
+        """Whether the ranks hold shards of the module. It is known from the start of `on_train_begin`."""
+        return self._shards.is_sharded
 
     @contextmanager
     def modify_model(self) -> Iterator[None]:
@@ -352,7 +351,9 @@ class SwarmCallback:
             return
         with self.scopes.enter_scope(lambda: self._replica.use_committed_state(block_name)):
             yield
-        self._store_local_changes()
+        # After `close`, the file may hold the later tensors of a submitted update. One rank cannot store shards.
+        if not (self._is_closed or self._shards.is_sharded):
+            self._local_sync.store_changes()
 
     def get_committed_state_dict(self) -> dict[str, Any]:
         """Return the module's `state_dict` with the last committed model, for a checkpoint. Do not modify it."""
@@ -372,7 +373,7 @@ class SwarmCallback:
         """For a framework that has rebuilt its optimizers during the training. It then attaches their schedulers."""
         anchors = {} if self._proximal_term is None else self._proximal_term.anchors
         self._release_optimizers()
-        self._schedules, self._optimizers = [], optimizers
+        self._optimizers = optimizers
         self._continuity.replace_optimizers(optimizers)
         if self._revert_round:
             record_revert(self._continuity.optimizers, self._revert_round)
@@ -382,13 +383,13 @@ class SwarmCallback:
 
     def _release_optimizers(self) -> None:
         self._load_hooks.close()
-        for schedule in reversed(self._schedules):
-            schedule.release()
+        self._schedules.release()
         if self._proximal_term is not None:
             self._proximal_term.release()
 
     def _create_session(self) -> None:
-        self._session = StudySession(self._site_directory, self._dry_run, self._preprocessing_fingerprint)
+        options = self._dry_run, self._preprocessing_fingerprint, self._replica.receiver.receive_weights
+        self._session = StudySession(self._site_directory, *options)
 
     def _run_session(self, function: Callable[[StudySession], Any]) -> Any:
         """Return the result of `function` for rank 0's session on every rank."""
@@ -435,7 +436,7 @@ class SwarmCallback:
             return
         if not training.has_trained:
             self._replica.check_tensor_names()
-            self._check_schedulers()
+            self._schedules.refuse_unattached_schedulers()
             self._load_hooks.close()
         training.has_trained = True
         self._continuity.check_step()
@@ -458,120 +459,79 @@ class SwarmCallback:
 
     def _set_progress(self, round_fraction: float) -> None:
         assert self.round is not None
-        self._round_fraction, round_count = round_fraction, self.round - 1 + round_fraction
-        self.progress = self.max_rounds and min(1.0, round_count / self.max_rounds)
-        round_end = min(1.0, self.round / self.max_rounds) if self.max_rounds else self.round * self._steps_per_round
+        self._round_fraction = round_fraction
+        # A scheduler's function may read `progress`.
+        self.progress = self._schedules.compute_progress(self.round, round_fraction)
         with self.framework.create_schedule_scope():
-            for schedule in self._schedules:
-                schedule.advance(self.progress, round_count * self._steps_per_round, round_end)
-
-    def _list_metric_tracks(self) -> list[MetricTrack]:
-        return [track for schedule in self._schedules for track in schedule.metric_tracks]
-
-    def _check_schedulers(self) -> None:
-        """Search the process at the start, and at the first step that has a schedule."""
-        if self._schedules and not self._are_schedulers_checked:
-            for schedule in self._schedules:
-                schedule.refuse_unattached_schedulers()
-            self._are_schedulers_checked = True
+            self._schedules.advance_schedules(self.round, round_fraction)
 
     def _fetch_scores(self) -> list[RoundScore]:
-        return self._wait_for_peer(StudySession.fetch_scores) if self._list_metric_tracks() else []
-
-    def _set_scores(self, scores: list[RoundScore]) -> None:
-        for track in self._list_metric_tracks():
-            if self._metric_names.isdisjoint(track.metric_names):
-                raise _create_metric_error(track.scheduler, track.metric_names)
-        timed_scores = [
-            (score.round / self.max_rounds if self.max_rounds else score.round * self._steps_per_round, score.metrics)
-            for score in scores
-        ]
-        for schedule in self._schedules:
-            schedule.set_scores(timed_scores)
+        return self._wait_for_peer(StudySession.fetch_scores) if self._schedules.list_metric_tracks() else []
 
     def _synchronize_model(self) -> None:
-        local_state, start_time = self._replica.local_state, time.monotonic()
+        assert self.round is not None
+        start_time = time.monotonic()
         with use_mode(self._model, is_training=True):
-            self.guard.verify_model_state()
-            self._replica.check_tensor_names()
-            tensor_name = self._ranks.run_on_rank_zero(self._replica.find_non_finite_tensor)
-            if tensor_name is not None:
-                self._recover_from_non_finite_update(tensor_name)
+            self._ranks.run_on_all_ranks(self._verify_model_state)
+            if tensor_names := set(self._shards.run_on_owners(self._replica.find_non_finite_tensor)) - {None}:
+                self._recover_from_non_finite_update(min(map(str, tensor_names)))
                 return
             self._non_finite_count = 0
             metrics = self._compute_metrics()
-            local_state.compare_hashes()
-            local_state.record_changes()
-            tensors = local_state.get_current_tensors()
-            self._run_session(lambda session: self._store_update_tensors(tensors, session.model_round + 1))
-            self._preparation_seconds.append(time.monotonic() - start_time - self._disk_wait_seconds)
-            self.last_outcome = self._run_session(lambda session: self._submit_unless_terminated(session, metrics))
+            self._local_sync.store_update(self.round, self._continuity.update_optimizers)
+            self._preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
+            self.last_outcome = self._submit_update(metrics)
         if self._dry_run:
             self.should_stop = True
             self.guard.release()
         else:
             self._begin_round()
 
-    def _store_update_tensors(self, tensors: Tensors, round_number: int) -> None:
-        if self._keeper.has_unchecked_tensors and not self._replica.has_committed_model():
-            self._keeper.check_unchanged_tensors(self._replica.local_state, self._continuity.update_optimizers())
-        self._write_local_files(self._keeper.save, tensors, round_number)
+    def _verify_model_state(self) -> None:
+        self.guard.verify_model_state()
+        self._replica.check_tensor_names()
 
-    def _write_local_files(self, function: Callable[..., Any], *arguments: object) -> Any:
-        """Call a method of the keeper with the local state and `arguments`. SIGTERM ends a wait for disk space."""
-
-        def run_attempt() -> Any:
-            self._disk_wait_seconds = time.monotonic() - start_time
-            return function(self._replica.local_state, *arguments)
-
-        start_time = time.monotonic()
-        return retry_while_disk_is_full(run_attempt, lambda: self.termination.is_terminating)
-
-    def _submit_unless_terminated(self, session: StudySession, metrics: Metrics) -> Outcome:
-        if not self.termination.is_terminating:
-            return self.termination.run_wait(lambda: self._submit_update(session, metrics, None))
-        try:
-            return self._submit_update(session, metrics, _TERMINATION_SUBMIT_SECONDS)
-        except SwarmLedgerError as error:
-            logger.warning("the update for round %s was not submitted: %s", self.round, error)
-            raise WaitInterrupted from error
-
-    def _submit_update(self, session: StudySession, metrics: Metrics, timeout_seconds: float | None) -> Outcome:
-        assert session.task is not None
-        return session.task.submit(
-            self._replica.export_update(),
-            self._sample_count,
+    def _submit_update(self, metrics: Metrics) -> Outcome:
+        untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
+        submit = partial(
+            Task.submit,
+            weights=self._replica.export_update(),
+            sample_count=self._sample_count,
             step_count=self._get_training().step_count or None,
             metrics=metrics,
             base_model_metrics=self._reported_metrics,
             evaluation_sample_count=self._evaluation_sample_count,
-            untrained_tensors=() if self._is_modified else self._gradients.list_untrained_names(),
-            timeout_seconds=timeout_seconds,
+            untrained_tensors=() if self._is_modified else sorted(untrained_names),
         )
+
+        def submit_unless_terminated(session: StudySession) -> Outcome:
+            task = session.task
+            assert task is not None
+            if not self.termination.is_terminating:
+                return self.termination.run_wait(partial(submit, task))
+            try:
+                return submit(task, timeout_seconds=_TERMINATION_SUBMIT_SECONDS)
+            except SwarmLedgerError as error:
+                logger.warning("the update for round %s was not submitted: %s", self.round, error)
+                raise WaitInterrupted from error
+
+        outcome: Outcome = self._run_session(submit_unless_terminated)
+        return outcome
 
     def _begin_round(self) -> None:
         is_retry, self._needs_model = self._needs_model, True
-        plan: RoundPlan = self._wait_for_peer(lambda session: session.wait_for_round(self._loaded_round, is_retry))
-        tensors = self._ranks.broadcast_tensors({} if self._session is None else self._session.tensors)
-        is_first = self._loaded_round is None
-        study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
-        scores = self._fetch_scores()
-        if study:
-            revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
-            self._revert_round = max(revert_rounds, default=0)
         with (
             use_mode(self._model, is_training=True),
             self._continuity.watch_load(self._replica.list_shared_parameters()),
+            self._replica.receive_model(),
         ):
-            restored_names = self._restore_local_tensors(study, tensors) if study and not self._training else set()
-            if study and self._revert_round:
-                entry = self._wait_for_peer(lambda session: session.fetch_entry(self._revert_round))
-                self._keeper.follow_revert(self._ranks, entry["round"], entry["model_hash"], study["reverted_ranges"])
+            plan: RoundPlan = self._wait_for_peer(lambda session: session.wait_for_round(self._loaded_round, is_retry))
+            is_first = self._loaded_round is None
+            study = self._wait_for_peer(StudySession.fetch_site_history) if is_first or plan.follows_revert else None
+            scores = self._fetch_scores()
+            restored_names = self._restore_local_tensors(study, plan) if study else set()
             start_time = time.monotonic()
-            self._replica.load_committed_model(tensors, restored_names)
-            self._is_modified = False
-            if self._session is not None:
-                self._keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
+            self._load_model(restored_names)
         if plan.model_round == self._loaded_round:
             # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
             self._continuity.release()
@@ -580,7 +540,7 @@ class SwarmCallback:
         if study and (plan.follows_revert or self._has_missed_revert(study)):
             with self._replica.hold_committed_state():
                 self._handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
-            self._adopt_local_changes()
+            self._local_sync.adopt_changes()
         if self._revert_round:
             record_revert(self._continuity.update_optimizers(), self._revert_round)
         with self._replica.hold_committed_state():
@@ -589,14 +549,14 @@ class SwarmCallback:
             self._load_seconds = time.monotonic() - start_time
             if self._evaluate_model is not None:
                 # It may have fitted the local tensors that it scored.
-                self._adopt_local_changes()
-            self._reported_metrics = self._run_session(lambda session: self._record_score(plan))
+                self._local_sync.adopt_changes()
+            self._reported_metrics = self._local_sync.record_score(plan, self.base_model_metrics)
             self._announce_model(plan, scores)
-        self._adopt_local_changes()
+        self._local_sync.adopt_changes()
         self._loaded_round, self._needs_model = plan.model_round, False
         self._start_training()
         if plan.round is None:
-            self._run_session(lambda session: self._write_local_files(self._keeper.confirm_round, plan.model_round))
+            self._local_sync.confirm_round(plan.model_round)
             self._stop_training()
         else:
             self._wait_for_peer(self._prune_local_history)
@@ -611,47 +571,43 @@ class SwarmCallback:
             lambda: has_state_before_revert(self._continuity.optimizers, self._revert_round)
         )
 
-    def _restore_local_tensors(self, study: dict[str, Any], committed_tensors: Tensors) -> set[str]:
-        selection = self._replica.selection
-        self._keeper = LocalTensorKeeper(self._model, selection, study, self._site_directory, self._dry_run)
-        return self._keeper.start(self._ranks, committed_tensors)
+    def _restore_local_tensors(self, study: dict[str, Any], plan: RoundPlan) -> set[str]:
+        """Return the tensors that an earlier process has trained."""
+        revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
+        self._revert_round, restored_names = max(revert_rounds, default=0), set()
+        if self._training is None:
+            replica, termination = self._replica, self.termination
+            keeper = LocalTensorKeeper(self._model, replica.selection, study, self._site_directory, self._dry_run)
+            self._local_sync = LocalTensorSync(self._model, replica, keeper, lambda: termination.is_terminating)
+            restored_names = keeper.start(replica.receiver.tensors)
+        if self._revert_round:
+            entry = self._wait_for_peer(lambda session: session.fetch_entry(self._revert_round))
+            self._local_sync.keeper.follow_revert(entry["round"], entry["model_hash"], study["reverted_ranges"])
+        return restored_names
 
-    def _record_score(self, plan: RoundPlan) -> dict[str, float]:
-        arguments = plan.model_hash, plan.model_round, self.base_model_metrics
-        return dict(self._write_local_files(self._keeper.record_score, *arguments))
+    def _load_model(self, restored_names: set[str]) -> None:
+        if self._proximal_term is not None:
+            # They are views of the committed copy, whose buffer could otherwise not be reused.
+            self._proximal_term.anchors = {}
+        self._replica.load_committed_model(restored_names)
+        self._is_modified = False
+        if self._session is not None:
+            self._local_sync.keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
 
     def _prune_local_history(self, session: StudySession) -> None:
-        if self._keeper.has_history:
-            self._keeper.prune_history(session.fetch_site_history())
-
-    def _adopt_local_changes(self) -> None:
-        """Make what rank 0's hooks have written to local tensors part of the committed state, on every rank."""
-        local_state = self._replica.local_state
-        with use_mode(self._model, is_training=True):
-            changes: Tensors = {}
-            self._run_session(lambda session: changes.update(local_state.adopt_changes()))
-            changes = self._ranks.broadcast_tensors({name: value.contiguous() for name, value in changes.items()})
-            if self._session is None:
-                load_tensors(self._model, changes, allow_resize=True)
-                local_state.adopt_changes()
-        self._store_local_changes()
-
-    def _store_local_changes(self) -> None:
-        """After `close`, the file may hold the later tensors of a submitted update."""
-        local_state = self._replica.local_state
-        if local_state.is_modified and self._session is not None and not self._is_closed:
-            self._write_local_files(self._keeper.save, local_state.get_current_tensors() | local_state.snapshot, 0)
-        local_state.is_modified = False
+        if self._local_sync.keeper.has_history:
+            self._local_sync.keeper.prune_history(session.fetch_site_history())
 
     def _keep_final_local_changes(self, has_restored_model: bool) -> None:
         """Without any training since the last model, a change is the script's own, such as a calibration."""
         self._replica.check_tensor_names()
         with use_mode(self._model, is_training=True):
-            has_no_steps = self._get_training().step_count == 0 and not self._needs_model
-            is_untrained = (has_no_steps or has_restored_model) and self._replica.has_committed_model()
-            if self._ranks.run_on_rank_zero(lambda: is_untrained):
+            is_untrained = has_restored_model or (self._get_training().step_count == 0 and not self._needs_model)
+            if is_untrained and all(self._shards.run_on_owners(self._replica.has_committed_model)):
                 self._replica.local_state.compare_hashes()
-                self._adopt_local_changes()
+                self._local_sync.adopt_changes()
+            else:
+                self._local_sync.store_changes()
 
     def _announce_model(self, plan: RoundPlan, scores: list[RoundScore]) -> None:
         """Update the round's attributes, and run `on_merged_model`."""
@@ -660,17 +616,16 @@ class SwarmCallback:
         else:
             self.config, self.max_rounds = plan.config, plan.max_rounds
             self._step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
-            self._steps_per_round = plan.max_steps or self._sync_frequency or _NOMINAL_STEPS_PER_ROUND
+            self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._sync_frequency)
             self._gaps.begin_round(self._get_seconds_left())
-            self._set_scores(scores)
+            self._schedules.set_scores(scores, self._metric_names)
             self._set_progress(0.0)
             if self._proximal_term is not None:
                 self._proximal_term.anchors = self._replica.get_proximal_anchors()
         # A round is trained again after an interrupted wait, or if the peer has lost the update.
         if plan.model_round not in (0, self._loaded_round):
             self._run_script_hook("on_merged_model", self._on_merged_model, plan.model_round)
-            for schedule in self._schedules:
-                schedule.record_hook_rates()
+            self._schedules.record_hook_rates()
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
         round_number = self.model_round
@@ -698,7 +653,10 @@ class SwarmCallback:
                 hook(self._model, round_number)
             return self._is_modified
 
-        if self._ranks.run_on_rank_zero(run_hook):
+        if self._shards.is_sharded:
+            # A forward pass or a checkpoint needs every rank.
+            run_hook()
+        elif self._ranks.run_on_rank_zero(run_hook):
             with self.modify_model():
                 self._replica.broadcast_shared_tensors(self._ranks)
 
@@ -741,11 +699,3 @@ class SwarmCallback:
         finite_metrics, names = self._ranks.run_on_rank_zero(lambda: (select_finite_metrics(metrics), set(metrics)))
         self._metric_names |= names
         return finite_metrics
-
-
-def _create_metric_error(scheduler: object, metric_names: Sequence[str]) -> SwarmLedgerError:
-    return SwarmLedgerError(
-        f"{type(scheduler).__name__} would give each site another learning rate if it followed the site's own "
-        f"validation, so it follows the sites' mean in the ledger; pass an evaluate_model that returns "
-        f"{metric_names[0]!r}, or use a scheduler that counts steps"
-    )

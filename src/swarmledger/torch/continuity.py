@@ -18,7 +18,7 @@ from swarmledger.torch.optimization import (
     list_optimized_parameters,
     unwrap_optimizers,
 )
-from swarmledger.torch.state import SHARDING_REMEDY, sample_tensor
+from swarmledger.torch.state import sample_tensor
 from swarmledger.torch.weight_copies import WeightCopies, is_builtin_optimizer
 
 _MAX_SAMPLED_PARAMETER_COUNT = 8
@@ -131,8 +131,8 @@ class ContinuityCheck:
         if optimized_parameters and optimized_parameters.isdisjoint(self._module.parameters()):
             raise SwarmLedgerError(
                 f"{type(innermost_optimizers[0]).__name__} updates no parameter of the model, so it would discard each "
-                "merged model. Create it from model.parameters(), and use autocast instead of master weights; "
-                + SHARDING_REMEDY
+                "merged model. Create it from model.parameters(), and use autocast instead of master weights. "
+                "With FSDP2, create it after fully_shard"
             )
         self.optimizers = [optimizer for optimizer in self.optimizers if isinstance(optimizer, Optimizer)]
         for optimizer in self.optimizers:

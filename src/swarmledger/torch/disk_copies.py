@@ -8,7 +8,7 @@ from pathlib import Path
 
 import torch
 
-from swarmledger.torch.state import Tensors, group_aliases
+from swarmledger.torch.state import Tensors, group_aliases, view_bytes
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -46,7 +46,7 @@ def _write_values(values: list[torch.Tensor], directory: Path) -> list[torch.Ten
                 raise OSError(f"{directory} has less than {required_bytes} free bytes")
             file.write(bytes(-file.tell() % _ALIGNMENT_BYTES))
             offsets.append(file.tell())
-            file.write(value.cpu().contiguous().as_strided((value.numel(),), (1,)).view(torch.uint8).numpy().data)
+            file.write(view_bytes(value.cpu().contiguous()).numpy().data)
         file.flush()
         buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     return [

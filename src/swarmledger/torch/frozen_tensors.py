@@ -11,7 +11,7 @@ from swarmledger.ledger.tensor_catalog import LocalTensor, TensorCatalog
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.base_weights import ComparableState
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.state import Tensors, get_state, hash_tensors
+from swarmledger.torch.state import Tensors, get_state
 
 _OPT_OUT_ADVICE = "if each site is meant to have its own values, append '~{name}' to local_tensors"
 _RESTART_ADVICE = ". If a checkpoint of an unfinished round has changed it, restart without that checkpoint"
@@ -32,7 +32,7 @@ def create_catalog(module: torch.nn.Module, selection: TensorSelection, file_nam
         study_names = {name: study_name for name in aliases if name not in study_names} | study_names
     hashed_names = frozen_names | (selection.matched_names & selection.parameter_names) - selection.site_specific_names
     hashed_names |= _list_constant_buffers(selection)
-    digests = hash_tensors(state, hashed_names.intersection(local_names))
+    digests = selection.shards.hash_tensors(state, hashed_names.intersection(local_names))
     local_tensors = [
         LocalTensor(name, *state.get_type(name), digests.get(name), name in frozen_names) for name in local_names
     ]
@@ -119,7 +119,7 @@ def compare_with_catalog(
 ) -> dict[str, bool]:
     """Return whether each of `names` that has a hash in `catalog` has the recorded values."""
     state, records = ComparableState(module), _index_records(module, selection, catalog)
-    digests = hash_tensors(state, records.keys() & set(names) & set(state))
+    digests = selection.shards.hash_tensors(state, records.keys() & set(names) & set(state))
     return {
         name: (*state.get_type(name), digest) == (records[name].dtype, records[name].shape, records[name].sha256)
         for name, digest in digests.items()

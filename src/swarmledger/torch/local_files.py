@@ -25,8 +25,6 @@ HISTORIES_KEY = "histories"
 DIGESTS_KEY = "digests"
 TRAINED_ROUND_KEY = "trained_round"
 """The last round whose training a file's tensors contain."""
-# In a study that was founded with this format, every trainer with `local_tensors` has written a file, even if empty.
-FIRST_REQUIRED_FILE_FORMAT_VERSION = 4
 _HISTORY_DIRECTORY_NAME = "local-tensor-history"
 _IDENTIFIER_LENGTH = 16
 _UNTRAINED_FILE_NAME = "untrained.safetensors"

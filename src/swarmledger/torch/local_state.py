@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import torch
 
@@ -17,6 +17,8 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.base_weights import group_quantized_names, list_dense_parts
 from swarmledger.torch.disk_copies import copy_to_disk
+from swarmledger.torch.dtensors import get_dtensor
+from swarmledger.torch.loading import load_tensors
 from swarmledger.torch.local_files import STATE_DIRECTORY_VARIABLE
 from swarmledger.torch.state import (
     Tensors,
@@ -26,7 +28,6 @@ from swarmledger.torch.state import (
     hash_tensors,
     is_dense_tensor,
     is_finite,
-    load_tensors,
     normalize_name,
 )
 
@@ -35,6 +36,9 @@ logger = logging.getLogger("swarmledger.torch")
 # Frozen parameters beyond this total size, such as a large backbone, have a copy on the disk until they
 # change. If that fails, they have only a hash.
 _MAX_FROZEN_COPY_BYTES = 256 * 1024**2
+
+
+Version = Literal["current", "committed", "untrained"]
 
 
 def watch_gradient(parameter: torch.Tensor, function: Callable[[], None]) -> Callable[[], None]:
@@ -150,6 +154,9 @@ class LocalState:
         tensors = self.get_current_tensors()
         for name, digest in hash_tensors(tensors, self._digests.keys() & tensors.keys()).items():
             if digest != self._digests[name]:
+                if get_dtensor(tensors[name]) is not None:
+                    # FSDP calls no gradient hook, which would have copied it in time.
+                    self.check_restorable()
                 if name not in self.snapshot and not is_finite(tensors[name]):
                     raise SwarmLedgerError(
                         f"the local {describe_tensor(name)} was frozen at the start of this round, and now has a "
@@ -180,6 +187,21 @@ class LocalState:
         self.untrained_values |= {name: self.snapshot[name] for name in new_names}
         self.trained_names |= changed_names
         return changed_names
+
+    def mark_trained(self, names: set[str]) -> None:
+        """Record that other ranks' shards of `names` have changed."""
+        tensors = self.get_current_tensors() if names - self.trained_names else {}
+        for name in names - self.trained_names:
+            self._digests.pop(name, None)
+            if name not in self.snapshot:
+                self.snapshot |= copy_to_cpu({name: self._disk_copies.pop(name, tensors[name])})
+            self.untrained_values[name] = self.snapshot[name]
+        self.trained_names |= names
+
+    def get_version(self, version: Version) -> Tensors:
+        """A tensor without a copy has not changed."""
+        tensors = self.get_current_tensors() | ({} if version == "current" else self.snapshot)
+        return tensors | self.untrained_values if version == "untrained" else tensors
 
     def adopt_changes(self, excluded_names: Collection[str] = ()) -> Tensors:
         """Put what a hook has changed into the snapshot, and return those values."""

@@ -17,7 +17,8 @@ import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import SECRET_MODE, write_file
-from swarmledger.ledger.tensor_catalog import FIRST_CATALOG_FORMAT_VERSION, TensorCatalog
+from swarmledger.ledger.formats.rules import get_format_rules
+from swarmledger.ledger.tensor_catalog import TensorCatalog
 from swarmledger.merge.schema import SchemaError
 from swarmledger.torch.extra_state import ExtraState, select_extra_state
 from swarmledger.torch.frozen_tensors import (
@@ -29,6 +30,7 @@ from swarmledger.torch.frozen_tensors import (
     list_trainable_names,
 )
 from swarmledger.torch.initial_layers import InitialLayers
+from swarmledger.torch.loading import load_tensors
 from swarmledger.torch.local_files import (
     HISTORIES_KEY,
     STATE_DIRECTORY_VARIABLE,
@@ -40,17 +42,10 @@ from swarmledger.torch.local_files import (
     write_tensor_file,
 )
 from swarmledger.torch.local_reverts import RevertedRanges, is_training_undone, read_last_valid_record
-from swarmledger.torch.local_state import LocalState
+from swarmledger.torch.local_state import LocalState, Version
 from swarmledger.torch.optimization import list_optimized_parameters
-from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, TensorSelection
-from swarmledger.torch.state import (
-    Tensors,
-    hash_tensors,
-    load_tensors,
-    map_modules_by_prefix,
-    map_parameters_to_state_names,
-)
+from swarmledger.torch.selection import TensorSelection
+from swarmledger.torch.state import Tensors, map_modules_by_prefix, map_parameters_to_state_names
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -80,12 +75,15 @@ class LocalTensorKeeper:
         self._module = module
         self._selection = selection
         self._study = study
+        self._rules = get_format_rules(study["format_version"])
         self._catalog = msgspec.convert(study["tensor_catalog"], TensorCatalog)
         directory = find_state_directory(site_directory)
         self._files = None if directory is None else LocalFiles(directory, study["study_id"], study["member_key"])
         self._history_names = [] if self._files is None else self._files.list_history_names({})
+        # A rank cannot gather a layer's shards in its backward pass.
+        is_sharded = selection.shards.is_sharded
         self._initial_layers = (
-            None if self._files is None else InitialLayers(module, selection, self._catalog, self._files)
+            None if self._files is None or is_sharded else InitialLayers(module, selection, self._catalog, self._files)
         )
         self._dry_run = dry_run
         self._extra_state = ExtraState(module, selection)
@@ -117,10 +115,11 @@ class LocalTensorKeeper:
         self._may_have_lost_tensors = False
         """The site has contributed, and no file says whether its training changed any local tensor."""
 
-    def start(self, ranks: RankGroup, committed_tensors: Tensors) -> set[str]:
+    def start(self, committed_tensors: Tensors) -> set[str]:
         """Check the frozen tensors and restore the trained ones, before the first model is loaded. Return those."""
+        ranks = self._selection.shards.ranks
         self._selection.omit_buffers([item.name for item in self._catalog.local_tensors if item.sha256 is None])
-        if self._study["format_version"] >= FIRST_SHARED_LOSS_FORMAT_VERSION:
+        if self._rules.shares_loss_parameters:
             self._selection.share_loss_parameters(committed_tensors)
         match = self._selection.match_file(committed_tensors, allow_cast=False)
         self._check_random_tensors(committed_tensors)
@@ -167,8 +166,8 @@ class LocalTensorKeeper:
         if self._initial_layers:
             self._initial_layers.release()
 
-    def save(self, local_state: LocalState, tensors: Tensors, round_number: int) -> None:
-        """Store the trained ones of `tensors`, from which a restart continues once `round_number` is merged."""
+    def save(self, local_state: LocalState, version: Version, round_number: int) -> None:
+        """Store the trained tensors of `version`, from which a restart continues once `round_number` is merged."""
         local_state.check_storable()
         if self._dry_run:
             return
@@ -189,7 +188,7 @@ class LocalTensorKeeper:
         metadata[HISTORIES_KEY] = ",".join(self._history_names)
         metadata |= self._extra_state.create_metadata()
         metadata |= {_CLASSIFIED_KEY: "true"} if self._is_classified else {}
-        trained_tensors = {name: tensors[name] for name in self._stored_names & tensors.keys()}
+        trained_tensors = self._gather_tensors(version, self._stored_names & local_state.get_version(version).keys())
         self._keep_untrained_values(local_state, trained_tensors.keys() - self._file_names)
         self._back_up_reverted_file(path)
         write_tensor_file(path, trained_tensors, metadata)
@@ -200,10 +199,13 @@ class LocalTensorKeeper:
         if self._initial_layers:
             self._initial_layers.remove_files(self._stored_names)
 
+    def _gather_tensors(self, version: Version, names: Collection[str]) -> Tensors:
+        return self._selection.shards.gather_tensors(version, {name: name for name in names}) if names else {}
+
     def _keep_untrained_values(self, local_state: LocalState, new_names: set[str]) -> None:
         values = local_state.snapshot | local_state.untrained_values
         if self._files is not None and (names := (new_names & values.keys()) - self._unset_buffers.keys()):
-            self._files.add_untrained_values({name: values[name] for name in names})
+            self._files.add_untrained_values(self._gather_tensors("untrained", names))
             # A retry on a full disk need not repeat this write.
             self._file_names |= names
 
@@ -211,11 +213,9 @@ class LocalTensorKeeper:
         if self._backup_path is not None and path.exists() and not self._backup_path.exists():
             write_file(self._backup_path, path.read_bytes(), SECRET_MODE, overwrite=True)
 
-    def follow_revert(
-        self, ranks: RankGroup, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges
-    ) -> None:
+    def follow_revert(self, revert_round: int, model_hash: str, reverted_ranges: RevertedRanges) -> None:
         """Load the local tensors that belong to the revert's `model_hash`. The next `record_score` stores them."""
-        tensors: Tensors = {}
+        ranks, tensors = self._selection.shards.ranks, Tensors()
         result = ranks.run_on_rank_zero(
             lambda: self._read_revert_target(tensors, revert_round, model_hash, reverted_ranges)
         )
@@ -295,14 +295,14 @@ class LocalTensorKeeper:
         if self._is_classified:
             check_frozen_tensors(self._module, self._selection, self._catalog, self._differing_names)
         if self._is_classified and self._stored_round < round_number:
-            self.save(local_state, local_state.get_current_tensors() | local_state.snapshot, round_number)
+            self.save(local_state, "committed", round_number)
 
     def record_score(
         self, local_state: LocalState, model_hash: str, round_number: int, metrics: dict[str, float]
     ) -> dict[str, float]:
         """Keep the local tensors that were scored with a committed model. Return the metrics for the ledger."""
         if self._backup_path is not None:
-            self.save(local_state, local_state.get_current_tensors() | local_state.snapshot, 0)
+            self.save(local_state, "committed", 0)
         buffer_names = self._selection.matched_names - self._selection.parameter_names
         if self._may_have_lost_tensors and metrics and buffer_names - list_frozen_names(self._selection):
             logger.warning(
@@ -317,10 +317,10 @@ class LocalTensorKeeper:
         names = self._stored_names & local_state.snapshot.keys()
         if self._files is None or self._dry_run or not (names or self._has_untrained_history()):
             return metrics
-        tensors = {name: local_state.snapshot[name] for name in names}
+        tensors = self._gather_tensors("committed", names)
         hashed_names = {item.name for item in self._catalog.local_tensors if item.sha256} - self._differing_names
         other_names = (self._selection.matched_names & local_state.snapshot.keys()) - names - hashed_names
-        digests = hash_tensors(local_state.snapshot, other_names)
+        digests = self._selection.shards.hash_tensors(local_state.snapshot, other_names)
         extra_state = self._extra_state.create_full_metadata()
         return self._files.record_score(
             model_hash, round_number, tensors, metrics, digests, extra_state, self._trained_round
@@ -379,7 +379,7 @@ class LocalTensorKeeper:
         """An earlier release's study may run correctly on equal seeds, which its sites cannot verify."""
         if (problem := describe_unrecorded_tensors(self._selection, self._catalog, file_names)) is None:
             return
-        if self._study["format_version"] >= FIRST_CATALOG_FORMAT_VERSION:
+        if self._rules.has_tensor_catalog:
             raise SchemaError(problem)
         logger.warning("%s", problem)
 

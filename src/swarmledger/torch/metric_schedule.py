@@ -11,9 +11,9 @@ from typing import Any, NamedTuple
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.optimization import flatten_optimizers
 from swarmledger.torch.scheduler_counters import SchedulerCounters
-from swarmledger.torch.state import get_class_names
 
 _METRIC_SCHEDULERS = {"ReduceLROnPlateau", "GreedyLR"}
 

@@ -13,12 +13,14 @@ import msgspec
 import torch
 from safetensors.torch import load_file
 
-from swarmledger.client.update import encode_weights
+from swarmledger.client.update import LazyWeights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import attribute_errors, open_atomically
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.tensor_catalog import TensorCatalog, encode_catalog
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, METADATA_KEY, check_header_length
 from swarmledger.site.checkpoints import find_checkpoint, list_checkpoint_files, read_catalog
 from swarmledger.site.directory import MEMBER_NAME, read_genesis, read_member
@@ -38,9 +40,9 @@ from swarmledger.torch.frozen_tensors import (
     list_new_statistics_names,
     list_trainable_names,
 )
+from swarmledger.torch.loading import load_tensors
 from swarmledger.torch.local_files import (
     DIGESTS_KEY,
-    FIRST_REQUIRED_FILE_FORMAT_VERSION,
     STATE_DIRECTORY_VARIABLE,
     LocalFiles,
     find_state_directory,
@@ -48,16 +50,9 @@ from swarmledger.torch.local_files import (
     read_tensor_file,
 )
 from swarmledger.torch.saved_names import has_pretrained_model
-from swarmledger.torch.selection import FIRST_SHARED_LOSS_FORMAT_VERSION, Patterns, TensorSelection
-from swarmledger.torch.state import (
-    Tensors,
-    are_identical,
-    convert_to_array,
-    get_state,
-    hash_tensors,
-    load_tensors,
-    unwrap_model,
-)
+from swarmledger.torch.selection import Patterns, TensorSelection
+from swarmledger.torch.state import Tensors, are_identical, get_state, unwrap_model
+from swarmledger.torch.streams import offer_tensors
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -71,24 +66,28 @@ def save_model(model: torch.nn.Module, path: str | os.PathLike[str], local_tenso
     """Write the state of `model`, without its local tensors, as a safetensors file. Replaces `path`.
 
     The metadata has the tensor catalog, if there are local or renamed tensors. A module that was loaded from a file
-    reproduces that file's canonical form instead, unless it has frozen local tensors.
+    reproduces that file's canonical form instead, unless it has frozen local tensors. For a sharded module, all ranks
+    call this, and rank 0 writes.
     """
     module = unwrap_model(model)
     with use_mode(module, is_training=True):
-        _write_model(module, path, local_tensors)
+        selection = TensorSelection(module, local_tensors)
+        tensors = selection.select_file_tensors()
+        weights = offer_tensors(selection.shards, tensors, selection.resolve_names(tensors))
+        selection.shards.ranks.run_on_rank_zero(lambda: _write_model(module, Path(path), selection, weights))
 
 
-def _write_model(module: torch.nn.Module, path: str | os.PathLike[str], local_tensors: Patterns) -> None:
-    selection = TensorSelection(module, local_tensors)
-    tensors = selection.select_file_tensors()
-    _, parts = encode_weights({name: convert_to_array(name, tensor) for name, tensor in tensors.items()})
+def _write_model(module: torch.nn.Module, path: Path, selection: TensorSelection, weights: LazyWeights) -> None:
+    tensors, layout = weights.types, ModelLayout(weights.list_specs())
+    header = layout.header
     catalog = create_catalog(module, selection, tensors)
     has_aliases = bool(catalog.aliases) and has_pretrained_model(module)
     is_needed_by_study = not selection.is_recorded_file(tensors) and bool(catalog.local_tensors or has_aliases)
     if is_needed_by_study or catalog.list_frozen_tensors():
-        parts[0] = memoryview(_add_metadata(bytes(parts[0]), _FORMAT_METADATA | encode_catalog(catalog)))
-    with open_atomically(Path(path), overwrite=True) as file:
-        file.writelines(parts)
+        header = _add_metadata(header, _FORMAT_METADATA | encode_catalog(catalog))
+    with open_atomically(path, overwrite=True) as file:
+        file.write(header)
+        file.writelines(weights.iterate_parts(layout))
     if random_names := sorted(selection.random_backbone_names & tensors.keys()):
         logger.warning(
             "%s includes %d frozen tensors that from_pretrained drew at random (%s), so that all sites use the same "
@@ -114,6 +113,7 @@ def load_model(
     The trained ones come from the checkpoint, or else are those with which the site scored that model, from the
     directory of `genesis_path` or SWARMLEDGER_STATE_DIRECTORY. `keep_local_tensors` leaves them unchanged instead.
     With `allow_differing_ties`, a tied tensor whose names have close values in the file gets its first name's.
+    For a sharded module, all ranks call this, and each reads its own shards.
     """
     checkpoint_path, module = find_checkpoint(Path(path)), unwrap_model(model)
     sources = {
@@ -124,12 +124,19 @@ def load_model(
     with use_mode(module, is_training=True):
         selection = TensorSelection(module, local_tensors)
         selection.allow_differing_ties = allow_differing_ties
+        sources = selection.select_shards(sources, selection.resolve_names(sources))
         trained_tensors = _extract_site_tensors(module, selection, sources, genesis, keep_local_tensors)
-        if not selection.trainable_names or (genesis and genesis.format_version >= FIRST_SHARED_LOSS_FORMAT_VERSION):
+        if not selection.trainable_names or (
+            genesis and get_format_rules(genesis.format_version).shares_loss_parameters
+        ):
             # In a module that is frozen for inference, a loss's frozen parameter may be one that the study has trained.
             selection.share_loss_parameters(sources)
         match = selection.match_file(sources, allow_cast=True)
-        selection.check_local_tensors(trained_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
+        # `select_shards` has checked the sharded ones.
+        unsharded_tensors = {
+            name: trained_tensors[name] for name in trained_tensors.keys() - selection.shards.whole_shapes.keys()
+        }
+        selection.check_local_tensors(unsharded_tensors, match.values, checkpoint_path, _KEEP_ADVICE)
         # A script may have frozen the module for inference.
         missing_names = list_founder_trainable_names(selection, catalog) - match.backbone_values.keys()
         missing_names |= list_trainable_names(selection)
@@ -203,7 +210,7 @@ def _report_missing_site_file(site_directory: Path, genesis: Genesis, checkpoint
         f"whether the site has trained local tensors; set {STATE_DIRECTORY_VARIABLE} to the directory that its trainer "
         "used, or if it has trained none, pass keep_local_tensors=True"
     )
-    if genesis.format_version >= FIRST_REQUIRED_FILE_FORMAT_VERSION:
+    if get_format_rules(genesis.format_version).requires_local_tensor_files:
         raise SwarmLedgerError(problem)
     logger.warning("%s", problem)
 
@@ -218,7 +225,7 @@ def _check_untrained_tensors(
     """The site first trained `names` after it had scored the model, so the history's file has only their hashes."""
     state, digests = ComparableState(module), json.loads(metadata.get(DIGESTS_KEY, "{}"))
     results = compare_with_catalog(module, selection, catalog, names)
-    current_digests = hash_tensors(state, names & digests.keys() & set(state))
+    current_digests = selection.shards.hash_tensors(state, names & digests.keys() & set(state))
     results |= {name: digest == digests[name] for name, digest in current_digests.items()}
     if differing_names := sorted(name for name, is_equal in results.items() if not is_equal):
         raise SwarmLedgerError(

@@ -12,6 +12,7 @@ import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_list
+from swarmledger.torch.dtensors import is_dtensor
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.forward_calls import ForwardWatcher
 from swarmledger.torch.state import (
@@ -20,9 +21,10 @@ from swarmledger.torch.state import (
     copy_to_cpu,
     map_modules_by_prefix,
     map_parameters_to_state_names,
+    map_tensors,
     normalize_name,
 )
-from swarmledger.torch.tensor_access import Checksum, TensorAccess
+from swarmledger.torch.tensor_access import Checksum, ModuleTensors
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -44,7 +46,7 @@ class ModelGuard:
     With `has_explicit_steps`, only `begin_step` begins a step. Otherwise, so do a training forward pass and a gradient.
     """
 
-    def __init__(self, module: torch.nn.Module, tensors: TensorAccess, has_explicit_steps: bool) -> None:
+    def __init__(self, module: torch.nn.Module, tensors: ModuleTensors, has_explicit_steps: bool) -> None:
         self._module = module
         self._tensors = tensors
         self._has_explicit_steps = has_explicit_steps
@@ -67,6 +69,8 @@ class ModelGuard:
         self._is_released = False
         self._is_in_step = False
         self._has_gradient = False
+        self._has_gradient_hooks = True
+        """FSDP calls none, so a training forward pass then stands for a gradient."""
         self._is_forward_exempt = False
 
     @property
@@ -208,6 +212,7 @@ class ModelGuard:
         self._foldable_names = {name for name in self._parameter_names if parameters[name] in foldable_values}
         self._watcher.set_layers(layer for layer in layers if _has_tensors(layer))
         self._gradient_hooks.close()
+        self._has_gradient_hooks = not any(map(is_dtensor, state_names))
         if not self._has_explicit_steps:
             self._watch_gradients(value for value, name in state_names.items() if name in shared_names)
 
@@ -222,7 +227,7 @@ class ModelGuard:
         self._is_forward_exempt = False
         is_training_pass = torch.is_grad_enabled() and getattr(layer, "training", False)
         if is_training_pass and not (self._block_depth or self._has_explicit_steps):
-            self.begin_step(has_gradient=False)
+            self.begin_step(has_gradient=not self._has_gradient_hooks)
         else:
             self._forward_count += 1
             self._is_forward_exempt = not self.list_changed_names()
@@ -270,7 +275,8 @@ class ModelGuard:
 
     def _select_differing_tensors(self, tensors: Tensors) -> Tensors:
         current_tensors = self._tensors.export_tensors()
-        return {name: value for name, value in current_tensors.items() if not are_identical(value, tensors[name])}
+        results = map_tensors(lambda name: are_identical(current_tensors[name], tensors[name]), current_tensors)
+        return {name: value for name, value in current_tensors.items() if not results[name]}
 
     def _report_discarded_changes(self, block_name: str, names: set[str]) -> None:
         if new_names := names - self._reported_names:

@@ -11,6 +11,7 @@ import torch
 from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
 
+from swarmledger.torch.dtensors import get_local_tensor
 from swarmledger.torch.state import unwrap_model
 
 logger = logging.getLogger("swarmledger.torch")
@@ -156,7 +157,7 @@ class ProximalTerm:
             for group in optimizer.param_groups:
                 for parameter in group["params"]:
                     if parameter.grad is not None and parameter in self.anchors:
-                        difference = parameter - self.anchors[parameter]
+                        difference = get_local_tensor(parameter) - self.anchors[parameter]
                         if parameter.grad.is_sparse:
                             difference = difference.sparse_mask(parameter.grad.coalesce())
-                        parameter.grad.add_(difference, alpha=factor)
+                        get_local_tensor(parameter.grad).add_(difference, alpha=factor)

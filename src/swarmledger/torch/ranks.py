@@ -7,7 +7,7 @@ own, because waiting for a round or through an outage takes longer than the time
 import atexit
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any, NamedTuple, TypeVar
@@ -16,7 +16,7 @@ import torch
 import torch.distributed as distributed
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.state import Tensors
+from swarmledger.torch.state import Tensors, view_bytes
 from swarmledger.torch.termination import WaitInterrupted
 
 _GROUP_TIMEOUT = timedelta(days=20)
@@ -38,9 +38,9 @@ class _Call(NamedTuple):
 class RankGroup:
     """The ranks of the default process group at construction, or this process alone."""
 
-    def __init__(self) -> None:
-        is_distributed = _is_distributed()
-        self._rank = distributed.get_rank() if is_distributed else 0
+    def __init__(self, is_enabled: bool = True) -> None:
+        is_distributed = is_enabled and _is_distributed()
+        self.rank = distributed.get_rank() if is_distributed else 0
         self._group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT) if is_distributed else None
         self.collective_functions: dict[str, Callable[..., Any]] = {}
         self._is_alone = False
@@ -53,7 +53,7 @@ class RankGroup:
             return function()
         message: Any = [None, None]
         try:
-            if self._rank == 0:
+            if self.rank == 0:
                 self._is_alone = True
                 message[0] = function()
         except BaseException as error:
@@ -70,6 +70,24 @@ class RankGroup:
             raise message[1]
         result: Result = message[0]
         return result
+
+    def run_on_all_ranks(self, function: Callable[[], Result]) -> list[Result]:
+        """Return each rank's result on every rank, or raise on every rank. `function` must not be collective."""
+        if self._group is None:
+            return [function()]
+        message: Any = [None, None]
+        messages: list[Any] = [None] * self._group.size()
+        try:
+            message[0] = function()
+        except BaseException as error:
+            message[1] = SwarmLedgerError(f"rank {self.rank} failed: {error}")
+            raise
+        finally:
+            distributed.all_gather_object(messages, message, group=self._group)
+        for _, failure in messages:
+            if failure is not None:
+                raise failure
+        return [result for result, _ in messages]
 
     def call_on_all_ranks(self, name: str, *arguments: Any, **options: Any) -> Any:
         """Call one of `collective_functions`. Inside `run_on_rank_zero`, the waiting ranks join the call."""
@@ -95,12 +113,27 @@ class RankGroup:
         if self._group is None:
             return tensors
         specs = self.run_on_rank_zero(lambda: {name: (value.shape, value.dtype) for name, value in tensors.items()})
-        if self._rank != 0:
+        if self.rank != 0:
             tensors = {name: torch.empty(shape, dtype=dtype, device="cpu") for name, (shape, dtype) in specs.items()}
         for tensor in tensors.values():
-            if tensor.numel() > 0:
-                distributed.broadcast(tensor.reshape(-1).view(torch.uint8), src=0, group=self._group)
+            self.broadcast_tensor(tensor)
         return tensors
+
+    def broadcast_tensor(self, tensor: torch.Tensor) -> None:
+        """Overwrite a contiguous CPU `tensor` with rank 0's."""
+        if self._group is not None and tensor.numel():
+            distributed.broadcast(view_bytes(tensor), src=0, group=self._group)
+
+    def send_tensors(self, tensors: Iterable[tuple[int, torch.Tensor]]) -> None:
+        """Send each contiguous CPU tensor to its rank, which calls `receive_tensors`."""
+        self._transfer_tensors(distributed.isend, tensors)
+
+    def receive_tensors(self, tensors: Iterable[tuple[int, torch.Tensor]]) -> None:
+        self._transfer_tensors(distributed.irecv, tensors)
+
+    def _transfer_tensors(self, start: Callable[..., Any], tensors: Iterable[tuple[int, torch.Tensor]]) -> None:
+        for transfer in [start(view_bytes(value), rank, self._group) for rank, value in tensors if value.numel()]:
+            transfer.wait()
 
     def _broadcast_object(self, value: object) -> Any:
         values = [value]

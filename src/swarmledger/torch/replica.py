@@ -3,37 +3,39 @@
 import logging
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import torch
 from torch.nn.modules.module import register_module_forward_pre_hook
 
-from swarmledger.client.model import Weights
+from swarmledger.client.update import LazyWeights
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.text import format_list
+from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.frozen_tensors import list_unused_means
-from swarmledger.torch.local_state import LocalState
+from swarmledger.torch.loading import load_tensors, replace_values
+from swarmledger.torch.local_state import LocalState, Version
 from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.selection import FileMatch, Patterns, TensorSelection
+from swarmledger.torch.selection import FileMatch, TensorSelection
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
-    convert_to_array,
     copy_to_cpu,
-    get_class_names,
     get_state,
     is_finite,
-    load_tensors,
     map_modules_by_prefix,
     map_parameters_to_state_names,
+    map_tensors,
     normalize_name,
-    replace_values,
 )
-from swarmledger.torch.tensor_access import ModuleTensors, TensorAccess
+from swarmledger.torch.streams import ModelReceiver, copy_tensors, offer_tensors
+from swarmledger.torch.tensor_access import ModuleTensors
+from swarmledger.torch.termination import defer_signals
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -48,14 +50,19 @@ class Replica:
 
     local_state: LocalState
     guard: ModelGuard
-    _shared_tensors: TensorAccess
+    _shared_tensors: ModuleTensors
 
     def __init__(
-        self, module: torch.nn.Module, local_tensors: Patterns, state_directory: Path | None, has_explicit_steps: bool
+        self,
+        module: torch.nn.Module,
+        selection: TensorSelection,
+        state_directory: Path | None,
+        has_explicit_steps: bool,
     ) -> None:
         self._module = module
         self._state_directory = state_directory
-        self.selection = TensorSelection(module, local_tensors)
+        self.selection = selection
+        self.receiver = ModelReceiver(module, selection)
         # Refuses unsupported state now: the first round may open hours later.
         self.selection.select_file_tensors()
         self._check_local_parameter_names()
@@ -74,12 +81,26 @@ class Replica:
             for key, _ in layer._buffers.items()
         }
 
-    def load_committed_model(self, tensors: Tensors, restored_names: Collection[str]) -> None:
-        """`restored_names` are the local tensors that an earlier process has trained."""
-        match = self.selection.match_file(tensors, allow_cast=False)
+    @contextmanager
+    def receive_model(self) -> Iterator[None]:
+        """The block downloads a model and loads it. If it fails in between, the module holds no part of that model."""
+        with use_mode(self._module, is_training=True):
+            try:
+                yield
+            finally:
+                with defer_signals():
+                    if names := self.receiver.overwritten_names.values():
+                        load_tensors(self._module, {name: self._match.values[name] for name in names})
+                        self.guard.record_committed_model()
+                    self.receiver.clear()
+
+    def load_committed_model(self, restored_names: Collection[str]) -> None:
+        """Load the receiver's model. `restored_names` are the local tensors that an earlier process has trained."""
+        match = self.selection.match_file(self.receiver.tensors, allow_cast=False)
         if self._match.values:
             try:
                 self.selection.load_file(match, match.backbone_values)
+                self._replace_committed_copy(match)
             finally:
                 self.guard.record_committed_model()
             self.local_state.take_snapshot()
@@ -90,10 +111,22 @@ class Replica:
             self.guard = ModelGuard(self._module, self._shared_tensors, self._has_explicit_steps)
             self.guard.record_committed_model()
             self.local_state = LocalState(self._module, match.values, restored_names, self._state_directory)
+            self.selection.shards.sources |= {
+                version: partial(self.local_state.get_version, version) for version in get_args(Version)
+            }
             self._site_statistics_names = {*restored_names, *list_unused_means(self.local_state.snapshot)}
-        self._match = match
+            self._match, self.receiver.overwrites_module = match, True
         unfrozen_names = self.local_state.trainable_names | self.local_state.trained_names
         self._freeze_normalization_layers(self.selection.parameter_names - unfrozen_names)
+
+    def _replace_committed_copy(self, match: FileMatch) -> None:
+        """The previous copy's buffer is reused, unless the script still has a view of it, as in a checkpoint."""
+        with defer_signals():
+            self._match = match
+            tensors = {name: self.receiver.tensors[name] for name in self.receiver.overwritten_names}
+            copies = {id(tensors[name]): value for name, value in copy_tensors(tensors).items()}
+            match.values.update({name: copies.get(id(value), value) for name, value in match.values.items()})
+            self.receiver.clear()
 
     def release_layers(self) -> None:
         """Let the script's `train()` control the frozen normalization layers again."""
@@ -194,11 +227,11 @@ class Replica:
         }
         return {key: parameters[name] for key, name in self._match.shared_names.items() if name in parameters}
 
-    def export_update(self) -> Weights:
-        """Return arrays with the committed model's names. They share memory with CPU tensors of the module."""
+    def export_update(self) -> LazyWeights:
+        """Call it on every rank. The result has the committed model's names, and reads the module when it is used."""
         state = self._shared_tensors.export_tensors()
         tensors = self._match.constants | {key: state[name] for key, name in self._match.shared_names.items()}
-        return {name: convert_to_array(name, tensor) for name, tensor in tensors.items()}
+        return offer_tensors(self.selection.shards, tensors, self.selection.resolve_names(tensors))
 
     def broadcast_shared_tensors(self, ranks: RankGroup) -> None:
         with use_mode(self._module, is_training=True):
@@ -207,7 +240,8 @@ class Replica:
 
     def find_non_finite_tensor(self) -> str | None:
         state = self._shared_tensors.export_tensors()
-        names = [name for name in self._match.shared_names.values() if not is_finite(state[name])]
+        results = map_tensors(lambda name: is_finite(state[name]), state)
+        names = [name for name in self._match.shared_names.values() if not results[name]]
         self.local_state.compare_disk_copies()
         return next(iter(names or self.local_state.list_non_finite_names()), None)
 

@@ -8,7 +8,8 @@ from typing import NamedTuple
 import torch
 
 from swarmledger.merge.schema import SchemaError
-from swarmledger.torch.state import get_class_names, normalize_name, remove_wrapper_components
+from swarmledger.torch.dtensors import get_class_names
+from swarmledger.torch.state import normalize_name, remove_wrapper_components
 
 Patterns = str | Iterable[str]
 

@@ -10,7 +10,8 @@ from typing import Any
 
 import torch
 
-from swarmledger.torch.state import get_class_names, group_aliases, is_dense_tensor, normalize_name
+from swarmledger.torch.dtensors import get_class_names, get_local_tensor
+from swarmledger.torch.state import group_aliases, is_dense_tensor, normalize_name
 
 _PRETRAINED_CLASSES = {"PeftModel", "PreTrainedModel"}
 
@@ -24,7 +25,7 @@ def find_saved_names(module: torch.nn.Module, state: Mapping[str, Any]) -> dict[
     names_by_saved_name = defaultdict(set)
     for _, model in _iterate_outermost_modules(module, _PRETRAINED_CLASSES):
         for saved_state in _iterate_saved_states(model):
-            new_state = {name: value for name, value in saved_state.items() if name not in state}
+            new_state = {name: get_local_tensor(value) for name, value in saved_state.items() if name not in state}
             for aliases in group_aliases({**state, **new_state}):
                 if own_names := [name for name in aliases if name in state]:
                     for saved_name in new_state.keys() & aliases:

@@ -20,25 +20,26 @@ import torch
 
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.base_weights import group_quantized_names
+from swarmledger.torch.dtensors import get_class_names, select_shard
+from swarmledger.torch.loading import load_tensors
+from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.roles import Patterns, list_bare_parameters, list_loss_constants, match_patterns
 from swarmledger.torch.saved_names import find_random_parameter_names, find_saved_names, has_pretrained_model
+from swarmledger.torch.shards import ShardGroup
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
-    get_class_names,
     get_state,
     group_aliases,
     is_dense_tensor,
-    load_tensors,
+    is_finite,
     map_modules_by_prefix,
     normalize_name,
     remove_wrapper_components,
 )
 
-__all__ = ["FIRST_SHARED_LOSS_FORMAT_VERSION", "FileMatch", "Patterns", "TensorSelection"]
+__all__ = ["FileMatch", "Patterns", "TensorSelection"]
 
-# In a study that was founded with this format, the model's loss parameters are shared even where they are frozen.
-FIRST_SHARED_LOSS_FORMAT_VERSION = 4
 _OBSERVER_CLASSES = {"ObserverBase", "FakeQuantizeBase"}
 _FUSION_ADVICE = "; if from_pretrained splits, fuses or drops it, write the file with swarmledger.torch.save_model"
 # An attribute, unlike a registry, is carried along by `copy.deepcopy` and pickling.
@@ -61,8 +62,9 @@ class FileMatch(NamedTuple):
 class TensorSelection:
     """The classification of an unwrapped module's state. All names of a tied tensor have the same class."""
 
-    def __init__(self, module: torch.nn.Module, local_tensors: Patterns) -> None:
+    def __init__(self, module: torch.nn.Module, local_tensors: Patterns, ranks: RankGroup | None = None) -> None:
         self._module = module
+        self.shards = ShardGroup(module, ranks)
         self._state = get_state(module)
         self.groups = group_aliases(self._state)
         parameters = {normalize_name(name): value for name, value in module.named_parameters(remove_duplicate=False)}
@@ -157,8 +159,22 @@ class TensorSelection:
         """Return whether `file_names` are those of the file that was last loaded into the module."""
         return self.has_file_record and set(file_names) == {*self._recorded_names, *self._recorded_constants}
 
+    def check_whole_shapes(self, shapes: Mapping[str, tuple[int, ...]]) -> None:
+        """Raise SchemaError unless a file's `shapes`, by the module's names, fit the sharded tensors."""
+        for name, whole_shape in self.shards.whole_shapes.items():
+            if shapes.get(name, whole_shape) != whole_shape:
+                raise SchemaError(
+                    f"{describe_tensor(name)} is {list(shapes[name])} in the file, "
+                    f"but {list(whole_shape)} in the module"
+                )
+
+    def select_shards(self, tensors: Tensors, names: Mapping[str, str]) -> Tensors:
+        """Return this rank's part of each of a file's `tensors`, which have the module's `names` or are unknown."""
+        self.check_whole_shapes({names[key]: tuple(value.shape) for key, value in tensors.items()})
+        return {key: select_shard(value, self._state.get(names[key])) for key, value in tensors.items()}
+
     def match_file(self, sources: Mapping[str, torch.Tensor], allow_cast: bool) -> FileMatch:
-        """Pair the tensors of a model file with the module's, or raise SchemaError for a mismatch."""
+        """Pair the tensors of a model file with the module's, or raise SchemaError. `sources` are shards."""
         match = FileMatch({}, {}, {}, {})
         for file_name, name in self.resolve_names(sources).items():
             if name in self.backbone_names:
@@ -196,7 +212,7 @@ class TensorSelection:
     def check_local_tensors(self, tensors: Tensors, shared_names: Collection[str], path: Path, advice: str) -> None:
         """Raise SchemaError unless the stored `tensors` fit the module. The training may create and resize buffers."""
         owners = map_modules_by_prefix(self._module)
-        for name, value in tensors.items():
+        for name, value in self.select_shards(tensors, {name: name for name in tensors}).items():
             prefix, _, attribute = name.rpartition(".")
             has_same_shape = is_dense_tensor(self._state.get(name)) and self._state[name].shape == value.shape
             owner = owners.get(prefix)
@@ -212,13 +228,14 @@ class TensorSelection:
 
     def resolve_names(self, file_names: Iterable[str], subject: str = "the model file") -> dict[str, str]:
         """Return the module's name for each of `file_names`, which may have wrapper prefixes or be saved names."""
-        candidates = defaultdict(list)
+        candidates, file_names = defaultdict(list), list(file_names)
         for name in self._state.keys() - set(file_names):
             candidates[remove_wrapper_components(name)].append(name)
         names = {}
         for file_name in file_names:
-            plain_name = remove_wrapper_components(file_name)
-            matches = [file_name] if file_name in self._state else candidates.pop(plain_name, [])
+            matches = (
+                [file_name] if file_name in self._state else candidates.pop(remove_wrapper_components(file_name), [])
+            )
             if not matches and file_name in self.saved_names:
                 matches = [self.saved_names[file_name]]
             if len(matches) != 1:
@@ -272,7 +289,8 @@ class TensorSelection:
 
 
 def _has_infinity(value: Any) -> bool:
-    return is_dense_tensor(value) and value.is_floating_point() and value.itemsize > 1 and bool(value.isinf().any())
+    is_float = is_dense_tensor(value) and value.is_floating_point() and value.itemsize > 1
+    return is_float and not is_finite(value) and bool(value.isinf().any())
 
 
 def _check_source(name: str, source: torch.Tensor, target: torch.Tensor, allow_cast: bool) -> None:

@@ -2,15 +2,16 @@
 
 import logging
 import os
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from swarmledger.client.client import Client
+from swarmledger.client.model import WeightReceiver
 from swarmledger.client.retry import Backoff
 from swarmledger.client.task import Task
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.metric_schedule import RoundScore, ScoreHistory
-from swarmledger.torch.state import Tensors, convert_to_tensor
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -49,39 +50,49 @@ def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[i
 
 
 class StudySession:
-    """`tensors` is the committed model of `model_round`. `task` is None once the study has ended for this site."""
+    """`receive_weights` gets each model, last that of `model_round`. `task` is None once the study has ended here."""
 
     def __init__(
-        self, site_directory: str | os.PathLike[str] | None, dry_run: bool, preprocessing_fingerprint: str | None = None
+        self,
+        site_directory: str | os.PathLike[str] | None,
+        dry_run: bool,
+        preprocessing_fingerprint: str | None,
+        receive_weights: WeightReceiver,
     ) -> None:
         self.task: Task | None = None
-        self.tensors: Tensors = {}
         self.model_round = 0
         self._has_study_ended = False
         self._score_history = ScoreHistory()
         self._client = Client(site_directory, dry_run=dry_run, preprocessing_fingerprint=preprocessing_fingerprint)
+        self._client.receive_weights = receive_weights
         self._tasks = self._client.iter_tasks()
 
     def wait_for_round(self, loaded_round: int | None, is_retry: bool) -> RoundPlan:
         """`loaded_round` is that of the last model that the trainer has received completely.
 
-        A retry gets the task of the interrupted attempt, because `iter_tasks` would wait for that task's update.
+        A retry starts another generator, which downloads again and does not wait for the interrupted task's update.
         """
+        interrupted_tasks = self._tasks if is_retry and self.task is not None else None
         try:
-            if not is_retry or self.task is None:
-                self.task = None
-                self.task = next(self._tasks, None)
-                self._has_study_ended = self.task is None
+            if interrupted_tasks is not None:
+                self._tasks = self._client.iter_tasks()
+            self.task = None
+            self.task = next(self._tasks, None)
+            self._has_study_ended = self.task is None
         except BaseException:
             # An exception ends a generator, which would then look like the end of the study.
             self._tasks = self._client.iter_tasks()
             raise
+        finally:
+            if interrupted_tasks is not None:
+                # `close` would warn that the script stops training.
+                with suppress(InterruptedError):
+                    interrupted_tasks.throw(InterruptedError())
         if (task := self.task) is None:
             model = self._client.get_model(timeout_seconds=None)
-            weights, self.model_round, model_hash = model.weights, model.round, model.model_hash
+            self.model_round, model_hash = model.round, model.model_hash
         else:
-            weights, self.model_round, model_hash = task.weights, task.round - 1, task.base_model_hash
-        self.tensors = {name: convert_to_tensor(array) for name, array in weights.items()}
+            self.model_round, model_hash = task.round - 1, task.base_model_hash
         new_rounds = range(0) if loaded_round is None else range(loaded_round + 1, self.model_round + 1)
         plan = RoundPlan(self.model_round, model_hash, follows_revert=any(map(self._is_revert, new_rounds)))
         if task is None:

@@ -1,18 +1,17 @@
-"""Access to a module's shared tensors: export, load and checksum.
-
-`ModuleTensors` requires that every rank holds the whole module. A sharded trainer needs another `TensorAccess`.
-"""
+"""Access to this rank's part of a module's shared tensors: export, load and checksum."""
 
 import operator
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
-from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, load_tensors, normalize_name
+from swarmledger.torch.dtensors import get_local_tensor, is_dtensor
+from swarmledger.torch.loading import load_tensors
+from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, normalize_name
 
 _SAMPLE_LENGTH = 16
 # `torch.cat` copies a contiguous sample several times faster, which matters only beside the step of a small tensor.
@@ -46,17 +45,6 @@ class Checksum(NamedTuple):
         return values
 
 
-class TensorAccess(Protocol):
-    def export_tensors(self) -> Tensors:
-        """Return the shared tensors. They may share memory with the module."""
-
-    def load_tensors(self, tensors: Mapping[str, torch.Tensor]) -> None:
-        """Copy `tensors` into the module in place."""
-
-    def compute_checksum(self, names: frozenset[str] | None = None) -> Checksum:
-        """Covers `names`, or all shared parameters and buffers. It must not wait for a device."""
-
-
 class ModuleTensors:
     def __init__(self, module: torch.nn.Module, shared_names: Collection[str]) -> None:
         self._module = module
@@ -67,6 +55,7 @@ class ModuleTensors:
         self.export_tensors()
 
     def export_tensors(self) -> Tensors:
+        """The result shares memory with the module."""
         state = get_state(self._module)
         if missing_names := self._shared_names - state.keys():
             raise SwarmLedgerError(
@@ -84,6 +73,7 @@ class ModuleTensors:
         load_tensors(self._module, tensors, allow_resize=True)
 
     def compute_checksum(self, names: frozenset[str] | None = None) -> Checksum:
+        """Covers `names`, or all shared parameters and buffers. It does not wait for a device."""
         try:
             return self._get_sampler(names).compute_checksum()
         except (KeyError, TypeError):
@@ -107,11 +97,20 @@ class ModuleTensors:
             for registry in (layer._parameters, layer._buffers):
                 for key, value in registry.items():
                     name = normalize_name(f"{path}.{key}".removeprefix("."))
-                    if name not in tensors and value is not None and is_dense_tensor(value):
-                        name = names_by_address.get(value.data_ptr(), name)
+                    if name not in tensors and is_dense_tensor(shard := get_local_tensor(value)):
+                        name = names_by_address.get(shard.data_ptr(), name)
                     if name in tensors and value is not None:
-                        locations[name] = registry, key
+                        locations[name] = (_ShardLocation(value) if is_dtensor(value) else registry), key
         return locations
+
+
+class _ShardLocation(NamedTuple):
+    """FSDP registers a gathered copy instead of `parameter` from a forward pass until it reshards."""
+
+    parameter: Any
+
+    def __getitem__(self, key: object) -> Any:
+        return self.parameter._local_tensor
 
 
 class _Sampler:
@@ -151,7 +150,7 @@ class _Sampler:
 
 
 def _identify_locations(locations: _Locations) -> list[tuple[str, int]]:
-    return [(name, id(registry)) for name, (registry, _) in locations.items()]
+    return [(name, id(getattr(registry, "parameter", registry))) for name, (registry, _) in locations.items()]
 
 
 def _create_sample_view(tensor: torch.Tensor) -> torch.Tensor:

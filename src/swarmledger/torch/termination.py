@@ -8,15 +8,34 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from types import FrameType
 from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 
+_SIGNAL_NUMBERS = sorted(signal.Signals)
+
 
 class WaitInterrupted(BaseException):
     """Not an `Exception`, so that no retry loop catches it."""
+
+
+@contextmanager
+def defer_signals() -> Iterator[None]:
+    """Run all signal handlers after the block, which must not wait for the peer.
+
+    A handler's exception would abandon a collective operation, or a copy that other threads are making.
+    """
+    handlers = {number: signal.getsignal(number) for number in _SIGNAL_NUMBERS if _is_main_thread()}
+    calls: Any = ExitStack()
+    with calls, ExitStack() as restorations:
+        for number, handler in handlers.items():
+            if callable(handler):
+                restorations.callback(signal.signal, number, handler)
+                signal.signal(number, partial(calls.callback, handler))
+        yield
 
 
 class TerminationGuard:

@@ -12,6 +12,8 @@ from typing import Any
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from swarmledger.torch.dtensors import get_local_tensor
+
 
 class GradientMonitor:
     """Observes the steps of all optimizers, because a script need not pass its own to the callback.
@@ -49,11 +51,13 @@ class GradientMonitor:
         self._hooks.close()
         self._candidates, self._zero_gradient_names = {}, set()
 
-    def list_untrained_names(self) -> list[str]:
-        return [name for name in self._candidates if name in self._zero_gradient_names]
+    def list_untrained_names(self) -> set[str]:
+        """Of a sharded parameter, only this rank's shard counts."""
+        return self._candidates.keys() & self._zero_gradient_names
 
     def _read_gradients(self) -> None:
-        gradients = {name: item.grad for name, item in [*self._candidates.items()] if item.grad is not None}
+        candidates = [*self._candidates.items()]
+        gradients = {name: get_local_tensor(item.grad) for name, item in candidates if item.grad is not None}
         # All reductions are queued before the first result is read, so a GPU is synchronized once.
         flags = {name: (item._values() if item.is_sparse else item).any() for name, item in gradients.items()}
         for name, is_nonzero in flags.items():

@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from torch.optim import Optimizer
 
+from swarmledger.torch.dtensors import get_local_tensor
 from swarmledger.torch.optimization import list_optimized_parameters
 from swarmledger.torch.state import is_dense_tensor, sample_tensor
 
@@ -48,11 +49,16 @@ class WeightCopies:
     def follow_parameters(self, optimizers: Iterable[Optimizer]) -> Iterator[None]:
         """Add the change that the block makes to the parameters to their copies."""
         pairs = self.find_copies(optimizers)
-        previous_values = {parameter: parameter.detach().to("cpu", copy=True) for parameter, _ in pairs}
-        yield
-        with torch.no_grad():
-            for parameter, tensor in pairs:
-                tensor += parameter.to(tensor) - previous_values[parameter].to(tensor)
+        previous_values = {
+            parameter: get_local_tensor(parameter).detach().to("cpu", copy=True) for parameter, _ in pairs
+        }
+        try:
+            yield
+        finally:
+            with torch.no_grad():
+                for parameter, tensor in pairs:
+                    values = get_local_tensor(tensor)
+                    values += get_local_tensor(parameter).to(values) - previous_values[parameter].to(values)
 
 
 def _group_tensors(optimizer: Optimizer) -> dict[object, Pairs]:
@@ -74,6 +80,7 @@ def _flatten_lists(value: object) -> list[Any]:
 
 
 def _can_be_copy(parameter: torch.Tensor, value: Any) -> bool:
+    parameter, value = get_local_tensor(parameter), get_local_tensor(value)
     if not is_dense_tensor(value) or not value.is_floating_point():
         return False
     return bool(value.shape == parameter.shape and value.data_ptr() != parameter.data_ptr())

@@ -105,8 +105,9 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         adapter = self._adapter
         # `auto_find_batch_size` starts again after an exception, within the same `train()`.
         adapter.overrides.close()
-        if trainer.is_deepspeed_enabled or trainer.is_fsdp_enabled or args.fsdp:
-            raise SwarmLedgerError(f"TrainingArguments or the launcher enables FSDP or DeepSpeed: {SHARDING_REMEDY}")
+        uses_fsdp1 = (trainer.is_fsdp_enabled or args.fsdp) and not getattr(trainer.accelerator, "is_fsdp2", False)
+        if trainer.is_deepspeed_enabled or uses_fsdp1:
+            raise SwarmLedgerError(f"TrainingArguments or the launcher selects the sharding: {SHARDING_REMEDY}")
         if args.optim.endswith("_layerwise"):
             raise SwarmLedgerError(
                 "a layer-wise optimizer and its schedulers step inside the backward pass, so they cannot follow the "

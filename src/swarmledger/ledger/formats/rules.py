@@ -22,6 +22,7 @@ class FormatRules:
         self.waits_for_scores = version >= 3
         self.shows_format_version = version >= 3
         self.audits_any_round = version >= 3
+        self.has_tensor_catalog = version >= 3
 
         self.has_subject_generations = version >= 4
         """An applied change ends all proposals about its subjects, and not only the identical one."""
@@ -35,6 +36,10 @@ class FormatRules:
         self.withholds_tensors = version >= 4
         self.has_reported_sample_counts = version >= 4
         self.audits_incomplete_ledgers = version >= 4
+        self.shares_loss_parameters = version >= 4
+        """Of the founding format: the model's loss parameters are shared even where a trainer has frozen them."""
+        self.requires_local_tensor_files = version >= 4
+        """Of the founding format: every trainer with `local_tensors` has written a file, even if it is empty."""
 
         self.has_site_ids = version >= 5
         """An admission fixes its key's site, and the order of the entries decides between two keys' scores of 0.3.0."""
