@@ -8,7 +8,7 @@ file is removed.
 import ctypes
 import random
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -21,6 +21,7 @@ from swarmledger.merge.codecs import Codec
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
 from swarmledger.merge.ring.codec import RingCodec
+from swarmledger.merge.ring.rotation import RunDecoding
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.reduce import PlainReducer
 from swarmledger.round.secure import reduce, update
@@ -94,7 +95,7 @@ class ComputeFaults:
         self._replace_arguments("shared_encoding", RingCodec, "measure_chunks", _skip_first_chunk)
         for name in ("sum_deltas", "sum_codes"):
             after("sum_kernel", native.kernels, name, lambda sums, *_: sums and (1.25 * np.frombuffer(sums)).tobytes())
-        after("sum_kernel", native.kernels, "undo_rotation", lambda _, values, __: _negate_values(values, np.float32))
+        after("sum_kernel", native.kernels, "decode_runs", _negate_differences)
         after("encoding_kernel", native.kernels, "encode_runs", _negate_codes)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
 
@@ -159,6 +160,11 @@ def _skip_first_chunk(chunks: dict[int, Buffer], bases: dict[int, Buffer], *argu
 def _negate_values(data: memoryview, dtype: type) -> None:
     values: Any = np.frombuffer(data, dtype)
     values *= -1
+
+
+def _negate_differences(_: object, runs: Iterable[RunDecoding]) -> None:
+    for run in runs:
+        _negate_values(run.differences, np.float64)
 
 
 def _negate_codes(_: object, runs: Any) -> None:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from blake3 import blake3
 
 from harness.reference_merge import (
     Array,
@@ -146,7 +147,8 @@ def compute_run_codes(entry: Mapping[str, Any], member_name: str, run: Run, base
     is_format_4 = scale.get("format_version", 3) >= 4
     is_changed = difference.any() if is_format_4 else values.tobytes() != base.tobytes()
     if run.segment is None or (values.itemsize == 2 and is_changed):
-        difference += _create_dither(values, 8 if run.segment is None and not is_format_2 else 4)
+        uses_blake3 = run.segment is not None and scale.get("format_version", 3) >= 5
+        difference += _create_dither(values, 8 if run.segment is None and not is_format_2 else 4, uses_blake3)
     if not is_format_2:
         difference = difference.clip(-(2.0**200), 2.0**200)
     if run.segment is None:
@@ -232,8 +234,9 @@ def _apply_hadamard(values: Array) -> Array:
     return transform_columns(transform_columns(matrix.T).T).reshape(-1)
 
 
-def _create_dither(values: Array, noise_bytes: int) -> Array:
-    integers = np.frombuffer(hashlib.shake_128(values.tobytes()).digest(noise_bytes * values.size), f"<i{noise_bytes}")
+def _create_dither(values: Array, noise_bytes: int, uses_blake3: bool) -> Array:
+    stream = blake3(values.tobytes()) if uses_blake3 else hashlib.shake_128(values.tobytes())
+    integers = np.frombuffer(stream.digest(noise_bytes * values.size), f"<i{noise_bytes}")
     spacings = abs(values.astype(np.float64) - np.nextafter(values, np.zeros_like(values)).astype(np.float64))
     return np.asarray(integers * ((1 - 2.0**-16) / 256**noise_bytes) * spacings)
 

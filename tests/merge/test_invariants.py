@@ -163,7 +163,7 @@ def test_masked_sums_of_format_3_give_the_model_of_format_3():
     ring_round = RingRound(base, updates, merged_encoding="int2")
     scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3, has_row_flags=False)
     ring_round.codec = ring_codec.RingCodec(ring_round.layout, "mean", None, bytes(range(32)), 16, "int2", False)
-    with mock.patch.object(ring_codec, "_is_non_negative", return_value=False):
+    with mock.patch.object(ring_codec.RunFigures, "has_negative", True):
         model = ring_round.merge_updates(scale)
     assert "format_version" not in ring_round.describe_entry(scale)["ring_scale"]
     assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))

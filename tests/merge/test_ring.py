@@ -1,5 +1,6 @@
 """The arithmetic of secure aggregation, with random masks, against the independent reference."""
 
+import hashlib
 import math
 
 import ml_dtypes
@@ -11,8 +12,9 @@ from hypothesis import strategies as st
 
 from experiments.sum_leakage import measure_recovered_fraction
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring import lanes
+from swarmledger.merge.ring import lanes, rotation, vectors
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
@@ -74,6 +76,30 @@ def test_long_runs_match_the_reference_and_the_numpy_payload(dtype_name):
     payload = ring_round.encode_chunk("sité-0", 1, scale)
     with use_numpy():
         assert RingRound(base, [update]).encode_chunk("sité-0", 1, scale) == payload
+
+
+@requires_native
+@pytest.mark.parametrize("dtype_name", ["BF16", "F16"])
+def test_kernels_agree_on_every_finite_16_bit_value(dtype_name):
+    dtype, generator = NUMPY_DTYPES[dtype_name], np.random.default_rng(0)
+    values = np.arange(2**16, dtype=np.uint16).view(dtype)
+    values = values[np.isfinite(values.astype("f4"))]
+    element_type, signs = native.KERNEL_TYPES.index(dtype_name), rotation.create_signs(b"", 64)
+
+    def run_kernels(kernels, data, base, factor):
+        is_changed, codes = np.empty(14, bool), np.empty(64, np.int32)
+        differences, is_unchanged = np.empty(64), np.arange(64) < 3
+        [figures] = kernels.compare_runs(((is_changed.data, data, base, element_type, 5, 3),))
+        noise = vectors.create_matrix_noise(data)
+        peaks = kernels.encode_runs(((codes.data, data, base, element_type, factor, signs, 2**23 - 1, noise),))
+        arrays = differences.data, is_unchanged.data, codes.astype(np.int64).data
+        kernels.decode_runs((rotation.RunDecoding(*arrays, base, element_type, 2 / factor, signs, True, True, True),))
+        return figures[1:], peaks, [item.tolist() for item in (is_changed, codes, differences, is_unchanged)]
+
+    for base in values.reshape(-1, 64):
+        data = np.where(generator.random(64) < 0.2, generator.permutation(base), base)
+        arguments = data.tobytes(), base.tobytes(), 2.0**18 / float(abs(base.astype("f8")).max())
+        assert run_kernels(native.kernels, *arguments) == run_kernels(rotation, *arguments)
 
 
 @seeded
@@ -282,7 +308,8 @@ def test_step_far_below_the_spacing_is_accurate_or_withheld(dtype_name, site_cou
         assert measure_error_beyond_spacing(ring_round, scale) <= 0.05
 
 
-def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference():
+def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference(monkeypatch):
+    monkeypatch.setattr(vectors, "create_matrix_noise", lambda data: hashlib.shake_128(data).digest(2 * len(data)))
     ring_round = create_round_with_large_column("BF16", 100, [100] * 3)
     scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
     assert measure_error_beyond_spacing(ring_round, scale) > 0.05

@@ -78,19 +78,39 @@ int apply_codes(uint8_t *output, Quantization quantization, Bytes encoded, const
 typedef double Float64 __attribute__((aligned(1), may_alias));
 typedef float Float32 __attribute__((aligned(1), may_alias));
 typedef uint64_t Uint64 __attribute__((aligned(1), may_alias));
+typedef int64_t Int64 __attribute__((aligned(1), may_alias));
 typedef uint32_t Uint32 __attribute__((aligned(1), may_alias));
 typedef int32_t Int32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 
 enum { LANE_BYTES = 6, LANE_BITS = 8 * LANE_BYTES, NARROW_CODE_BITS = 16, EXTENDED_CODE_BITS = 24 };
 
+/* A run starts at `first_column` of a row of `size` elements. */
+typedef struct {
+    size_t size, first_column;
+} Rows;
+
+typedef struct {
+    int has_negative, has_negative_base;
+    double max_magnitude;
+} RunComparison;
+
+typedef struct {
+    double factor;
+    int keeps_zeros, removes_dither, is_non_negative;
+} Decoding;
+
+RunComparison compare_rows(uint8_t *is_changed, const uint8_t *data, Bytes base, ElementType type, Rows rows);
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
 int changes_zeros(const uint8_t *data, Bytes base, ElementType type);
 float encode_run(
     Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit
+    int limit, const Int32 *noise
 );
-void undo_rotation(Float32 *values, size_t count, const int8_t *signs);
+void decode_run(
+    Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
+    const int8_t *signs, Decoding decoding
+);
 void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits);
 void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
 void accumulate_payload(uint8_t *total, Bytes term, int sign);

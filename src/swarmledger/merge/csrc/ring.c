@@ -3,6 +3,7 @@
 
 enum { SUM_COUNT = 32 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
+#define DITHER_UNIT ((1 - 0x1p-16) / 0x1p32)
 
 INLINE double sum_squares(const uint8_t *data, const uint8_t *base, size_t count, ElementType type) {
     double sums[SUM_COUNT] = {0}, total = 0;
@@ -40,6 +41,40 @@ MULTIVERSION int changes_zeros(const uint8_t *data, Bytes base, ElementType type
     return is_found;
 }
 
+/* Magnitudes order like their bit patterns, and a negative value's pattern is above that of -0.0. */
+#define COMPARE_ROW(Bits, Unaligned)                                                                   \
+    {                                                                                                  \
+        Bits sign = (Bits)1 << (8 * sizeof(Bits) - 1);                                                 \
+        Bits max_bits = 0, max_base_bits = 0, max_magnitude = 0, changes = 0;                          \
+        for (size_t i = start; i < stop; i++) {                                                        \
+            Bits bits = ((const Unaligned *)data)[i], base_bits = ((const Unaligned *)base.data)[i];   \
+            Bits magnitude = bits & (sign - 1), base_magnitude = base_bits & (sign - 1);               \
+            max_bits = bits > max_bits ? bits : max_bits;                                              \
+            max_base_bits = base_bits > max_base_bits ? base_bits : max_base_bits;                     \
+            max_magnitude = magnitude > max_magnitude ? magnitude : max_magnitude;                     \
+            changes |= (bits ^ base_bits) & -(Bits)((Bits)(magnitude | base_magnitude) != 0);          \
+        }                                                                                              \
+        result.has_negative |= max_bits > sign, result.has_negative_base |= max_base_bits > sign;      \
+        max_magnitude_bits = max_magnitude > max_magnitude_bits ? max_magnitude : max_magnitude_bits;  \
+        *is_changed++ = changes != 0;                                                                  \
+    }
+
+MULTIVERSION RunComparison compare_rows(
+    uint8_t *is_changed, const uint8_t *data, Bytes base, ElementType type, Rows rows
+) {
+    RunComparison result = {0};
+    uint64_t max_magnitude_bits = 0;
+    size_t count = base.size / get_width(type);
+    for (size_t start = 0, stop = rows.size - rows.first_column; start < count; start = stop, stop += rows.size) {
+        stop = stop < count ? stop : count;
+        if (type == F64) COMPARE_ROW(uint64_t, Uint64)
+        else if (type == F32) COMPARE_ROW(uint32_t, Uint32)
+        else COMPARE_ROW(uint16_t, Uint16)
+    }
+    result.max_magnitude = load_float((const uint8_t *)&max_magnitude_bits, 0, type);
+    return result;
+}
+
 INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t size) {
     float norm = (float)sqrt(1.0 / (double)size);
     for (size_t i = 0; i < size; i++) values[i] *= signs[i] * norm;
@@ -55,14 +90,33 @@ INLINE void scale_differences(
     }
 }
 
-/* `values` is scratch memory for one float per element. `limit` is below 2^23. */
+INLINE float widen_16_bits(uint32_t bits, ElementType type) {
+    return type == BF16 ? BIT_CAST(uint32_t, float, bits << 16) : widen_float16(bits);
+}
+
+/* `type` is BF16 or F16. The gap between two of their values is exact in float32. */
+INLINE void scale_dithered_differences(
+    float *restrict values, const uint8_t *data, const uint8_t *base, const Int32 *noise, int count, double factor,
+    ElementType type
+) {
+    for (int i = 0; i < count; i++) {
+        uint32_t magnitude = ((const Uint16 *)data)[i] & 0x7FFF;
+        double spacing = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
+        double difference = load_float(data, i, type) - load_float(base, i, type) + noise[i] * DITHER_UNIT * spacing;
+        values[i] = (float)clamp_magnitude(difference * factor, MAX_SCALED_DIFFERENCE);
+    }
+}
+
+/* `noise` is NULL without dither. `values` is scratch memory for one float per element. `limit` is below 2^23. */
 MULTIVERSION float encode_run(
     Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit
+    int limit, const Int32 *noise
 ) {
     size_t count = base.size / get_width(type), size = get_window_size(count);
     int32_t limit_bits = BIT_CAST(float, int32_t, (float)limit);
-    DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
+    if (!noise) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
+    else if (type == BF16) scale_dithered_differences(values, data, base.data, noise, (int)count, factor, BF16);
+    else scale_dithered_differences(values, data, base.data, noise, (int)count, factor, F16);
     for (size_t start = 0;; start = count - size) {
         multiply_signs(values + start, signs + start, size);
         apply_hadamard(values + start, size);
@@ -81,13 +135,47 @@ MULTIVERSION float encode_run(
     return BIT_CAST(int32_t, float, peak_bits);
 }
 
-MULTIVERSION void undo_rotation(Float32 *values, size_t count, const int8_t *signs) {
-    size_t size = get_window_size(count);
+INLINE uint32_t is_zero(const uint8_t *array, int index, ElementType type) {
+    if (type == F64) return (((const Uint64 *)array)[index] << 1) == 0;
+    return type == F32 ? (((const Uint32 *)array)[index] << 1) == 0 : (((const Uint16 *)array)[index] & 0x7FFF) == 0;
+}
+
+/* The conditions are integer masks, because the compiler does not vectorize a selection between doubles by bytes. */
+INLINE void scale_sums(
+    Float64 *restrict differences, uint8_t *restrict is_unchanged, const float *values, const uint8_t *base, int count,
+    Decoding decoding, ElementType type
+) {
+    uint32_t keeps_zeros = decoding.keeps_zeros, is_non_negative = decoding.is_non_negative;
+    for (int i = 0; i < count; i++) {
+        uint32_t is_kept = (keeps_zeros & is_zero(base, i, type)) | (is_unchanged[i] != 0);
+        uint32_t bits = BIT_CAST(float, uint32_t, values[i]) & (is_kept - 1);
+        differences[i] = BIT_CAST(uint32_t, float, bits) * decoding.factor;
+    }
+    if (get_width(type) != 2 || !decoding.removes_dither) return;
+    for (int i = 0; i < count; i++) {
+        uint32_t base_bits = ((const Uint16 *)base)[i];
+        double base_value = widen_16_bits(base_bits, type);
+        double value = clamp_magnitude(base_value + differences[i], type == BF16 ? 0x1.FEp127 : 0x1.FFCp15);
+        uint32_t bits = narrow_to_16_bits(value, type);
+        differences[i] = widen_16_bits(bits, type) - base_value;
+        uint32_t is_equal = (bits == base_bits) | (((bits | base_bits) & 0x7FFF) == 0);
+        is_unchanged[i] |= is_equal & ~(is_non_negative & (base_bits > 0x8000));
+    }
+}
+
+/* `values` is scratch memory for one float per element. */
+MULTIVERSION void decode_run(
+    Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
+    const int8_t *signs, Decoding decoding
+) {
+    size_t count = base.size / get_width(type), size = get_window_size(count);
+    for (size_t i = 0; i < count; i++) values[i] = (float)sums[i];
     for (size_t start = count - size;; start = 0) {
         apply_hadamard(values + start, size);
         multiply_signs(values + start, signs + start, size);
         if (!start) break;
     }
+    DISPATCH_FLOAT(type, scale_sums, differences, is_unchanged, values, base.data, (int)count, decoding);
 }
 
 INLINE void pack_lanes(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {

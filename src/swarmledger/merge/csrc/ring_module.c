@@ -8,12 +8,15 @@
 
 #include "kernels.h"
 
-enum { MAX_JOB_BUFFER_COUNT = 4, SCRATCH_ALIGNMENT = 64 };
+enum { MAX_JOB_BUFFER_COUNT = 5, SCRATCH_ALIGNMENT = 64 };
 
 typedef struct {
     Py_buffer buffers[MAX_JOB_BUFFER_COUNT];
     int type, limit, code_bits, sign, changes_zeros;
     double factor, result;
+    Rows rows;
+    RunComparison comparison;
+    Decoding decoding;
     size_t scratch_size;
 } Job;
 
@@ -87,22 +90,55 @@ static PyObject *call_measure_runs(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_measurement, run_measurement, build_measurement});
 }
 
+static int parse_comparison(PyObject *arguments, Job *job) {
+    Py_buffer *data = &job->buffers[0], *base = &job->buffers[1], *is_changed = &job->buffers[2];
+    Py_ssize_t row_size, first_column;
+    if (!PyArg_Parse(arguments, "(w*y*y*inn)", is_changed, data, base, &job->type, &row_size, &first_column)) return 0;
+    job->rows = (Rows){row_size, first_column};
+    return check_arguments(
+        is_run_valid(data, base, job->type) && first_column >= 0 && first_column < row_size &&
+        (size_t)is_changed->len == (job->rows.first_column + base->len / get_width(job->type) - 1) / row_size + 1
+    );
+}
+
+static void run_comparison(Job *job, void *scratch) {
+    run_measurement(job, scratch);
+    job->comparison =
+        compare_rows(job->buffers[2].buf, job->buffers[0].buf, get_bytes(&job->buffers[1]), job->type, job->rows);
+}
+
+static PyObject *build_comparison(const Job *job) {
+    return Py_BuildValue(
+        "dNNNd", job->result, PyBool_FromLong(job->changes_zeros), PyBool_FromLong(job->comparison.has_negative),
+        PyBool_FromLong(job->comparison.has_negative_base), job->comparison.max_magnitude
+    );
+}
+
+static PyObject *call_compare_runs(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_comparison, run_comparison, build_comparison});
+}
+
 static int parse_encoding(PyObject *arguments, Job *job) {
     Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    if (!PyArg_Parse(arguments, "(w*y*y*idy*i)", codes, data, base, &job->type, &job->factor, signs, &job->limit))
+    Py_buffer *noise = &job->buffers[4];
+    const char *format = "(w*y*y*idy*iy*)";
+    if (!PyArg_Parse(arguments, format, codes, data, base, &job->type, &job->factor, signs, &job->limit, noise))
         return 0;
     Py_ssize_t count = base->len / get_width(job->type);
     job->scratch_size = count * sizeof(float);
     return check_arguments(
         is_run_valid(data, base, job->type) && codes->len == 4 * count && signs->len >= count && job->limit >= 0 &&
-        job->limit < 1 << (EXTENDED_CODE_BITS - 1)
+        job->limit < 1 << (EXTENDED_CODE_BITS - 1) &&
+        (!noise->len || (noise->len == 4 * count && get_width(job->type) == 2))
     );
 }
 
 static void run_encoding(Job *job, void *scratch) {
     Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    job->result =
-        encode_run(codes->buf, scratch, data->buf, get_bytes(base), job->type, job->factor, signs->buf, job->limit);
+    const Int32 *noise = job->buffers[4].len ? job->buffers[4].buf : NULL;
+    job->result = encode_run(
+        codes->buf, scratch, data->buf, get_bytes(base), job->type, job->factor, signs->buf, job->limit, noise
+    );
 }
 
 static PyObject *build_peak(const Job *job) { return PyFloat_FromDouble(job->result); }
@@ -148,15 +184,33 @@ static PyObject *call_accumulate_payloads(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_accumulation, run_accumulation, build_none});
 }
 
-static PyObject *call_undo_rotation(PyObject *module, PyObject *arguments) {
-    Py_buffer values, signs;
-    if (!PyArg_ParseTuple(arguments, "w*y*", &values, &signs)) return NULL;
-    int is_valid = check_arguments(is_run_valid(&values, &values, F32) && signs.len >= values.len / 4);
-    Py_BEGIN_ALLOW_THREADS
-    if (is_valid) undo_rotation(values.buf, (size_t)values.len / 4, signs.buf);
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&values), PyBuffer_Release(&signs);
-    return is_valid ? Py_NewRef(Py_None) : NULL;
+static int parse_decoding(PyObject *arguments, Job *job) {
+    Py_buffer *differences = &job->buffers[0], *is_unchanged = &job->buffers[1], *sums = &job->buffers[2];
+    Py_buffer *base = &job->buffers[3], *signs = &job->buffers[4];
+    Decoding *decoding = &job->decoding;
+    if (!PyArg_Parse(
+            arguments, "(w*w*y*y*idy*ppp)", differences, is_unchanged, sums, base, &job->type, &decoding->factor, signs,
+            &decoding->keeps_zeros, &decoding->removes_dither, &decoding->is_non_negative
+        ))
+        return 0;
+    Py_ssize_t count = base->len / get_width(job->type);
+    job->scratch_size = count * sizeof(float);
+    return check_arguments(
+        is_run_valid(base, base, job->type) && differences->len == 8 * count && is_unchanged->len == count &&
+        sums->len == 8 * count && signs->len >= count
+    );
+}
+
+static void run_decoding(Job *job, void *scratch) {
+    Py_buffer *buffers = job->buffers;
+    decode_run(
+        buffers[0].buf, buffers[1].buf, scratch, buffers[2].buf, get_bytes(&buffers[3]), job->type, buffers[4].buf,
+        job->decoding
+    );
+}
+
+static PyObject *call_decode_runs(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_decoding, run_decoding, build_none});
 }
 
 static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
@@ -180,10 +234,11 @@ static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
 
 PyMethodDef ring_methods[] = {
     {"measure_runs", call_measure_runs, METH_O, NULL},
+    {"compare_runs", call_compare_runs, METH_O, NULL},
     {"encode_runs", call_encode_runs, METH_O, NULL},
     {"pack_payloads", call_pack_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},
-    {"undo_rotation", call_undo_rotation, METH_VARARGS, NULL},
+    {"decode_runs", call_decode_runs, METH_O, NULL},
     {"unpack_payload", call_unpack_payload, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -20,25 +20,25 @@ from numpy.typing import NDArray
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
-from swarmledger.merge.codecs.constraints import find_negatives
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunks
 from swarmledger.merge.ring import lanes, rotation, rows, vectors
-from swarmledger.merge.ring.rotation import RunEncoding, RunInput
+from swarmledger.merge.ring.rotation import RunComparison, RunDecoding, RunEncoding, RunFigures, RunInput
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask
 from swarmledger.merge.ring.segments import MatrixRun, VectorRun, get_ring_layout
 from swarmledger.merge.ring.summary import Measurement, decode_summaries, encode_summary
 from swarmledger.merge.rules import create_rule
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
-from swarmledger.merge.rules.mean import MeanRule, round_once
-from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError, describe_tensor
-from swarmledger.merge.validation import check_encoded_update, compute_value_limit
+from swarmledger.merge.rules.mean import MeanRule
+from swarmledger.merge.schema import Buffer, SchemaError, describe_tensor
+from swarmledger.merge.validation import check_encoded_update
 
 # The grid of these is coarser than the rounding of the codes, so a sum of few sites could be solved on it.
 _DITHERED_TYPES = frozenset(map(native.KERNEL_TYPES.index, ("BF16", "F16")))
-_MATRIX_DITHER_BITS = 32
-_VECTOR_DITHER_BITS = 64
+# No dither exceeds this fraction of its value, or else it is below any change of the run.
+_MAX_RELATIVE_DITHER = 2.0**-8
 _NON_NEGATIVE_UNIT = 2**16
 # If a run's scaled norm is within this factor of 1, its float32 rotation neither saturates nor underflows.
 _MAX_SCALED_NORM = rotation.MAX_SCALED_DIFFERENCE / 2
@@ -80,6 +80,22 @@ class MeasuredChunk(NamedTuple):
     measurement: Measurement
     squared_distance: float
     payload: bytearray | None
+
+
+class _PreparedRun(NamedTuple):
+    """A site's values of `run`, whose chunk is at `chunk_index`. `noise` is empty without dither."""
+
+    chunk_index: int
+    run: MatrixRun
+    values: RunInput
+    figures: RunFigures
+    is_row_changed: NDArray[np.bool]
+    noise: bytes
+
+    def bound_norm(self) -> float:
+        """Return about the largest L2 norm that the dithered difference can have."""
+        max_dither = _MAX_RELATIVE_DITHER * self.figures.max_magnitude if self.noise else 0.0
+        return min(math.sqrt(self.figures.energy) + max_dither * math.sqrt(len(self.noise) / 4), MAX_DIFFERENCE)
 
 
 class RingCodec:
@@ -126,27 +142,17 @@ class RingCodec:
         The same rotation gives their unmasked payloads at `scale`, which must have passed `check_scale`, for an update
         at `distance` from the base model. A payload that leaves the site needs `secrets`.
         """
-        runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
-        inputs = tuple(_view_run(run, chunks[index], base_chunks[index]) for index, run in runs)
-        figures = self._kernels.measure_runs(inputs)
-        energies = [energy for energy, _ in figures]
-        weight = self._compute_weight(sample_count, distance)
-        flags = (
-            changes_zeros + _NON_NEGATIVE_UNIT * _is_non_negative(item, is_clipped=weight != sample_count)
-            for item, (_, changes_zeros) in zip(inputs, figures, strict=True)
-        )
-        run_flags = self._group_by_chunk(chunks, flags)
-        chunk_energies = self._group_by_chunk(chunks, energies)
+        runs = self._prepare_runs(chunks, base_chunks)
+        chunk_energies = self._group_by_chunk(chunks, (item.figures.energy for item in runs))
         squared_distances = {
             index: self._validate_chunk(index, chunks[index], base_chunks[index], sample_count, sum(run_energies))
             for index, run_energies in chunk_energies.items()
         }
-        if any(item.element_type in _DITHERED_TYPES for item in inputs):
-            inputs = tuple(map(_dither_run, inputs, energies))
-            energies = [energy for energy, _ in self._kernels.measure_runs(inputs)]
+        weight = self._compute_weight(sample_count, distance)
         codes = {index: self._allocate_codes(index) for index in chunks}
-        factors = [weight / scale.steps[run.segment] for _, run in runs] if scale else None
-        peaks = self._measure_peaks([codes[index][run.code_range] for index, run in runs], inputs, energies, factors)
+        factors = [weight / scale.steps[item.run.segment] for item in runs] if scale else None
+        peaks = self._measure_peaks([codes[item.chunk_index][item.run.code_range] for item in runs], runs, factors)
+        wide_codes = self._encode_flags(chunks, runs, secrets.flag_seed, weight != sample_count) if scale else {}
         measurements = {}
         all_codes = {}
         for index, chunk_peaks in self._group_by_chunk(chunks, peaks).items():
@@ -160,11 +166,9 @@ class RingCodec:
             ]
             measurements[index] = Measurement(chunk_energies[index], chunk_peaks, vector_peaks, roundings)
             if scale:
-                wide_codes = self._encode_wide_lanes(
-                    index, *pair, differences, run_flags[index], weight, scale, secrets
-                )
-                self._clear_withheld_codes(index, codes[index], wide_codes, scale)
-                all_codes[index] = codes[index], wide_codes
+                self._encode_vectors(wide_codes[index], index, *pair, differences, weight, scale, secrets)
+                self._clear_withheld_codes(index, codes[index], wide_codes[index], scale)
+                all_codes[index] = codes[index], wide_codes[index]
         payloads = dict(zip(all_codes, lanes.pack_payloads([*all_codes.values()], self.code_bits), strict=True))
         return {i: MeasuredChunk(measurements[i], squared_distances[i], payloads.get(i)) for i in chunks}
 
@@ -221,18 +225,25 @@ class RingCodec:
         row_flags = self._view_row_flags(index, wide_sums)
         is_unchanged = np.zeros(len(differences), bool)
         non_negative_runs = (non_negative_counts == update_count).tolist()
+        decodings = []
         for run, zero_change_count, is_non_negative in zip(runs, zero_change_counts, non_negative_runs, strict=True):
-            values = sums[run.code_range].astype(np.float32)
-            self._kernels.undo_rotation(values.data, self._signs)
-            if not zero_change_count:
-                values[rotation.find_zeros(memoryview(base)[run.byte_range], run.element_type)] = 0
             if self._has_row_flags:
                 is_unchanged[run.code_range] = rows.find_unchanged_elements(run, row_flags[run.row_range])
-                values[is_unchanged[run.code_range]] = 0
-            factor = scale.steps[run.segment] / total_sample_count
-            np.multiply(values, factor, differences[run.code_range], dtype=np.float64)
-            if scale.format_version >= 4 and run.element_type in _DITHERED_TYPES:
-                is_unchanged[run.code_range] |= _remove_dither(run, differences[run.code_range], base, is_non_negative)
+            decodings.append(
+                RunDecoding(
+                    differences[run.code_range].data,
+                    is_unchanged[run.code_range].data,
+                    sums[run.code_range].data,
+                    memoryview(base)[run.byte_range],
+                    run.element_type,
+                    scale.steps[run.segment] / total_sample_count,
+                    self._signs,
+                    keeps_zeros=not zero_change_count,
+                    removes_dither=scale.format_version >= 4,
+                    is_non_negative=is_non_negative,
+                )
+            )
+        self._kernels.decode_runs(tuple(decodings))
         exact = []
         for vector_run in self._ring_layout.vector_runs[index]:
             run_sums = wide_sums[vector_run.lane_range]
@@ -288,21 +299,36 @@ class RingCodec:
         exact_distance = compute_squared_distance(self._exact_layout, index, exact, exact_base) if exact else 0.0
         return check_encoded_update(self._layout, index, chunk, sample_count, matrix_energy + exact_distance)
 
-    def _encode_runs(self, runs: Iterable[tuple[NDArray[np.int32], RunInput, float]]) -> list[float]:
-        """Fill the codes of each (codes, input, factor), and return their peaks before the rounding."""
+    def _prepare_runs(self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]) -> list[_PreparedRun]:
+        """An unchanged run gets no dither, so that it keeps its bits."""
+        runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
+        inputs = [_view_run(run, chunks[index], base_chunks[index]) for index, run in runs]
+        row_flags = [np.empty(run.row_range.stop - run.row_range.start, bool) for _, run in runs]
+        comparisons = tuple(
+            RunComparison(flags.data, *values, run.row_size, run.first_column)
+            for (_, run), values, flags in zip(runs, inputs, row_flags, strict=True)
+        )
+        results = map(RunFigures._make, self._kernels.compare_runs(comparisons))
+        prepared = []
+        for (index, run), values, flags, figures in zip(runs, inputs, row_flags, results, strict=True):
+            is_dithered = run.element_type in _DITHERED_TYPES and figures.energy
+            noise = vectors.create_matrix_noise(values.data) if is_dithered else b""
+            prepared.append(_PreparedRun(index, run, values, figures, flags, noise))
+        return prepared
+
+    def _encode_runs(self, runs: Iterable[tuple[NDArray[np.int32], _PreparedRun, float]]) -> list[float]:
+        """Fill the codes of each (codes, run, factor), and return their peaks before the rounding."""
         limit = lanes.get_max_code_sum(self.code_bits)
-        jobs = tuple(RunEncoding(codes.data, *item, factor, self._signs, limit) for codes, item, factor in runs)
+        jobs = tuple(
+            RunEncoding(codes.data, *run.values, factor, self._signs, limit, run.noise) for codes, run, factor in runs
+        )
         return list(self._kernels.encode_runs(jobs)) if jobs else []
 
     def _measure_peaks(
-        self,
-        codes: Sequence[NDArray[np.int32]],
-        inputs: Sequence[RunInput],
-        energies: Sequence[float],
-        factors: Sequence[float] | None,
+        self, codes: Sequence[NDArray[np.int32]], inputs: Sequence[_PreparedRun], factors: Sequence[float] | None
     ) -> list[float]:
         """Return the peak of each run's rotated difference. With `factors`, also fill `codes`."""
-        norms = [min(math.sqrt(energy), MAX_DIFFERENCE) for energy in energies]
+        norms = [item.bound_norm() for item in inputs]
         peaks = {number: 0.0 for number, norm in enumerate(norms) if not norm}
         if factors is not None:
             for number, scaled_peak in enumerate(self._encode_runs(zip(codes, inputs, factors, strict=True))):
@@ -328,13 +354,13 @@ class RingCodec:
 
     def _subtract_vectors(self, index: int, chunk: Buffer, base: Buffer) -> dict[int, NDArray[np.float64]]:
         """Return the dithered differences of the chunk's float vectors, by vector index."""
-        return {
-            run.vector: vectors.subtract_with_dither(
-                _view_vector(run, chunk), _view_vector(run, base), _VECTOR_DITHER_BITS
-            )
-            for run in self._ring_layout.vector_runs[index]
-            if run.vector is not None
-        }
+        differences = {}
+        for run in self._ring_layout.vector_runs[index]:
+            if run.vector is not None:
+                values = _view_vector(run, chunk)
+                noise = vectors.create_vector_noise(values)
+                differences[run.vector] = vectors.subtract_with_dither(values, _view_vector(run, base), noise)
+        return differences
 
     def _measure_vector_peaks(
         self, index: int, chunk: Buffer, base: Buffer, differences: Mapping[int, NDArray[np.float64]]
@@ -348,23 +374,34 @@ class RingCodec:
             if run.vector is not None
         ]
 
-    def _encode_wide_lanes(
+    def _encode_flags(
+        self, indices: Iterable[int], runs: Sequence[_PreparedRun], flag_seed: bytes, is_clipped: bool
+    ) -> dict[int, NDArray[np.int64]]:
+        """Return the wide codes of each chunk, with only its flags. A clipped update includes a part of the base."""
+        digests = iter(hash_chunks([item.values.data for item in runs if self._has_row_flags and not item.noise]))
+        wide_codes = {}
+        for index, chunk_runs in self._group_by_chunk(indices, runs).items():
+            wide_codes[index] = np.zeros(self._count_wide_lanes(index), np.int64)
+            row_flags = self._view_row_flags(index, wide_codes[index])
+            for flag_index, (_, run, _, figures, is_row_changed, noise) in enumerate(chunk_runs, -1 - len(chunk_runs)):
+                has_negative = figures.has_negative or (is_clipped and figures.has_negative_base)
+                wide_codes[index][flag_index] = figures.changes_zeros + (0 if has_negative else _NON_NEGATIVE_UNIT)
+                if self._has_row_flags:
+                    digest = noise[:DIGEST_SIZE] or next(digests)
+                    row_flags[run.row_range] = rows.encode_row_flags(is_row_changed, digest, flag_seed)
+        return wide_codes
+
+    def _encode_vectors(
         self,
+        wide_codes: NDArray[np.int64],
         index: int,
         chunk: Buffer,
         base: Buffer,
         vector_differences: Mapping[int, NDArray[np.float64]],
-        run_flags: Sequence[int],
         weight: float,
         scale: RingScale,
         secrets: LaneSecrets,
-    ) -> NDArray[np.int64]:
-        wide_codes = np.zeros(self._count_wide_lanes(index), np.int64)
-        wide_codes[-1 - len(run_flags) : -1] = run_flags
-        row_flags = self._view_row_flags(index, wide_codes)
-        for matrix_run in self._ring_layout.matrix_runs[index] if self._has_row_flags else ():
-            values = _view_run(matrix_run, chunk, base)
-            row_flags[matrix_run.row_range] = rows.encode_row_flags(matrix_run, values, secrets.flag_seed)
+    ) -> None:
         for run in self._ring_layout.vector_runs[index]:
             if run.is_index:
                 if secrets.index_masks is None:
@@ -377,7 +414,6 @@ class RingCodec:
             else:
                 factor = weight / scale.vector_steps[run.vector]
                 wide_codes[run.lane_range] = vectors.encode_floats(vector_differences[run.vector], factor)
-        return wide_codes
 
 
 def _merge_index_run(
@@ -388,38 +424,6 @@ def _merge_index_run(
         return base
     # The index codes of several groups cancel only modulo the size of a lane.
     return vectors.merge_integers(lanes.wrap_lanes(sums), base, update_count)
-
-
-def _is_non_negative(run: RunInput, *, is_clipped: bool) -> bool:
-    """A clipped update lies between its values and the base."""
-    bits_type = f"<u{NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]].itemsize}"
-    buffers = (run.data, run.base) if is_clipped else (run.data,)
-    return not any(find_negatives(np.frombuffer(data, bits_type).max()) for data in buffers)
-
-
-def _dither_run(run: RunInput, energy: float) -> RunInput:
-    """An unchanged run gets no dither, so that it keeps its bits. Another sign of a zero is no change."""
-    if run.element_type not in _DITHERED_TYPES or not energy:
-        return run
-    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-    values = np.frombuffer(run.data, dtype)
-    differences = vectors.subtract_with_dither(values, np.frombuffer(run.base, dtype), _MATRIX_DITHER_BITS)
-    return RunInput(differences.tobytes(), bytes(differences.nbytes), native.KERNEL_TYPES.index("F64"))
-
-
-def _remove_dither(
-    run: MatrixRun, differences: NDArray[np.float64], base: Buffer, is_non_negative: bool
-) -> NDArray[np.bool]:
-    """Round `base + differences` to the run's dtype, in place. Return which elements keep the bits of `base`.
-
-    The dither of a large element would otherwise set the scale of its block in the merged chunk.
-    """
-    dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-    base_values = np.frombuffer(memoryview(base)[run.byte_range], dtype).astype(np.float64)
-    limit = compute_value_limit(dtype, 1)
-    rounded = round_once((base_values + differences).clip(-limit, limit), dtype)
-    np.subtract(rounded.astype(np.float64), base_values, differences)
-    return np.asarray((differences == 0) & ~(is_non_negative & (base_values < 0)))
 
 
 def _view_run(run: MatrixRun, chunk: Buffer, base: Buffer) -> RunInput:

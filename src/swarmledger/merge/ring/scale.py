@@ -18,7 +18,7 @@ from swarmledger.merge.schema import SchemaError
 # Steps stay within these, so that their squares are finite and a weighted difference divided by a step is too.
 MIN_STEP = 2.0**-300
 MAX_STEP = 2.0**300
-SCALE_FORMAT_VERSION = 4
+SCALE_FORMAT_VERSION = 5
 
 Step = Annotated[float, msgspec.Meta(ge=MIN_STEP, le=MAX_STEP)]
 WithholdingReason = Literal["too_few_sites", "dominant_site", "inaccurate", "repeated_update"]

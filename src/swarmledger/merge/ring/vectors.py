@@ -14,12 +14,13 @@ from typing import Any
 
 import ml_dtypes
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.ring.lanes import LANE_BITS, MAX_WIDE_CODE
 from swarmledger.merge.rules.mean import round_once
-from swarmledger.merge.schema import FLOAT_DTYPES
+from swarmledger.merge.schema import FLOAT_DTYPES, Buffer
 from swarmledger.merge.validation import compute_value_limit
 
 # Outweighs the rounding of the products, which could otherwise move a code past the site's value.
@@ -39,17 +40,24 @@ def count_wide_lanes(dtype: np.dtype, element_count: int) -> int:
     return element_count * (2 if dtype in FLOAT_DTYPES else {1: 1, 2: 1, 4: 2, 8: 3}[dtype.itemsize])
 
 
-def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise_bits: int) -> NDArray[np.float64]:
-    """Return `values - base`, plus uniform noise with which each value still rounds to itself.
+def create_vector_noise(values: NDArray[Any]) -> NDArray[np.int64]:
+    return np.frombuffer(hashlib.shake_128(values.tobytes()).digest(8 * len(values)), "<i8")
 
-    Only a holder of `values` can compute the noise. Without it, a sum of few sites' codes has one solution on the
+
+def create_matrix_noise(data: Buffer) -> bytes:
+    """Return an int32 for each 16-bit element of `data`. BLAKE3 expands 16 times as fast as SHAKE-128."""
+    return blake3(data).digest(2 * len(data))
+
+
+def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise: NDArray[Any]) -> NDArray[np.float64]:
+    """Return `values - base`, plus uniform dither with which each value still rounds to itself.
+
+    Only a holder of `values` can compute `noise`. Without it, a sum of few sites' codes has one solution on the
     dtype's grid (journal/secure-aggregation-review.md). The noise must have more bits than the codes resolve.
     """
-    noise_bytes = hashlib.shake_128(values.tobytes()).digest(noise_bits // 8 * len(values))
-    integers = np.frombuffer(noise_bytes, f"<i{noise_bits // 8}")
     magnitudes = np.abs(values)
     spacings = np.subtract(magnitudes, np.nextafter(magnitudes, np.zeros_like(values)), dtype=np.float64)
-    dither = integers * (_DITHER_WIDTH / 2**noise_bits) * spacings
+    dither = noise * (_DITHER_WIDTH / 256**noise.itemsize) * spacings
     differences = np.subtract(values, base, dtype=np.float64) + dither
     return np.asarray(differences.clip(-MAX_DIFFERENCE, MAX_DIFFERENCE))
 

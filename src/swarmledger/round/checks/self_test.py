@@ -119,7 +119,7 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     ring_layout = get_ring_layout(layout)
     codec = RingCodec(layout, "mean", None, b"seed", code_bits)
     steps, vector_steps = [0.25] * ring_layout.segment_count, [2.0**-40] * ring_layout.vector_count
-    scale = RingScale(code_bits, steps, vector_steps, format_version=4)
+    scale = RingScale(code_bits, steps, vector_steps, format_version=5)
     masks = [Mask(hashlib.sha256(bytes(count)).digest(), True) for count in _SAMPLE_COUNTS]
     sums = {index: bytearray(codec.get_payload_size(index)) for index in bases}
     squared_distance = 0.0
@@ -151,6 +151,6 @@ _CASES = (
     _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
     _Case("int2", "mean", ("500bce27b92e5653", "b6646047ac584d82")),
     _Case("int2", "clipped_mean", ("500bce27b92e5653", "ed628468740401a9")),
-    _Case("masked", "mean", ("1188761d6a43f68a", "9593d285fa655aee"), 16),
-    _Case("masked", "mean", ("936ba264bff991fd", "9593d285fa655aee"), 24),
+    _Case("masked", "mean", ("024b579d38da0258", "3de15e4d3979863e"), 16),
+    _Case("masked", "mean", ("a0a8fb07fd13ae21", "3de15e4d3979863e"), 24),
 )
