@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from swarmledger.masking.earlier_sums import _WIDE_WEIGHT_FACTORS
-from swarmledger.masking.seeds import Keyring
 from tests.ledger.builders import Study
 from tests.ledger.test_contributions import TRAINED, create_updates, repeat_updates
 from tests.merge.test_withheld_tensors import create_study
@@ -78,10 +77,3 @@ def test_second_study_from_the_same_model_refuses_repeated_updates_without_one_s
         cluster = create_cluster(site_count, weights=WEIGHTS, secure_aggregation=True, **SETTINGS)
         entries.append(run_round(cluster, cluster.peers)[0])
     assert [len(entry["updates"]) for entry in entries] == [4, 0]
-
-
-@pytest.mark.xfail(strict=True, reason="pair seeds are derived from the identity keys and the public ledger")
-def test_identity_key_does_not_reproduce_past_pair_masks():
-    study = Study(3, secure_aggregation=True)
-    original, recovered = (Keyring(study.signers[0], study.state, bytes).list_pair_masks() for _ in range(2))
-    assert recovered != original

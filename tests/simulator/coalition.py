@@ -52,6 +52,9 @@ class Recording:
         """By object ID."""
         self.sharings = collections.defaultdict(list)
         """By round: the site, its group and each group member's share vector."""
+        self.keyrings = collections.defaultdict(dict)
+        """By round and site: the keyrings that have received shares, as the keys of a dictionary."""
+        unseal_shares = Keyring.unseal_shares
         send_frame, store_payloads = SimulatedConnection.send_frame, MaskedUpdate.store_payloads
         share_seeds, advance_upload = Keyring.share_seeds, UpdatePublisher.advance_upload
         codes = collections.defaultdict(dict)
@@ -95,9 +98,13 @@ class Recording:
             self.sharings[site.peer.history.state.round + 1].append((site, keyring.group, vectors))
             return vectors
 
+        def record_keyring(keyring, sealed):
+            self.keyrings[keyring._round, keyring._signer.key][keyring] = None
+            return unseal_shares(keyring, sealed)
+
         SimulatedConnection.send_frame, MaskedUpdate.store_payloads = record_frame, record_codes
         StagedSubmission._measure_chunks, UpdatePublisher.advance_upload = record_plain_chunks, record_serving
-        Keyring.share_seeds = record_shares
+        Keyring.share_seeds, Keyring.unseal_shares = record_shares, record_keyring
 
 
 class Coalition:
@@ -196,7 +203,8 @@ class Coalition:
             return
         for keyring in self._create_keyrings(upload.round):
             with contextlib.suppress(nacl.exceptions.CryptoError):
-                yield b"".join(keyring.decrypt_shares(upload.site.key, request.object_id, msgspec.msgpack.decode(body)))
+                ciphertext = keyring.unseal_shares(msgspec.msgpack.decode(body))
+                yield b"".join(keyring.decrypt_shares(upload.site.key, request.object_id, ciphertext))
 
     def _recover_masks(self, round_number, site, group, vectors):
         """Derive its own pair seeds, and interpolate every other seed from all of the shares that it has read."""
@@ -208,14 +216,17 @@ class Coalition:
                 key: share for key, share in zip(coordinates, shares, strict=True) if share[1:] in self._plaintext
             }:
                 seeds[seed_index] = combine_shares(known)
-        for signer, keyring in zip(self._signers, self._create_keyrings(round_number), strict=True):
-            if signer.key in group:
+        for keyring in reversed(self._create_keyrings(round_number)):
+            if (signer := keyring._signer).key in group:
                 others = [key for key in group if key != signer.key]
                 seeds[group.index(signer.key)] = keyring.list_pair_masks()[others.index(site.key)].seed
         return [Mask(seed, site_index <= index) for index, seed in seeds.items()]
 
     def _create_keyrings(self, round_number):
-        return [Keyring(signer, self._study.checker.states[round_number - 1], bytes) for signer in self._signers]
+        """The sites' own keyrings, which have their masking and transport keys, come first."""
+        recorded = [item for signer in self._signers for item in self._recording.keyrings[round_number, signer.key]]
+        state = self._study.checker.states[round_number - 1]
+        return recorded + [Keyring(signer, state, bytes) for signer in self._signers]
 
 
 def extract_low_bits(payloads, indices):

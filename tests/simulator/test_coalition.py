@@ -161,7 +161,7 @@ def test_masks_of_several_rounds_cancel_if_pair_seeds_ignore_the_round(monkeypat
 
     def ignore_round(keyring, *arguments):
         create_keyring(keyring, *arguments)
-        keyring._parent_hash = b""
+        keyring._parent_hash, keyring._masking_key = b"", None
 
     monkeypatch.setattr(masking.Keyring, "__init__", ignore_round)
     run_study(check_recording, **RELAYED_STUDY)

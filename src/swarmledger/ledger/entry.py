@@ -13,6 +13,7 @@ from swarmledger.ledger.evaluation import Evaluation as Evaluation
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
 from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
 from swarmledger.ledger.masked_sums import EarlierSum
+from swarmledger.ledger.masking_keys import MaskingKeys
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
 from swarmledger.ledger.signing import Key, SignedRecord, Signer, verify_record, verify_value
 
@@ -161,6 +162,8 @@ class Entry(Record, frozen=True):
     """The indices of the members at which a check of the merge has found a wrong value, in ascending order."""
     commands: tuple[Command, ...] = ()
     """Those that no decision has. `proposals` do not depend on them."""
+    masking_keys: MaskingKeys = ()
+    """Those of the next round's members."""
 
     def list_commands(self) -> list[Command]:
         return [*(command for decision in self.decisions for command in decision.commands), *self.commands]

@@ -51,6 +51,7 @@ from swarmledger.ledger.governance import (
     is_approved,
 )
 from swarmledger.ledger.masked_sums import MIN_SUM_UPDATE_COUNT, check_one_way_setting
+from swarmledger.ledger.masking_keys import MaskingKeys, check_masking_keys
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet
 from swarmledger.ledger.outliers import (
     compute_median_distance,
@@ -92,6 +93,7 @@ class Checkpoint(Record, frozen=True):
     is_finished: bool
     generations: bytes
     command_state: CommandState = CommandState()
+    masking_keys: MaskingKeys = ()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -116,6 +118,7 @@ class StudyState:
     previous_masked_list: MaskedList | None = None
     """That of the last round which had one. It predicts the open round's scale."""
     command_state: CommandState = dataclasses.field(default_factory=CommandState)
+    masking_keys: MaskingKeys = ()
 
     @property
     def needs_import(self) -> bool:
@@ -141,6 +144,11 @@ class StudyState:
     def masked_list(self) -> MaskedList | None:
         """The only list whose masks the open round ever removes, once it is decided."""
         return find_masked_list(self.decisions)
+
+    @functools.cached_property
+    def masking_keys_by_member(self) -> dict[Key, bytes]:
+        """Omits the members without a recorded masking key."""
+        return {key: item for key, item in zip(self.members.keys, self.masking_keys, strict=False) if item}
 
     @functools.cached_property
     def checkpoint_hash(self) -> bytes:
@@ -297,6 +305,7 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         median_distance=compute_median_distance(entry.updates) or state.median_distance,
         previous_masked_list=state.masked_list or state.previous_masked_list,
         command_state=apply_commands(state, entry.commands),
+        masking_keys=entry.masking_keys,
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
     command_state = end_round(next_state, admitted_keys) if entry.rules.has_commands else CommandState()
@@ -362,6 +371,9 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
     _check_update_list(state, entry)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
+    if entry.masking_keys and not entry.rules.has_masking_keys:
+        raise LedgerError(f"entry {entry.round} has masking_keys, which format {entry.format_version} lacks")
+    check_masking_keys(entry.masking_keys, next_state.members)
     if entry.rules.has_one_way_secure_aggregation:
         check_one_way_setting(state.settings.secure_aggregation, next_state.settings.secure_aggregation)
     if entry.rules.has_contribution_rule and entry.updates and not state.masked_list:

@@ -17,6 +17,7 @@ import nacl.secret
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from nacl.public import Box, PrivateKey, PublicKey
 
 from swarmledger.ledger.encoding import encode_value
 from swarmledger.ledger.signing import Key, Signer
@@ -60,9 +61,19 @@ def write_keystream(seed: bytes, chunk_index: int, zeros: Buffer, output: bytear
 
 
 class Keyring:
-    """The keys of one member with the others of its group, in the round after `state`. It keeps no secret state."""
+    """The keys of one member with the others of its group, in the round after `state`.
 
-    def __init__(self, signer: Signer, state: StudyState, create_token: Callable[[int], bytes]) -> None:
+    `masking_key` is the member's private key of that round. The masks of two members depend on their identity keys, and
+    on their masking keys if the ledger has both. Without its recorded key, a member can still hold and release shares.
+    """
+
+    def __init__(
+        self,
+        signer: Signer,
+        state: StudyState,
+        create_token: Callable[[int], bytes],
+        masking_key: PrivateKey | None = None,
+    ) -> None:
         self.group = state.members.get_group(state.members.get_group_index(signer.key))
         self._signer = signer
         self._own_index = self.group.index(signer.key)
@@ -70,11 +81,17 @@ class Keyring:
         self._parent_hash = state.entry_hash
         self._threshold = get_share_threshold(len(self.group))
         self._create_token = create_token
+        self._masking_key = masking_key
+        self._public_masking_keys = state.masking_keys_by_member
+        self._masking_secrets: dict[Key, bytes] = {}
+        self._private_transport_key = PrivateKey(create_token(PrivateKey.SIZE))
+        self.transport_key = bytes(self._private_transport_key.public_key)
+        """Encrypts the shares on their way to this member. Its private key is never stored."""
 
     def list_pair_masks(self) -> list[Mask]:
         """They are the same for all of the site's submissions in a round, which differ in their self seeds."""
         return [
-            Mask(self._derive_key("pair seed", key, sorted((key, self._signer.key))), self._own_index < index)
+            Mask(self._derive_pair_key("pair seed", key), self._own_index < index)
             for index, key in enumerate(self.group)
             if index != self._own_index
         ]
@@ -86,7 +103,7 @@ class Keyring:
         """
         own_key, masks = self._signer.key, []
         for key in set(sites) - {own_key}:
-            pair_key = self._derive_key("index code", key, sorted((key, own_key)))
+            pair_key = self._derive_pair_key("index code", key)
             masks.append(Mask(hmac.digest(pair_key, index_digest, "sha256"), own_key < key))
         return masks
 
@@ -104,7 +121,7 @@ class Keyring:
         ]
 
     def encrypt_shares(self, holder: Key, object_id: bytes, shares: ShareVector) -> bytes:
-        """Only `holder` can decrypt the result, which relays and the leader may pass on."""
+        """Only `holder` can decrypt the result. It leaves the site only through `seal_shares`."""
         cipher = nacl.secret.Aead(self._derive_key("share key", holder, (self._signer.key, holder)))
         return bytes(cipher.encrypt(b"".join(shares), object_id, self._create_token(cipher.NONCE_SIZE)))
 
@@ -113,6 +130,15 @@ class Keyring:
         cipher = nacl.secret.Aead(self._derive_key("share key", site, (site, self._signer.key)))
         data = cipher.decrypt(ciphertext, object_id)
         return [data[offset : offset + SHARE_SIZE] for offset in range(0, len(data), SHARE_SIZE)]
+
+    def seal_shares(self, transport_key: bytes, ciphertext: bytes) -> bytes:
+        """Encrypt the result of `encrypt_shares` again, so that no identity key decrypts a relay's copy."""
+        box = Box(self._private_transport_key, PublicKey(transport_key))
+        return self.transport_key + box.encrypt(ciphertext, self._create_token(Box.NONCE_SIZE))
+
+    def unseal_shares(self, sealed: bytes) -> bytes:
+        """Raises nacl.exceptions.CryptoError unless they were sealed for `transport_key`."""
+        return Box(self._private_transport_key, PublicKey(sealed[: PublicKey.SIZE])).decrypt(sealed[PublicKey.SIZE :])
 
     def select_release(self, listed_keys: Collection[Key], site: Key, shares: ShareVector) -> ShareVector:
         """Return the part of the `shares` of a listed `site` that unmasks the sum of the decided `listed_keys`."""
@@ -136,10 +162,18 @@ class Keyring:
     def _list_released_indices(self, listed_keys: Collection[Key], site: Key) -> list[int]:
         return [index for index, key in enumerate(self.group) if key == site or key not in listed_keys]
 
-    def _derive_key(self, purpose: str, other_key: Key, keys: Sequence[Key]) -> bytes:
+    def _derive_key(self, purpose: str, other_key: Key, keys: Sequence[Key], masking_secret: bytes = b"") -> bytes:
         """The previous entry's hash names the study and the round."""
         info = encode_value(("swarmledger secure aggregation", purpose, self._parent_hash, keys))
-        return HKDF(hashes.SHA256(), SECRET_SIZE, None, info).derive(self._signer.exchange_secret(other_key))
+        secret = self._signer.exchange_secret(other_key) + masking_secret
+        return HKDF(hashes.SHA256(), SECRET_SIZE, None, info).derive(secret)
+
+    def _derive_pair_key(self, purpose: str, other_key: Key) -> bytes:
+        if self._masking_key and other_key in self._public_masking_keys and other_key not in self._masking_secrets:
+            public_key = PublicKey(self._public_masking_keys[other_key])
+            self._masking_secrets[other_key] = Box(self._masking_key, public_key).shared_key()
+        keys = sorted((other_key, self._signer.key))
+        return self._derive_key(purpose, other_key, keys, self._masking_secrets.get(other_key, b""))
 
 
 def _get_coordinate(holder_index: int, site_index: int) -> int:

@@ -31,6 +31,7 @@ from swarmledger.round.checks.health import KernelHealth
 from swarmledger.round.differences import Differences
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.secure.aggregation import MaskedAggregation
+from swarmledger.round.secure.key_rotation import MaskingKeyRotation
 from swarmledger.round.services import RoundServices
 from swarmledger.round.session import RoundSession
 from swarmledger.round.workspace import Workspace
@@ -98,6 +99,7 @@ class DataPath:
             context=context,
         )
         context.tasks.start_task(context.runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
+        self.masking_keys = MaskingKeyRotation(signer.key, history, disk, context)
         self.session = self._create_session(None)
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""
@@ -209,7 +211,8 @@ class DataPath:
         inputs = Inputs(state.model_hash, services)
         aggregation: Aggregation
         if state.settings.secure_aggregation and self._links.key in state.members:
-            aggregation = MaskedAggregation(self._history, self._detector, inputs, services)
+            masking_key = self.masking_keys.get_private_key()
+            aggregation = MaskedAggregation(self._history, self._detector, masking_key, inputs, services)
         else:
             aggregation = PlainAggregation(state, update_bytes, inputs, services)
         self.bandwidth.update_bytes = aggregation.update_bytes

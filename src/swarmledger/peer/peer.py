@@ -21,6 +21,7 @@ from swarmledger.archive.removal_readiness import RemovalReadiness
 from swarmledger.ledger.entry import Decision, Entry
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.secure_mode import is_secure_after
 from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
@@ -319,11 +320,20 @@ class Peer:
         self.data.advance(replica.election.directive, is_far_behind=replica.is_far_behind, has_quorum=has_quorum)
         if lag_seconds is not None:
             self.model_replicas.update_count(replica.detector.report_version)
+        self.data.masking_keys.advance_rotation(is_needed=self._needs_masking_key())
         self.removal_readiness.follow_approvals()
         self.maintenance.start_writeback(is_round_busy=self.data.is_busy)
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         return self._finish_step(-math.inf if lag_seconds is None else None)
+
+    def _needs_masking_key(self) -> bool:
+        """The entry that turns secure aggregation on, or admits this site, already records its first key."""
+        changes = (proposal.change for proposal in self.pending.proposals.values())
+        is_secure = self.history.state.settings.secure_aggregation
+        return (is_secure or any(is_secure_after(item, False) for item in changes)) and self.replica.is_participant(
+            self.key
+        )
 
     def _discard_links_after_pause(self) -> None:
         """The heartbeats that the sockets buffered during a long pause do not show who is reachable now.
@@ -447,6 +457,8 @@ class Peer:
             stored_plan_id=session.stored_plan_id,
             has_mismatch=self.data.kernel_health.has_mismatch,
             has_faulty_kernels=self.data.kernel_health.is_faulty,
+            masking_key_offer=self.data.masking_keys.offer,
+            has_lost_masking_key=self.data.masking_keys.is_recorded_key_lost,
             is_disk_stalled=self.is_disk_stalled,
             has_disk_failed=self._disk_watchdog.has_failed,
             awaits_model_copies=self.model_handover.is_awaiting_copies(

@@ -115,6 +115,10 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         raise RequestError("paused", "the study is paused")
     if cause := peer.find_unmet_requirement():
         raise RequestError("requirement_unmet", f"the update for round {request.round} stays at this site: {cause}")
+    if peer.data.masking_keys.is_recorded_key_lost:
+        raise RequestError(
+            "recovering", f"this peer has lost its masking key for round {request.round}, and takes part in the next"
+        )
 
 
 def _apply_weight_factor(peer: Peer, request: UpdateRequest) -> UpdateRequest:

@@ -175,7 +175,11 @@ class UpdateCollector:
     def _offer_base_model(self, *, is_closed: bool, is_complete: bool) -> None:
         """Let a round without a list commit its changes, or commit in any case if it only excluded too many updates."""
         has_enough_updates = self._can_merge(len(self.mergeable) + len(self.outliers))
-        if self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
+        is_final = is_closed or is_complete or not self._can_merge(len(self.mergeable) + len(self._table.expected))
+        if self._table.rekeying and self._state.is_training and is_final:
+            # Only the next entry lets those members submit again.
+            self._draft.propose_base_model(is_required=True)
+        elif self._state.configuration.is_paused or is_closed or (has_enough_updates and is_complete):
             # Updates that are enough in number, but form no list, wait for the sites that are training.
             # Repeated updates do not wait, because their sites reweight them in the next round.
             is_repeated = any(item.reason == ExclusionReason.REPEATED_UPDATE for item in self.selection.shortfalls)

@@ -36,6 +36,8 @@ class MemberTable:
         """Those of `expected` whose trainers work on one."""
         self.started: set[Key] = set()
         """The members that have reported a trainer, even if they are offline now."""
+        self.rekeying: set[Key] = set()
+        """The members that can announce no update until an entry has replaced their lost masking keys."""
         self.submitting: set[Key] = set()
         self.streaming: dict[Key, Announcement] = {}
         """The unsigned updates of `submitting` that the owners can already pull."""
@@ -64,6 +66,7 @@ class MemberTable:
             for key_set in key_sets:
                 key_set.discard(key)
             self.faulty.discard(key)
+            self.rekeying.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
             previous_announcement = self.streaming.pop(key, None)
@@ -104,7 +107,10 @@ class MemberTable:
         if is_current and status.merge_result:
             self.results[key] = status.merge_result
         is_expected = key not in self.announced and status.can_store_model and not status.is_link_too_slow
+        has_lost_key = is_current and status.has_lost_masking_key
+        is_expected = is_expected and not has_lost_key
         for key_set, is_included in (
+            (self.rekeying, has_lost_key and status.masking_key_offer is not None),
             (self.candidates, can_own_chunks(status, self._state.round)),
             (self.storing, status.can_store_model),
             (self.mismatched, is_current and status.has_mismatch),

@@ -174,6 +174,8 @@ class Planner:
             return ExclusionReason.UPLOAD_TOO_SLOW
         if not observation.status.is_recovered or observation.status.model_round < self._state.round:
             return ExclusionReason.CATCHING_UP
+        if observation.status.has_lost_masking_key:
+            return ExclusionReason.CATCHING_UP
         if (self.plan.updates or self.plan.commits_base_model) and (reason := collector.get_shortfall_reason(key)):
             return reason
         if key not in self._table.announced:

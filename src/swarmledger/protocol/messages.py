@@ -21,6 +21,7 @@ from swarmledger.ledger.entry import (
     Position,
     UpdateHeader,
 )
+from swarmledger.ledger.masking_keys import MaskingKeyOffer
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
@@ -99,6 +100,8 @@ class DataStatus(Record, frozen=True):
     is_catching_up: bool
     is_link_too_slow: bool
     stored_plan_id: bytes | None = None
+    masking_key_offer: MaskingKeyOffer | None = None
+    has_lost_masking_key: bool = False
     is_disk_stalled: bool = False
     trainer_state: TrainerState = TrainerState.TRAINING
     awaits_model_copies: bool = False
@@ -436,6 +439,8 @@ class SharesRequest(Record, frozen=True, tag=22):
     """The reply is the caller's encrypted shares of the seeds of the receiver's masked update."""
 
     object_id: bytes
+    transport_key: bytes
+    """The caller's `Keyring.transport_key`."""
 
 
 class ReleaseRequest(Record, frozen=True, tag=25):

@@ -12,6 +12,7 @@ from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
+from swarmledger.ledger.masking_keys import MaskingKeys, select_masking_keys
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.planning.planner import Planner
@@ -251,6 +252,12 @@ class EntryBuilder:
             changes = select_model_changes(self._history, pending, statuses, allows_membership=False)
         return self._create_entry(model, changes, now, is_revert=revert is not None)
 
+    def _select_masking_keys(self, changes: ChangeSet) -> MaskingKeys:
+        if not changes.configuration.settings.secure_aggregation:
+            return ()
+        offers = {key: seen.status.masking_key_offer for key, seen in self._detector.online.items()}
+        return select_masking_keys(self._history.state.masking_keys_by_member, offers, changes.configuration.members)
+
     def _create_entry(self, model: ModelId, changes: ChangeSet, now: float, *, is_revert: bool) -> Entry:
         """A revert merges nothing, and ignores the announced updates."""
         state, pending, planner = self._history.state, self._environment.get_pending(), self.planner
@@ -282,6 +289,7 @@ class EntryBuilder:
             proposals=tuple(changes.proposals.values()),
             approvals=(),
             incarnation_claims=changes.claims,
+            masking_keys=self._select_masking_keys(changes),
             next_leader=choose_next_leader(next_members, own_key, is_dialable_owner, is_dialable_voter, is_voting),
             owner_weights=weights,
             was_deadline_extended=bool(planner.awaited_keys),

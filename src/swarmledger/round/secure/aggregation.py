@@ -8,6 +8,7 @@
 """
 
 import msgspec
+from nacl.public import PrivateKey
 
 from swarmledger.ledger.entry import MaskedList, UpdateHeader
 from swarmledger.ledger.history import History
@@ -35,7 +36,14 @@ from swarmledger.storage.scratch import Scratch
 class MaskedAggregation:
     """A member's `Aggregation`. It serves its update only masked, and each scale under a self seed of its own."""
 
-    def __init__(self, history: History, detector: FailureDetector, inputs: Inputs, services: RoundServices) -> None:
+    def __init__(
+        self,
+        history: History,
+        detector: FailureDetector,
+        masking_key: PrivateKey | None,
+        inputs: Inputs,
+        services: RoundServices,
+    ) -> None:
         self._state = state = history.state
         self._history = history
         self._detector = detector
@@ -46,7 +54,7 @@ class MaskedAggregation:
         self.update_bytes = ring.payload_bytes
         self.merged_encoding = state.settings.merged_encoding
         self.scale = b""
-        keyring = Keyring(services.signer, state, services.context.runtime.create_token)
+        keyring = Keyring(services.signer, state, services.context.runtime.create_token, masking_key)
         self._seeds = SeedExchange(
             key, state.round + 1, keyring, self._get_decided_list, services.client, services.context
         )
@@ -61,6 +69,7 @@ class MaskedAggregation:
             get_stored_plan_id=self._get_stored_plan_id,
         )
         self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring)
+        self._can_mask = masking_key is not None or key not in state.masking_keys_by_member
         self._mask_job = services.context.create_job()
         self._publisher = UpdatePublisher(ring, keyring, self._pair_masks, self._seeds, inputs, services)
         self._backup = MaskedSumBackup(state.round + 1, inputs, self._seeds, services)
@@ -101,7 +110,7 @@ class MaskedAggregation:
         return compute_masked_id(update_id, self.scale)
 
     def publish_update(self, submission: Submission) -> None:
-        assert isinstance(submission, StagedSubmission)
+        assert isinstance(submission, StagedSubmission) and self._can_mask
         if self.scale:
             object_id = self.get_object_id(submission.update_id)
             self._publisher.publish_update(submission, object_id, self._ring.decode_scale(self.scale))
@@ -135,7 +144,8 @@ class MaskedAggregation:
 
     def prepare_round(self, expected_sizes: BufferSizes) -> BufferSizes:
         """This site's update is staged unencoded."""
-        self._mask_job.start(self._pair_masks.precompute_masks(self._services.context.runtime))
+        if self._can_mask:
+            self._mask_job.start(self._pair_masks.precompute_masks(self._services.context.runtime))
         return expected_sizes._replace(
             update_bytes=self._services.store.files.layout.data_size if expected_sizes.update_bytes else 0,
         )

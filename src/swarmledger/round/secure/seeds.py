@@ -87,7 +87,11 @@ class SeedExchange:
         if not await self._changed.wait_until(lambda: request.object_id in self._own_shares, timeout_seconds):
             raise RpcError(f"the object {request.object_id.hex()} is no masked update of this site")
         shares = self._own_shares[request.object_id][self._keyring.group.index(holder)]
-        return self._keyring.encrypt_shares(holder, request.object_id, shares)
+        ciphertext = self._keyring.encrypt_shares(holder, request.object_id, shares)
+        try:
+            return self._keyring.seal_shares(request.transport_key, ciphertext)
+        except nacl.exceptions.CryptoError as error:
+            raise RpcError("the request's transport_key is no valid X25519 key") from error
 
     async def serve_release(self, request: ReleaseRequest, timeout_seconds: float) -> Release:
         if request.round == self._round_number:
@@ -137,8 +141,8 @@ class SeedExchange:
         return (await self._client.send_request(holder, ReleaseRequest(self._round_number), Release))[0]
 
     async def _fetch_vector(self, object_id: bytes, site: Key) -> None:
-        ciphertext, _ = await self._client.send_request(site, SharesRequest(object_id), bytes)
+        sealed, _ = await self._client.send_request(site, SharesRequest(object_id, self._keyring.transport_key), bytes)
         try:
-            self.held[object_id] = self._keyring.decrypt_shares(site, object_id, ciphertext)
+            self.held[object_id] = self._keyring.decrypt_shares(site, object_id, self._keyring.unseal_shares(sealed))
         except nacl.exceptions.CryptoError as error:
             raise RpcError(f"the shares of the object {object_id.hex()} fail authentication") from error
