@@ -33,6 +33,7 @@ from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, Revert, SetSettings
 from swarmledger.ledger.history import History
 from swarmledger.ledger.state import StudyState
+from swarmledger.packing import expand_map
 from swarmledger.peer.peer import Peer
 from swarmledger.protocol.messages import Directive
 from swarmledger.storage.database import CorruptDatabaseError, Database
@@ -174,7 +175,7 @@ class Checker:
         self._check_choice(decision.position, hash_value(decision))
         if decision.position == self.state.position:
             if decision.masked_list:
-                scale = msgspec.msgpack.decode(decision.masked_list.scale)
+                scale = msgspec.msgpack.decode(expand_map(decision.masked_list.scale))
                 self._check_contributions(decision.masked_list.updates, scale.get("withheld_tensors", {}))
             self.history.append_decision(decision)
             self._unmasking.record_decision(decision)
@@ -338,7 +339,7 @@ class Checker:
             name: getattr(settings, name) for name in ("merge", "clip_distance", "compression", "secure_aggregation")
         }
         if masked_list := self.state.masked_list:
-            fields["ring_scale"] = msgspec.msgpack.decode(masked_list.scale)
+            fields["ring_scale"] = msgspec.msgpack.decode(expand_map(masked_list.scale))
         return fields | {
             "format_version": entry.format_version,
             "parent_hash": entry.parent_hash.hex(),

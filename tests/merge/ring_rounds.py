@@ -10,6 +10,7 @@ from swarmledger.merge.ring import lanes
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits
 from swarmledger.merge.ring.scale import check_range, decode_scale, encode_scale
+from swarmledger.packing import expand_map
 from tests.merge.helpers import create_layout, split_chunks
 
 
@@ -83,7 +84,8 @@ class RingRound:
 
     def describe_entry(self, scale):
         fields = [{"member": name, **profile._asdict()} for name, profile in self.profiles.items()]
-        return self.entry | {"updates": fields, "ring_scale": msgspec.msgpack.decode(encode_scale(scale))}
+        ring_scale = msgspec.msgpack.decode(expand_map(encode_scale(scale)))
+        return self.entry | {"updates": fields, "ring_scale": ring_scale}
 
     def compute_expected_model(self, scale):
         return reproduce_model(self.describe_entry(scale), self.base, [self.updates[name] for name in self.profiles])

@@ -111,8 +111,8 @@ def test_matrix_that_differs_only_outside_its_sample_is_no_repeat():
     step = np.random.default_rng(0).normal(size=(2**15, 256))
     other_step = step.copy()
     other_step[0, 1] += 1
-    assert list_equal_matrices(create_sketch(step), create_sketch(step)) == (0,)
-    assert list_equal_matrices(create_sketch(other_step), create_sketch(step)) == ()
+    assert list_equal_matrices(create_sketch(step), create_sketch(step), 1) == (0,)
+    assert list_equal_matrices(create_sketch(other_step), create_sketch(step), 1) == ()
 
 
 def test_second_replay_after_a_round_of_only_statistics_is_compared(cluster):

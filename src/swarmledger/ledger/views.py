@@ -23,6 +23,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard, SiteScores
 from swarmledger.ledger.signing import format_fingerprint
+from swarmledger.packing import expand_map
 
 _UNIX_EPOCH = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 
@@ -105,7 +106,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "compression": settings.compression,
         "secure_aggregation": settings.secure_aggregation,
         **(
-            {"ring_scale": msgspec.msgpack.decode(masked.scale)}
+            {"ring_scale": msgspec.msgpack.decode(expand_map(masked.scale))}
             if (masked := find_masked_list(entry.decisions))
             else {}
         ),

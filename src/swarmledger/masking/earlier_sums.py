@@ -98,7 +98,9 @@ def resumes_unmerged_matrix(state: StudyState, key: Key, header: UpdateHeader, l
     An update with such a step has declared the site's earlier sums of that matrix, as `may_have_earlier_sums` sees.
     """
     masked_list = state.previous_masked_list
-    indices = find_changed_matrices(header.sketch) & _find_unmerged_matrices(masked_list, layout)
+    indices = find_changed_matrices(header.sketch, _count_matrices(layout)) & _find_unmerged_matrices(
+        masked_list, layout
+    )
     if not indices or masked_list is None:
         return False
     own_updates = tuple(update for update in masked_list.updates if update.signer == key)
@@ -110,6 +112,7 @@ async def list_comparable_rounds(
     header: UpdateHeader,
     read_entry: Callable[[int], Awaitable[Entry]],
     load_summary: Callable[[int], Awaitable[RoundSummary]],
+    layout: ModelLayout,
 ) -> list[int]:
     """Return the committed rounds with a sum that `header` may repeat.
 
@@ -155,7 +158,8 @@ async def list_comparable_rounds(
     round_numbers = set(await find_connected_rounds(set()))
     # Unless a model recurs, every connected round is a traversed merge.
     if len(set(models)) < len(models):
-        for number, indices in (await find_connected_rounds(find_changed_matrices(header.sketch))).items():
+        changed_indices = find_changed_matrices(header.sketch, _count_matrices(layout))
+        for number, indices in (await find_connected_rounds(changed_indices)).items():
             summary = await load_summary(number)
             # Without a sketch, any step of the earlier length would count as a repeat.
             if summary.has_own_sketch and indices - summary.unmerged_indices:
@@ -171,6 +175,10 @@ def summarize_round(entry: Entry, key: Key, layout: ModelLayout) -> RoundSummary
         frozenset(_find_unmerged_matrices(masked_list, layout)),
         any(update.signer == key and update.sketch for update in (masked_list.updates if masked_list else ())),
     )
+
+
+def _count_matrices(layout: ModelLayout) -> int:
+    return len(get_ring_layout(layout).matrix_names)
 
 
 def _find_frozen_matrices(masked_list: MaskedList | None, layout: ModelLayout) -> set[int]:
@@ -293,7 +301,7 @@ def list_earlier_sums(
     if listed.signer == signer.key and listed.sketch:
         earlier_sketch = apply_sketch_pad(signer, listed)
         distance = estimate_relative_distance(header.sketch, earlier_sketch)
-        equal_matrices = list_equal_matrices(header.sketch, earlier_sketch)
+        equal_matrices = list_equal_matrices(header.sketch, earlier_sketch, _count_matrices(layout))
         level = compute_deviation_level(min(distance, MAX_SIMILAR_DISTANCE))
     elif listed.signer == signer.key and _has_repeat_distances(listed, distances):
         # Release 0.3.0 wrote no sketches, so a step of nearly the same length may be a repeat, of unknown deviation.

@@ -157,7 +157,8 @@ class RoundRing:
                 needs_extended_codes = needs_extended_codes or self._needs_extended_codes(weighted_updates)
             scale = replace(scale, withheld_tensors=withheld, needs_extended_codes=needs_extended_codes)
             scale = replace(scale, index_sites=self._list_index_sites(updates))
-        return encode_scale(scale)
+        # Another zlib could encode the previous leader's scale differently, and every site would upload again.
+        return data if scale == current else encode_scale(scale)
 
     def _list_index_sites(self, updates: Collection[UpdateHeader]) -> list[str]:
         """A minority changes no element, so its values need no comparison."""

@@ -2,7 +2,8 @@
 
 A *sketch* is a few signed sums over a sample of the matrices' differences, or of the vectors' if those are 0. So the
 relative distance of two sketches estimates that of their updates. The header keeps it encrypted under the site's own
-key, so it survives a lost disk. A digest of each matrix follows, because a single matrix can repeat too.
+key, so it survives a lost disk. A digest of each matrix follows, because a single matrix can repeat too. Above
+_MAX_DIGEST_COUNT matrices, adjacent ones share a digest, so that the ledger's size does not depend on their number.
 """
 
 import hashlib
@@ -31,6 +32,7 @@ _SUM_COUNT = 32
 _MAX_RUN_SAMPLE_COUNT = 4096
 _SUMS_SIZE = 4 * _SUM_COUNT
 _DIGEST_SIZE = 4
+_MAX_DIGEST_COUNT = 1024
 
 
 class ChunkSketch(NamedTuple):
@@ -82,19 +84,21 @@ def encode_sketch(chunk_sketches: Iterable[ChunkSketch]) -> bytes:
         encoded_sums = np.asarray(total if total.any() else vector_sums, "<f4").tobytes()
     digests = _decode_digests(_encode_matrix_digests(checksums)).copy()
     digests[[index for index, sums in enumerate(matrix_sums.values()) if not sums.any()]] = 0
-    return encoded_sums + digests.tobytes()
+    shared_digests = np.zeros(min(len(digests), _MAX_DIGEST_COUNT), digests.dtype)
+    np.add.at(shared_digests, _assign_digests(len(digests), len(shared_digests)), digests)
+    return encoded_sums + shared_digests.tobytes()
 
 
-def find_changed_matrices(sketch: bytes) -> set[int]:
+def find_changed_matrices(sketch: bytes, matrix_count: int) -> set[int]:
     """Return the indices of the matrices whose samples have changed. `sketch` is plain."""
-    return set(np.flatnonzero(_decode_digests(sketch[_SUMS_SIZE:])).tolist())
+    return set(np.flatnonzero(_expand_digests(sketch, matrix_count)).tolist())
 
 
-def list_equal_matrices(sketch: bytes, earlier_sketch: bytes) -> tuple[int, ...]:
+def list_equal_matrices(sketch: bytes, earlier_sketch: bytes, matrix_count: int) -> tuple[int, ...]:
     """Return the indices of the changed matrices that are equal in both updates. Both sketches are plain."""
     if len(sketch) != len(earlier_sketch):
         return ()
-    digests, earlier = (_decode_digests(data[_SUMS_SIZE:]) for data in (sketch, earlier_sketch))
+    digests, earlier = (_expand_digests(data, matrix_count) for data in (sketch, earlier_sketch))
     return tuple(np.flatnonzero((digests == earlier) & (digests != 0)).tolist())
 
 
@@ -108,7 +112,7 @@ def apply_sketch_pad(signer: Signer, header: UpdateHeader) -> bytes:
 
 def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
     """Both are plain. An absent, zero or infinite sketch is infinitely far from any other."""
-    if not sketch or len(sketch) != len(earlier_sketch):
+    if min(len(sketch), len(earlier_sketch)) < _SUMS_SIZE:
         return math.inf
     with np.errstate(all="ignore"):
         sums, earlier_sums = (
@@ -121,6 +125,16 @@ def estimate_relative_distance(sketch: bytes, earlier_sketch: bytes) -> float:
 def compute_deviation_level(relative_distance: float) -> int:
     """Return the `deviation_level` of an `EarlierSum`, for a finite `relative_distance`."""
     return UNRESOLVED_DEVIATION_LEVEL + math.ceil(math.log2(max(1, relative_distance / _SKETCH_RESOLUTION)))
+
+
+def _assign_digests(matrix_count: int, digest_count: int) -> NDArray[np.intp]:
+    """Return the index of each matrix's digest."""
+    return np.arange(matrix_count) * digest_count // max(1, matrix_count)
+
+
+def _expand_digests(sketch: bytes, matrix_count: int) -> NDArray[np.uint32]:
+    digests = _decode_digests(sketch[_SUMS_SIZE:])
+    return digests[_assign_digests(matrix_count, len(digests))] if len(digests) else digests
 
 
 def _decode_digests(digests: bytes) -> NDArray[np.uint32]:

@@ -193,7 +193,7 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     distances = submission.compute_distances()
     earlier_sums: list[EarlierSum] = []
     overlapping_rounds: set[int] = set()
-    for round_number in await list_comparable_rounds(history, header, load_entry, load_summary):
+    for round_number in await list_comparable_rounds(history, header, load_entry, load_summary, peer.layout):
         entry = await load_entry(round_number)
         earlier_sums += list_earlier_sums(history, entry, peer.signer, header, distances, peer.layout)
         overlapping_rounds |= find_overlapping_rounds(history, entry)

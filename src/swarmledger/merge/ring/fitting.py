@@ -38,6 +38,8 @@ _MAX_FIRST_HEADROOM = 1024
 # A vector's peak in units of its step: as fitted, and the least that is accurate. MAX_FLOAT_CODE is about 2^82.
 _FITTED_VECTOR_CODE = 2.0**58
 _MIN_VECTOR_CODE = 2.0**38
+# The significant bits of a matrix's step. Few distinct steps compress well, and these cost at most 6% of its headroom.
+_STEP_BITS = 5
 # Narrow codes have a window of at least 4 for this many equal sites in one group.
 _MAX_NARROW_SITE_COUNT = 128
 # A scale records the sample counts of the members that have at least this share of the total.
@@ -159,8 +161,9 @@ class ScaleFitter:
     ) -> RingScale:
         layout = updates.layout
         is_changed = layout.sum_by_matrix(updates.peaks.sum(axis=0)) > 0
-        steps = min_steps * headrooms[layout.segment_matrices] * is_changed[layout.segment_matrices]
-        vector_steps = updates.vector_peaks.max(axis=0, initial=0) / _FITTED_VECTOR_CODE
+        steps = np.maximum(min_steps, _round_down(min_steps * headrooms[layout.segment_matrices], _STEP_BITS))
+        steps *= is_changed[layout.segment_matrices]
+        vector_steps = _round_down(updates.vector_peaks.max(axis=0, initial=0) / _FITTED_VECTOR_CODE, 1)
         typical_peak = _find_typical_value(updates.peaks.max(axis=0, initial=0), 1.0)
         counts = {**self._known_counts, **updates.sample_counts}
         min_count = _MIN_RECORDED_SHARE * sum(counts.values())
@@ -193,6 +196,11 @@ def _compute_windows(updates: WeightedUpdates, steps: FloatArray) -> FloatArray:
     errors = np.sqrt(layout.sum_by_matrix(squared_errors)).sum(axis=0)
     # The factor keeps rounding from moving a scale at the window's end past the bound.
     return np.asarray(0.999 * MAX_RELATIVE_ERROR * updates.norms.sum(axis=0) / np.where(errors > 0, errors, 1))
+
+
+def _round_down(values: FloatArray, bit_count: int) -> FloatArray:
+    fractions, exponents = np.frexp(values)
+    return np.asarray(np.ldexp(np.floor(fractions * 2**bit_count), exponents - bit_count))
 
 
 def _find_typical_value(values: FloatArray, default: float) -> float:

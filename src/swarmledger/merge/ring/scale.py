@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from swarmledger.merge.ring.lanes import MAX_GROUP_SIZE, get_max_code_sum
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import SchemaError
+from swarmledger.packing import compress_map, expand_map
 
 # Steps stay within these, so that their squares are finite and a weighted difference divided by a step is too.
 MIN_STEP = 2.0**-300
@@ -74,12 +75,12 @@ def create_decay_mask(layout: RingLayout, decayed_matrices: list[tuple[int, ...]
 
 
 def encode_scale(scale: RingScale) -> bytes:
-    return msgspec.msgpack.encode(scale)
+    return compress_map(msgspec.msgpack.encode(scale))
 
 
 def decode_scale(data: bytes) -> RingScale:
     try:
-        return msgspec.msgpack.decode(data, type=RingScale)
+        return msgspec.msgpack.decode(expand_map(data), type=RingScale)
     except msgspec.DecodeError as error:
         raise SchemaError(f"the ring scale is malformed: {error}") from error
 
