@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import click
+import numpy as np
 import pytest
 import safetensors.numpy
 
@@ -77,6 +78,19 @@ def test_genesis_prints_the_size_of_a_masked_update(cli, compression):
     Path("study.toml").write_text(f'name = "trial"\nsecure_aggregation = true\ncompression = "{compression}"\n')
     cli.get_output("init", "c", "--name", "c", "--outbound-only")
     assert "masked; an update takes about 500.0 kB" in cli.get_output(*GENESIS, *MEMBERS, "c/member.json")
+
+
+@pytest.mark.parametrize("is_secure", [True, False])
+def test_genesis_names_the_tensors_that_a_secure_sum_can_expose_or_withhold(cli, is_secure):
+    matrix = np.ones((8, 8), np.float32)
+    tensors = {"embed_tokens.weight": matrix, "member.weight": matrix, "head": matrix.astype(np.float16)}
+    tensors |= {"class_counts": np.zeros(4, np.int32), "is_seen": np.zeros(2, bool), "steps": np.zeros((), np.int64)}
+    safetensors.numpy.save_file(tensors, "initial.safetensors")
+    Path("study.toml").write_text(f'name = "trial"\nsecure_aggregation = {json.dumps(is_secure)}\n')
+    cli.get_output("init", "c", "--name", "c", "--outbound-only")
+    warnings = json.loads(cli.get_output(*GENESIS, *MEMBERS, "c/member.json", "--json")).get("warnings", [])
+    expected = ["tensor 'head'.", "tensor 'embed_tokens.weight'.", "tensor 'class_counts' and 1 more."]
+    assert [item.partition("That concerns ")[2] for item in warnings] == (expected if is_secure else [])
 
 
 @pytest.mark.parametrize(

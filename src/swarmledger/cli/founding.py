@@ -17,6 +17,7 @@ from swarmledger.cli.options import (
 )
 from swarmledger.cli.output import print_fields, print_json, print_line, print_table, show_progress
 from swarmledger.cli.records import print_fork_notice
+from swarmledger.cli.secure_advice import list_secure_warnings
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import check_absent, write_file
 from swarmledger.ledger.encoding import hash_value
@@ -189,10 +190,11 @@ def print_study(
         "parameter_count": layout.parameter_count,
         **other_fields,
     }
+    warnings = list_secure_warnings(layout) if settings.secure_aggregation else []
     if as_json:
         sizes = {"model_bytes": layout.file_size, "update_bytes": update_bytes, "disk_bytes_per_day": daily_bytes}
         advice = {"recommended_compression": recommend_compression(layout, settings, link_rate)} if link_rate else {}
-        print_json(fields | sizes | advice)
+        print_json(fields | sizes | advice | ({"warnings": warnings} if warnings else {}))
         return
     disk_use = f"{format_bytes(daily_bytes)} per day on each site" if daily_bytes else "bounded by [retention]"
     fields["model_size"] = format_bytes(layout.file_size)
@@ -200,6 +202,8 @@ def print_study(
     if recommendation := describe_advice(layout, settings, link_rate):
         fields["recommendation"] = recommendation
     print_fields({**fields, "disk_use": disk_use})
+    for warning in warnings:
+        print_line(warning)
 
 
 def _estimate_daily_bytes(settings: StudySettings, model_bytes: int) -> int:

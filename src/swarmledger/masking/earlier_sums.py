@@ -49,11 +49,14 @@ _DISTANCE_TOLERANCE = 1e-6
 
 
 class RoundSummary(NamedTuple):
-    """What the search of one site needs from a committed entry. `unmerged_indices` is empty without a masked list."""
+    """What the search of one site needs from a committed entry.
+
+    `unmerged_bits` has a bit for each matrix, because a peer keeps the summary of each round that it has searched.
+    """
 
     has_updates: bool
     keeps_matrices: bool
-    unmerged_indices: frozenset[int]
+    unmerged_bits: int
     has_own_sketch: bool
 
 
@@ -130,21 +133,21 @@ async def list_comparable_rounds(
             for model in pair if pair[0] != pair[1] else ():
                 adjacent_rounds[model].append(number)
 
-    async def find_connected_rounds(matrix_indices: set[int]) -> dict[int, set[int]]:
-        """Map each round to those of `matrix_indices` that its base shares with `base`.
+    async def find_connected_rounds(matrix_bits: int) -> dict[int, int]:
+        """Map each round to those of `matrix_bits` that its base shares with `base`.
 
         A traversed merge is included only if it started from `base`, so that headers stay small.
         """
-        shared_matrices, pending_models, skipped_rounds = {base: matrix_indices}, [base], set()
+        shared_matrices, pending_models, skipped_rounds = {base: matrix_bits}, [base], set()
         while pending_models:
             model = pending_models.pop()
             for number in adjacent_rounds[model]:
                 for new_model in {models[number - 1], models[number]}.difference(shared_matrices):
-                    summary, indices = await load_summary(number), shared_matrices[model]
+                    summary, bits = await load_summary(number), shared_matrices[model]
                     if not summary.keeps_matrices:
-                        indices = indices & summary.unmerged_indices if summary.has_updates else set()
-                    if summary.keeps_matrices or indices:
-                        shared_matrices[new_model] = indices
+                        bits = bits & summary.unmerged_bits if summary.has_updates else 0
+                    if summary.keeps_matrices or bits:
+                        shared_matrices[new_model] = bits
                         pending_models.append(new_model)
                         if models[number - 1] != base:
                             skipped_rounds.add(number)
@@ -155,14 +158,14 @@ async def list_comparable_rounds(
             if model in shared_matrices and number not in skipped_rounds
         }
 
-    round_numbers = set(await find_connected_rounds(set()))
+    round_numbers = set(await find_connected_rounds(0))
     # Unless a model recurs, every connected round is a traversed merge.
     if len(set(models)) < len(models):
         changed_indices = find_changed_matrices(header.sketch, _count_matrices(layout))
-        for number, indices in (await find_connected_rounds(changed_indices)).items():
+        for number, bits in (await find_connected_rounds(_pack_indices(changed_indices))).items():
             summary = await load_summary(number)
             # Without a sketch, any step of the earlier length would count as a repeat.
-            if summary.has_own_sketch and indices - summary.unmerged_indices:
+            if summary.has_own_sketch and bits & ~summary.unmerged_bits:
                 round_numbers.add(number)
     return sorted(round_numbers)
 
@@ -172,9 +175,13 @@ def summarize_round(entry: Entry, key: Key, layout: ModelLayout) -> RoundSummary
     return _create_summary(
         bool(entry.updates),
         _keeps_matrices(entry),
-        frozenset(_find_unmerged_matrices(masked_list, layout)),
+        _pack_indices(_find_unmerged_matrices(masked_list, layout)),
         any(update.signer == key and update.sketch for update in (masked_list.updates if masked_list else ())),
     )
+
+
+def _pack_indices(indices: set[int]) -> int:
+    return sum(1 << index for index in indices)
 
 
 def _count_matrices(layout: ModelLayout) -> int:
