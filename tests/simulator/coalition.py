@@ -217,7 +217,8 @@ class Coalition:
             }:
                 seeds[seed_index] = combine_shares(known)
         for keyring in reversed(self._create_keyrings(round_number)):
-            if (signer := keyring._signer).key in group:
+            has_lost_key = keyring._masking_key is None and keyring._signer.key in keyring._public_masking_keys
+            if (signer := keyring._signer).key in group and not has_lost_key:
                 others = [key for key in group if key != signer.key]
                 seeds[group.index(signer.key)] = keyring.list_pair_masks()[others.index(site.key)].seed
         return [Mask(seed, site_index <= index) for index, seed in seeds.items()]

@@ -6,12 +6,12 @@ import collections
 import pytest
 
 from simulator.faults import FaultInjector
-from simulator.runtime import SimulatedRuntime
 from simulator.schedule import Fault
 from swarmledger.ledger.entry import find_masked_list
 from swarmledger.masking import seeds as masking
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.round.secure.seeds import compute_masked_id
+from swarmledger.round.secure.update import UpdatePublisher
 from tests.simulator.coalition import Coalition, Recording
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_full_round, wait_until
 
@@ -120,13 +120,14 @@ def plant_low_share_threshold(monkeypatch):
 
 def plant_repeated_self_seed(monkeypatch):
     """A process masks all of its uploads with one secret seed."""
-    create_token = SimulatedRuntime.create_token
+    create_publisher = UpdatePublisher.__init__
 
-    def repeat_seed(runtime, byte_count):
-        token = create_token(runtime, byte_count)
-        return vars(runtime).setdefault("seed", token) if byte_count == SECRET_SIZE else token
+    def repeat_seed(publisher, *arguments):
+        create_publisher(publisher, *arguments)
+        seed = vars(arguments[-1].context.runtime).setdefault("seed", publisher._create_token(SECRET_SIZE))
+        publisher._create_token = lambda _: seed
 
-    monkeypatch.setattr(SimulatedRuntime, "create_token", repeat_seed)
+    monkeypatch.setattr(UpdatePublisher, "__init__", repeat_seed)
 
 
 def plant_shared_pair_seed(monkeypatch):
@@ -161,7 +162,7 @@ def test_masks_of_several_rounds_cancel_if_pair_seeds_ignore_the_round(monkeypat
 
     def ignore_round(keyring, *arguments):
         create_keyring(keyring, *arguments)
-        keyring._parent_hash, keyring._masking_key = b"", None
+        keyring._parent_hash, keyring._masking_key, keyring._public_masking_keys = b"", None, {}
 
     monkeypatch.setattr(masking.Keyring, "__init__", ignore_round)
     run_study(check_recording, **RELAYED_STUDY)
