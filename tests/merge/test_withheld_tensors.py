@@ -443,3 +443,39 @@ def test_consortium_in_several_groups_is_merged_if_its_steps_grow_with_the_data(
     sample_counts = [*np.geomspace(100, 9400, 64).astype(int).tolist(), 146_000]
     updates = [create_update(seed, count / 146_000) for seed, count in enumerate(sample_counts)]
     assert SecureRound(create_study(65), updates, sample_counts).scale.withheld_tensors == {}
+
+
+@pytest.mark.parametrize(
+    ("pending_counts", "expected_bits"), [(None, 24), ([100, 100, 100], 16), ([100, 100, 100_000], 24)]
+)
+def test_first_round_has_narrow_codes_if_the_pending_sample_counts_allow_them(pending_counts, expected_bits):
+    study, sample_counts = create_study(4), [100, *(pending_counts or [100] * 3)]
+    arithmetic = RingRound(BASE, list(map(create_update, range(4))), sample_counts)
+    headers = [
+        replace(study.create_update(index), **profile._asdict())
+        for index, profile in enumerate(arithmetic.profiles.values())
+    ]
+    with mock.patch("swarmledger.masking.ring.MIN_NARROW_START_BYTES", 0):
+        ring = RoundRing(study.state, arithmetic.layout)
+    counts = pending_counts and dict(zip(study.keys[1:], pending_counts, strict=False))
+    first_scale = ring.select_scale(b"", headers[:1], is_final=False, pending_counts=counts)
+    final_scale = ring.decode_scale(ring.select_scale(first_scale, headers, is_final=True, pending_counts={}))
+    assert final_scale.code_bits == expected_bits and final_scale.steps == decode_scale(first_scale).steps
+
+
+def test_narrow_first_scale_is_extended_if_a_later_update_needs_that():
+    """The dither of the large 16-bit weights dwarfs the only other step."""
+    study, base = create_study(3), {"w": np.full((64, 64), 64, ml_dtypes.bfloat16)}
+    base["w"][0] = 1e-3
+    updates = [{"w": base["w"].copy()} for _ in range(3)]
+    for update, step in zip(updates, (1e-3, 2e-3, 3e-3), strict=True):
+        update["w"][0] += ml_dtypes.bfloat16(step)
+    arithmetic = RingRound(base, updates)
+    headers = [
+        replace(study.create_update(index), **profile._asdict())
+        for index, profile in enumerate(arithmetic.profiles.values())
+    ]
+    with mock.patch("swarmledger.masking.ring.MIN_NARROW_START_BYTES", 0):
+        ring = RoundRing(study.state, arithmetic.layout)
+    scale = decode_scale(ring.select_scale(encode_scale(arithmetic.choose_scale()), headers, is_final=True))
+    assert (scale.code_bits, scale.withheld_tensors) == (24, {})

@@ -73,9 +73,9 @@ def test_upload_that_was_observed_before_the_seal_is_dropped_at_the_first_report
 def test_upload_that_a_new_scale_restarts_gets_its_time_again(last_scale, seconds_left, is_kept):
     leader = Leader(5)
     ring = SimpleNamespace(
-        payload_bytes=UPDATE_BYTES,
+        codec=SimpleNamespace(payload_bytes=UPDATE_BYTES),
         predict_scale=lambda: b"a",
-        select_scale=lambda scale, updates, is_final: last_scale if is_final else scale,
+        select_scale=lambda scale, updates, is_final, pending_counts: last_scale if is_final else scale,
     )
     leader.planner = leader.create_planner(MaskedListPolicy(leader.state, ring, leader.detector))
     assert run_uploads(leader, 5, {4: seconds_left}) == ALL[: 4 + is_kept]

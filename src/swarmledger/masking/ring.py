@@ -1,7 +1,6 @@
 """The ring arithmetic of one round with secure aggregation, in the ledger's terms: headers, and the scale's bytes."""
 
-import functools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +20,8 @@ from swarmledger.merge.schema import SchemaError
 
 # Extended codes end only if narrow codes would be accurate for steps that are smaller by this factor.
 _NARROW_CODE_MARGIN = 2
+# Below this model size the third byte of a first round costs less than the risk of a second upload.
+MIN_NARROW_START_BYTES = 4 * 2**20
 
 
 class _Format2Scale(msgspec.Struct):
@@ -78,28 +79,34 @@ class RoundRing:
         self._was_extended = previous_scale is not None and previous_scale.needs_extended_codes
         code_bits = EXTENDED_CODE_BITS if self._was_extended else choose_code_bits(known_counts, self._groups)
         self._exposure_rule = ExposureRule(state.contribution_rule.min_group_updates, settings.max_distance_ratio)
-        has_row_flags = state.rules.has_row_flags
-        self._fitter = ScaleFitter(code_bits, self._groups, known_counts, has_row_flags)
-        self.codec = RingCodec(
-            layout,
-            settings.merge,
-            settings.clip_distance,
-            state.entry_hash,
-            code_bits,
-            settings.merged_encoding,
-            has_row_flags,
-        )
+        self._has_row_flags = state.rules.has_row_flags
+        self._fitter = ScaleFitter(code_bits, self._groups, known_counts, self._has_row_flags)
+        may_start_narrow = not (known_counts or self._was_extended) and layout.data_size >= MIN_NARROW_START_BYTES
+        self._codecs = {
+            bits: RingCodec(
+                layout,
+                settings.merge,
+                settings.clip_distance,
+                state.entry_hash,
+                bits,
+                settings.merged_encoding,
+                self._has_row_flags,
+            )
+            for bits in {code_bits, NARROW_CODE_BITS if may_start_narrow else code_bits}
+        }
+        self.codec = self._codecs[code_bits]
+        """That of the largest codes which the round can have."""
+        self.narrowest_codec = self._codecs[min(self._codecs)]
         self.clip_distance = settings.effective_clip_distance
         self.has_lane_checksums = state.rules.has_lane_checksums
         self.chunk_count = layout.chunk_count
 
-    @functools.cached_property
-    def payload_bytes(self) -> int:
-        """The size of a masked update."""
-        return sum(map(self.codec.get_payload_size, range(self.chunk_count)))
+    def get_codec(self, scale: RingScale) -> RingCodec:
+        return self._codecs.get(scale.code_bits, self.codec)
 
     def decode_scale(self, data: bytes) -> RingScale:
-        self.codec.check_scale(scale := decode_scale(data))
+        scale = decode_scale(data)
+        self.get_codec(scale).check_scale(scale)
         return scale
 
     def check_list(self, masked_list: MaskedList) -> None:
@@ -135,14 +142,24 @@ class RoundRing:
         withheld = {name: item for name, item in reasons.items() if item not in ("inaccurate", "repeated_update")}
         return encode_scale(replace(scale, withheld_tensors=withheld, needs_extended_codes=is_extended))
 
-    def select_scale(self, data: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
-        """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come."""
+    def select_scale(
+        self,
+        data: bytes,
+        updates: Collection[UpdateHeader],
+        *,
+        is_final: bool,
+        pending_counts: Mapping[Key, int] | None = None,
+    ) -> bytes:
+        """Return the scale `data` if it suits `updates`, or else a new one. `is_final` means that no more come.
+
+        `pending_counts` has the sample counts of the updates that are being submitted, if no other site is training.
+        """
         if _is_format_2_scale(data):
             # A new leader has adopted the directive of a list that was decided before the upgrade.
             return data
         weighted_updates = self._weigh_updates(updates)
         current = decode_scale(data) if data else None
-        if (scale := self._fitter.select_scale(current, weighted_updates, is_final)) is None:
+        if (scale := self._fit_scale(current, weighted_updates, is_final, pending_counts)) is None:
             return b""
         if current is not None:
             scale = replace(
@@ -159,6 +176,31 @@ class RoundRing:
             scale = replace(scale, index_sites=self._list_index_sites(updates))
         # Another zlib could encode the previous leader's scale differently, and every site would upload again.
         return data if scale == current else encode_scale(scale)
+
+    def _fit_scale(
+        self,
+        current: RingScale | None,
+        updates: WeightedUpdates,
+        is_final: bool,
+        pending_counts: Mapping[Key, int] | None,
+    ) -> RingScale | None:
+        """A first round has narrow codes if all sites submit at once.
+
+        Their sample counts then predict the sum, and a wrong prediction shows before much is uploaded.
+        """
+        is_narrow = current.code_bits == NARROW_CODE_BITS if current else pending_counts is not None
+        if len(self._codecs) == 1 or not is_narrow:
+            return self._fitter.select_scale(current, updates, is_final)
+        counts = {self._members.get_member(key).name: count for key, count in (pending_counts or {}).items()}
+        is_even = current or choose_code_bits(counts | updates.sample_counts, self._groups) == NARROW_CODE_BITS
+        if not is_even or self._needs_extended_codes(updates):
+            return self._fitter.select_scale(None, updates, is_final)
+        fitter = ScaleFitter(NARROW_CODE_BITS, self._groups, counts, self._has_row_flags)
+        return (
+            fitter.select_scale(current, updates, is_final)
+            if current or is_final
+            else fitter.extrapolate_scale(updates)
+        )
 
     def _list_index_sites(self, updates: Collection[UpdateHeader]) -> list[str]:
         """A minority changes no element, so its values need no comparison."""

@@ -228,7 +228,7 @@ class UpdateCollector:
 
     def _update_scale(self, updates: tuple[UpdateHeader, ...]) -> None:
         draft = self._draft
-        scale = self._policy.select_scale(draft.plan.scale, updates, is_final=draft.phase is Phase.SEALED)
+        scale = self._policy.select_scale(draft.plan.scale, updates, self._table, is_final=draft.phase is Phase.SEALED)
         if scale != draft.plan.scale:
             logger.info("round %d takes a new scale from %d updates", self._state.round + 1, len(updates))
             draft.set_scale(scale)

@@ -29,7 +29,9 @@ class ListPolicy(Protocol):
     def predict_scale(self) -> bytes:
         """Return the scale with which the sites start to encode."""
 
-    def select_scale(self, scale: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
+    def select_scale(
+        self, scale: bytes, updates: Collection[UpdateHeader], table: MemberTable, *, is_final: bool
+    ) -> bytes:
         """Return `scale`, or a new one if it does not fit `updates`. `is_final` says that they are sealed."""
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
@@ -51,7 +53,9 @@ class PlainListPolicy:
     def predict_scale(self) -> bytes:
         return b""
 
-    def select_scale(self, scale: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
+    def select_scale(
+        self, scale: bytes, updates: Collection[UpdateHeader], table: MemberTable, *, is_final: bool
+    ) -> bytes:
         return scale
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:

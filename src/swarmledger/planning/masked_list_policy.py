@@ -24,7 +24,7 @@ class MaskedListPolicy:
     """A decided list is merged whole, or not at all."""
 
     def __init__(self, state: StudyState, ring: RoundRing, detector: FailureDetector) -> None:
-        self.update_bytes = ring.payload_bytes
+        self.update_bytes = ring.codec.payload_bytes
         self._state = state
         self._members = state.members
         self._ring = ring
@@ -42,11 +42,15 @@ class MaskedListPolicy:
     def predict_scale(self) -> bytes:
         return self._ring.predict_scale()
 
-    def select_scale(self, scale: bytes, updates: Collection[UpdateHeader], *, is_final: bool) -> bytes:
+    def select_scale(
+        self, scale: bytes, updates: Collection[UpdateHeader], table: MemberTable, *, is_final: bool
+    ) -> bytes:
         if not updates or (list(updates), is_final) == self._scale_inputs:
             return scale
         self._scale_inputs = list(updates), is_final
-        return self._ring.select_scale(scale, updates, is_final=is_final)
+        counts = {key: announcement.sample_count for key, announcement in table.streaming.items()}
+        pending_counts = counts if is_final or table.training <= counts.keys() else None
+        return self._ring.select_scale(scale, updates, is_final=is_final, pending_counts=pending_counts)
 
     def is_decision_due(self, draft: PlanDraft, table: MemberTable) -> bool:
         """Return whether all owners hold their sums and shares, and enough members hold shares to outlive one more.

@@ -199,6 +199,11 @@ class RingCodec:
         if scale.format_version >= 4 and scale.has_row_flags != self._has_row_flags:
             raise SchemaError(f"the ring scale's has_row_flags is {scale.has_row_flags}, expected the opposite")
 
+    @functools.cached_property
+    def payload_bytes(self) -> int:
+        """The size of a masked update."""
+        return sum(map(self.get_payload_size, range(self._layout.chunk_count)))
+
     def get_payload_size(self, index: int) -> int:
         return lanes.LANE_BYTES * (self._count_packed_lanes(index) + self._count_wide_lanes(index))
 

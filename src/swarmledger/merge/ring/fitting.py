@@ -84,14 +84,19 @@ class ScaleFitter:
 
         An unchanged segment of a changed matrix keeps its step, because it may be the embedding rows of an absent site.
         """
-        if not _has_change(previous_updates):
+        if (scale := self.extrapolate_scale(previous_updates)) is None:
             return None
-        scale = self._fit_scale(previous_updates, self._estimate_growth(previous_updates), is_replacement=False)
         layout = previous_updates.layout
         peaks = previous_updates.peaks.sum(axis=0)
         is_kept = (peaks == 0) & (layout.sum_by_matrix(peaks) > 0)[layout.segment_matrices]
         steps = np.maximum(scale.steps, is_kept * previous_scale.steps)
         return msgspec.structs.replace(scale, steps=steps.tolist())
+
+    def extrapolate_scale(self, updates: WeightedUpdates) -> RingScale | None:
+        """Return the scale for a list of all members with steps like those of `updates`, or None if those are 0."""
+        if not _has_change(updates):
+            return None
+        return self._fit_scale(updates, self._estimate_growth(updates), is_replacement=False)
 
     def select_scale(self, scale: RingScale | None, updates: WeightedUpdates, is_final: bool) -> RingScale | None:
         """Return `scale` if it suits the announced `updates`, or else a new one. `is_final` means that no more come.

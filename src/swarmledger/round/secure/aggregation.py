@@ -17,6 +17,7 @@ from swarmledger.masking.ring import RoundRing, has_format_2_scale
 from swarmledger.masking.seeds import Keyring
 from swarmledger.masking.sketches import apply_sketch_pad
 from swarmledger.merge.codecs import create_codec
+from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Directive, SeedRequest, SharesRequest
 from swarmledger.round.aggregation import Announcements
@@ -51,7 +52,7 @@ class MaskedAggregation:
         layout = services.store.files.layout
         key = services.signer.key
         self._ring = ring = RoundRing(state, layout)
-        self.update_bytes = ring.payload_bytes
+        self.update_bytes = ring.codec.payload_bytes
         self.merged_encoding = state.settings.merged_encoding
         self.scale = b""
         keyring = Keyring(services.signer, state, services.context.runtime.create_token, masking_key)
@@ -99,6 +100,7 @@ class MaskedAggregation:
             directive = msgspec.structs.replace(directive, updates=decided.updates, scale=decided.scale)
         if directive.scale and directive.scale != self.scale:
             self.scale = directive.scale
+            self.update_bytes = self._ring.get_codec(decode_scale(self.scale)).payload_bytes
             self._reducer = None
         return directive if self.scale else msgspec.structs.replace(directive, predicted_updates=())
 

@@ -13,6 +13,8 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _CIPHER_BLOCK_BYTES = 16
+# Storing and loading a sum costs about as much as computing this many masks natively (journal/secure-round-speed.md).
+_MAX_UNSTORED_MASK_COUNT = 8
 
 
 def apply_masks(payloads: Mapping[int, bytearray], masks: Sequence[Mask], *, is_removal: bool = False) -> None:
@@ -45,23 +47,26 @@ class PairMasks:
 
     async def precompute_masks(self, runtime: Runtime) -> None:
         """Compute the masks from the last chunk to the first, because a running upload computes the first ones."""
-        ring = self._ring
-        await runtime.run_blocking(functools.partial(self.scratch.prepare_space, ring.payload_bytes))
-        batch_size = max(1, WORK_BATCH_BYTES * ring.chunk_count // ring.payload_bytes)
+        ring, payload_bytes = self._ring, self._ring.narrowest_codec.payload_bytes
+        await runtime.run_blocking(functools.partial(self.scratch.prepare_space, payload_bytes))
+        if native.HAS_BATCH_KERNELS and len(self._masks) <= _MAX_UNSTORED_MASK_COUNT:
+            return
+        batch_size = max(1, WORK_BATCH_BYTES * ring.chunk_count // payload_bytes)
         for end in range(ring.chunk_count, 0, -batch_size):
             await runtime.run_blocking(functools.partial(self._store_masks, range(max(0, end - batch_size), end)))
 
     def add_masks(self, payloads: Mapping[int, bytearray]) -> None:
-        """Safe to call from several threads."""
+        """Safe to call from several threads. A sum that was stored for codes of another size is discarded."""
         self._used_indices.update(payloads)
-        stored = {index: chunk for index in payloads if (chunk := self._chunks.take_chunk(index))}
+        taken = {index: self._chunks.take_chunk(index) for index in payloads}
+        stored = {index: chunk for index, chunk in taken.items() if chunk and len(chunk.data) == len(payloads[index])}
         if stored:
             add_payloads((payloads[index], chunk.data) for index, chunk in stored.items())
         if remaining := {index: payload for index, payload in payloads.items() if index not in stored}:
             apply_masks(remaining, self._masks)
 
     def _store_masks(self, indices: Iterable[int]) -> None:
-        get_size = self._ring.codec.get_payload_size
+        get_size = self._ring.narrowest_codec.get_payload_size
         payloads = {index: bytearray(get_size(index)) for index in indices if index not in self._used_indices}
         apply_masks(payloads, self._masks)
         self._chunks.store_chunks({index: EncodedChunk(payload, b"") for index, payload in payloads.items()})

@@ -66,6 +66,7 @@ class MaskedReducer:
         self.fetch_specs: dict[bytes, FetchSpec] = {}
         self._round = masked_round
         self._scale = masked_round.ring.decode_scale(scale)
+        self._codec = masked_round.ring.get_codec(self._scale)
         self._masked_sum = masked_round.inputs.get_chunks(self.masked_sum_id)
         self._added_chunks: list[int] = []
         """The owned chunks whose masked sums this peer computes from the updates."""
@@ -134,11 +135,9 @@ class MaskedReducer:
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
         merge = self.merge
-        data = self._round.ring.codec.combine_sums(
-            index, sums, len(merge.updates), merge.sample_count, base, self._scale
-        )
+        data = self._codec.combine_sums(index, sums, len(merge.updates), merge.sample_count, base, self._scale)
         digest = hash_chunk(self._round.difference_codec.decode_merged(index, data, base))
-        return EncodedChunk(data, digest, self._round.ring.codec.merged_encoding)
+        return EncodedChunk(data, digest, self._codec.merged_encoding)
 
     async def _unmask_sums(self, base: StoredModel) -> None:
         changed = self._round.inputs.changed
@@ -170,7 +169,7 @@ class MaskedReducer:
         return holders
 
     def _create_sum_specs(self, sources: Mapping[int, Key]) -> dict[bytes, FetchSpec]:
-        chunk_bytes = self._round.ring.payload_bytes / self._round.ring.chunk_count
+        chunk_bytes = self._codec.payload_bytes / self._round.ring.chunk_count
         return {self.masked_sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
 
 

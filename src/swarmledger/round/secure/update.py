@@ -89,7 +89,7 @@ class StagedSubmission(Submission):
         self.index_digest: bytes | None = None
         """None until the update is complete. It must not leave the site."""
         self.masked: MaskedUpdate | None = None
-        self._codec = ring.codec
+        self._ring = ring
         self._masking_check = StageCheck(services.kernel_health)
         self._base_hash = b""
         self._step_count = 0
@@ -109,7 +109,7 @@ class StagedSubmission(Submission):
         return msgspec.structs.replace(
             header,
             distance=distance,
-            amplitudes=self._codec.summarize(measurements),
+            amplitudes=self._ring.codec.summarize(measurements),
             matrix_distance=round_up_distance(header.matrix_distance),
             index_digest=header.index_digest and HIDDEN_INDEX_DIGEST,
             sketch=encode_sketch(self._sketches[index] for index in range(self._layout.chunk_count)),
@@ -173,7 +173,8 @@ class StagedSubmission(Submission):
         def compute_payloads(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[_ChunkDetails]]:
             parameters = (masked.scale, masked.distance, masked.secrets) if masked else ()
             selected = {index: chunks[index] for index in bases}
-            measured = self._codec.measure_chunks(selected, bases, self.sample_count, *parameters)
+            codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
+            measured = codec.measure_chunks(selected, bases, self.sample_count, *parameters)
             payloads = [item.payload or bytearray() for item in measured.values()]
             for payload in payloads if masked and masked.has_checksums else ():
                 apply_checksum(payload)
