@@ -30,6 +30,7 @@ STATUS = {
     "is_link_too_slow": False,
     "has_mismatch": False,
     "has_faulty_kernels": False,
+    "has_lost_masking_key": False,
     "is_disk_stalled": False,
     "trainer_state": TrainerState.TRAINING,
     "has_had_trainer": True,

@@ -18,7 +18,8 @@ def test_first_round_with_narrow_codes_is_merged(monkeypatch, phase, stores_mask
     select_scale = ring.RoundRing.select_scale
 
     def select_narrow_scale(self, data, updates, *, is_final, pending_counts):
-        return select_scale(self, data, updates, is_final=is_final, pending_counts=pending_counts or {})
+        pending_counts = dict.fromkeys(self._members.keys, max(update.sample_count for update in updates))
+        return select_scale(self, data, updates, is_final=is_final, pending_counts=pending_counts)
 
     async def run_scenario(study):
         if phase:

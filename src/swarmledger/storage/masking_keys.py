@@ -23,11 +23,12 @@ class MaskingKeyFile:
         content = b""
         with contextlib.suppress(OSError):
             content = disk.open_file(MASKING_KEYS_NAME).read(0, 2 * _SLOT.size)
-        slots = [
-            (index, *_SLOT.unpack_from(content, index * _SLOT.size)) for index in range(len(content) // _SLOT.size)
-        ]
-        # An erasure or a crash leaves slots of zeros.
-        slots = [slot for slot in slots if any(slot[2])]
+        slots: list[tuple[int, int, bytes]] = []
+        for index in range(len(content) // _SLOT.size):
+            sequence, private_key = _SLOT.unpack_from(content, index * _SLOT.size)
+            # An erasure or a crash leaves slots of zeros.
+            if any(private_key):
+                slots.append((index, sequence, private_key))
         if len(slots) == 2 and (slots[0][1] + 1) % _SEQUENCE_MODULUS != slots[1][1]:
             slots.reverse()
         self._next_index: int = 1 - slots[-1][0] if slots else 0
