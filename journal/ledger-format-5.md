@@ -40,7 +40,7 @@ This is the plan, and not a list of what is built. The changelog has that.
 | Short-lived masking keys | Published by their site, recorded in the state |
 | `max_rollback_count`, `min_ready_trainers`, `[code]`, `[privacy]` | Settings |
 | `study upgrade` | A change. The leader then writes the state's format, and not the newest that it knows. The step from format 4 to 5 stays automatic, because no peer of 0.4.0 can be connected. |
-| A consortium | A ledger whose genesis has no model. Creating and deleting a study are changes, and a site's consent is a command with a fresh incarnation. |
+| A consortium | A ledger whose genesis has a placeholder model. Creating and deleting a study are commands, and a site's consent has a fresh incarnation (many-studies.md). |
 | Evaluators | A role in the admission. They are outside the member set, so no majority counts them. |
 | Statistics, published models | A command with the hash of a file |
 | Privacy spending | A command that is committed before the update is announced |

@@ -37,6 +37,10 @@ def format_change(change: Mapping[str, Any]) -> str:
         return "set " + " ".join(f"{key}={text}" for key, text in texts.items())
     if change["type"] == "revert":
         return f"revert to round {change['round']}"
+    if change["type"] == "create_study":
+        return f"create {format_list(change['names'])}, proposed by {change['proposer']}"
+    if change["type"] == "delete_study":
+        return f"delete the models of {format_list(change['names'])}"
     if "member" not in change:
         return str(change["type"])
     replacement = f" by {change['replacement']}" if "replacement" in change else ""

@@ -22,6 +22,7 @@ def test_default_demo_beats_the_best_single_site():
     result = run_json_command("demo")
     assert 4_500_000 < result["parameter_count"] < 5_500_000
     assert result["swarm_auc"] >= 0.95
+    assert result["swarm_auc"] == result["study_aucs"]["steps-8"] > result["study_aucs"]["steps-2"]
     assert result["swarm_auc"] > result["best_single_site_auc"]
 
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.api.metrics import _PeerCollector
+from swarmledger.api.metrics import PeerCollector
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
@@ -43,7 +43,7 @@ def test_unknown_last_merged_round_has_no_sample():
 
     def list_samples(history):
         view = SimpleNamespace(history=history, state=history.state, is_reachable=bool)
-        *_, metric = _PeerCollector(view, {}, {})._collect_members()
+        *_, metric = PeerCollector(view, {}, {})._collect_members()
         return {sample.labels["member"]: sample.value for sample in metric.samples}
 
     assert list_samples(study.history) == {"site-0": 1, "site-1": 2, "site-2": 0}

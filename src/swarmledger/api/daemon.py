@@ -1,4 +1,4 @@
-"""Runs one peer and its HTTP API in the foreground."""
+"""Runs a site's peers and their HTTP API in the foreground."""
 
 import asyncio
 import contextlib
@@ -8,12 +8,16 @@ import sqlite3
 
 import uvloop
 
+from swarmledger.api import consortium
 from swarmledger.api.hosting import PeerHost
 from swarmledger.api.log_format import configure_logging
 from swarmledger.api.process_tuning import start_periodic_collection
+from swarmledger.api.server import RouteOverrides
+from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
+from swarmledger.site.studies import list_study_paths, mark_restored
 from swarmledger.transport.native_connection import find_fallback_reason
 
 logger = logging.getLogger(__name__)
@@ -22,6 +26,8 @@ logger = logging.getLogger(__name__)
 def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> None:
     """Block until SIGTERM or SIGINT. `local_peer_count` peers of the study, this one included, share the disk."""
     configure_logging()
+    if site.config.is_consortium_study:
+        raise SwarmLedgerError(f"one process runs all studies of a site; run `swarmledger run {site.root_path}`")
     site.check_addresses()
     if reason := find_fallback_reason():
         logger.info("TLS records are processed in Python, which slows links above 500 Mbit/s: %s", reason)
@@ -33,6 +39,8 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
         except SwarmLedgerError as error:
             logger.warning("cannot make member.json match identity.key: %s", error)
         site.sync_files()
+        for path in list_study_paths(site) if is_restored else ():
+            mark_restored(path)
         uvloop.run(_run_until_signal(site, is_restored, local_peer_count))
 
 
@@ -64,9 +72,14 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
         endpoint = stack.enter_context(host.api_listener.open_endpoint(site))
         root = await stack.enter_async_context(host.run_peer(site, is_restored=is_restored))
         await stack.enter_context(contextlib.closing(host.dispatcher)).start()
-        application = host.create_application(root, endpoint)
+        is_consortium, coroutine_functions = root.peer.history.genesis.is_consortium, []
+        application = host.create_application(root, endpoint, consortium.ROUTES if is_consortium else RouteOverrides())
+        if is_consortium:
+            supervisor = application[consortium.SUPERVISOR] = StudySupervisor(site, host, root.peer)
+            await stack.enter_async_context(supervisor.host_studies())
+            coroutine_functions.append(supervisor.run)
         await stack.enter_async_context(endpoint.serve_application(application, root.peer.layout.data_size))
         await stack.enter_async_context(host.api_listener.listen(site.config.api_listen))
         round_number = root.peer.history.state.round
         logger.info("%s started at round %d; API on %s", site.config.name, round_number, site.config.api_listen)
-        await root.run_until_failure()
+        await root.run_until_failure(*(function() for function in coroutine_functions))

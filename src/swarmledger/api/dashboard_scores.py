@@ -15,6 +15,7 @@ from swarmledger.peer.peer import Peer
 
 _MAX_WAIT_SECONDS = 0.5
 _MAX_RESULT_COUNT = 8
+_SERIES_ROUND_COUNT = 50
 _EMPTY_FIELDS: dict[str, Any] = {
     "scores": None,
     "estimate_counts": [],
@@ -88,6 +89,17 @@ class _FieldCache:
             self._task = None
         other_items = [item for item in self._results.items() if item[0] != key]
         self._results = dict([*other_items, (key, _Result(version, fields))][-_MAX_RESULT_COUNT:])
+
+
+async def compute_score_series(peer: Peer) -> dict[str, list[tuple[int, float]]]:
+    """Return a sample of each metric's scores by round, for the chart that compares a consortium's studies."""
+    state, scoreboard = peer.history.state, create_scoreboard(peer)
+    summarize_scores = partial(_summarize_scores, peer.history, None, _SERIES_ROUND_COUNT, state, scoreboard)
+    series: dict[str, list[tuple[int, float]]] = {}
+    for round_number, values in (await peer.runtime.run_blocking(summarize_scores))["scores"]:
+        for name, value in values.items():
+            series.setdefault(name, []).append((round_number, value))
+    return series
 
 
 def sample_rounds(rounds: range, max_count: int) -> range:

@@ -9,6 +9,7 @@ from aiohttp import web
 from swarmledger.api.handling import PEER, create_json_response, get_view, read_json_body
 from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.ledger.consortium import check_requested_change
 from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle
 from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
@@ -54,10 +55,10 @@ async def create_proposal(request: web.Request) -> web.Response:
         await require_history(peer, 0 if peer.history.departures else peer.history.first_round)
     elif body.site_id is not None:
         raise RequestError("invalid_proposal", '"site_id" needs a proposal of type "add" or "replace"')
-    if body.type == "revert" and body.round is not None:
+    if body.type == "revert" and body.round is not None and not peer.history.genesis.is_consortium:
         return await _run_shielded(approvals.propose_revert(peer, body.round))
     try:
-        change = _create_change(peer, body)
+        check_requested_change(peer.history, change := _create_change(peer, body))
     except RequestError:
         raise
     except SwarmLedgerError as error:
@@ -111,7 +112,7 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
             check_best_mode(body.settings)
             check_retention_keys(body.settings)
             return approvals.create_settings_change(peer, body.settings)
-        case "revert":
+        case "revert" if not peer.history.genesis.is_consortium:
             raise SwarmLedgerError('a proposal of type "revert" needs the field "round"')
         case _:
             return SetLifecycle(body.type)

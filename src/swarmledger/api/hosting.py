@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import threading
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, NamedTuple
 
 from aiohttp import web
@@ -11,14 +11,17 @@ from aiohttp import web
 from swarmledger.api import handover
 from swarmledger.api.listener import ApiListener, StudyEndpoint
 from swarmledger.api.process_tuning import tune_process
-from swarmledger.api.server import create_application
+from swarmledger.api.server import RouteOverrides, create_application
 from swarmledger.api.stored_seeds import store_seeds
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.genesis import Genesis
+from swarmledger.ledger.signing import Signer
 from swarmledger.peer.peer import Peer, PeerConfig
 from swarmledger.runtime.tasks import run_until_first
 from swarmledger.runtime.threads import ThreadRuntime
 from swarmledger.site.directory import Site
+from swarmledger.storage.data_directory import StoredState, open_data_directory
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.transport.dispatch import ConnectionDispatcher
 from swarmledger.transport.tls import TlsNetwork
@@ -69,7 +72,7 @@ class PeerHost:
 
     def __init__(self, site: Site, local_peer_count: int) -> None:
         self._site = site
-        self._local_peer_count = local_peer_count
+        self.local_peer_count = local_peer_count
         self._private_key = site.read_private_key()
         network = TlsNetwork(self._private_key, site.config.resolve_listen_address(), site.config.get_proxy())
         self.dispatcher = ConnectionDispatcher(network)
@@ -77,31 +80,46 @@ class PeerHost:
         self._max_model_bytes = 0
 
     @contextlib.asynccontextmanager
-    async def run_peer(self, site: Site, *, is_restored: bool) -> AsyncIterator[HostedPeer]:
+    async def run_peer(
+        self, site: Site, *, is_restored: bool, disk: LocalDisk | None = None, seeds: Sequence[str] | None = None
+    ) -> AsyncIterator[HostedPeer]:
         """Each peer has its own threads, so that a study whose disk hangs blocks no other."""
         local_config = self._site.config
         config = PeerConfig(
             local_config.name,
             self._private_key,
             local_config.address,
-            (*local_config.seeds, *site.read_stored_seeds()),
+            (*(local_config.seeds if seeds is None else seeds), *site.read_stored_seeds()),
             is_restored,
             local_config.require_secure_aggregation,
             local_config.require_min_updates or 1,
         )
-        genesis, runtime = site.read_genesis(), ThreadRuntime()
-        disk = LocalDisk(site.data_path, local_peer_count=self._local_peer_count)
-        peer = Peer(config, genesis, runtime, disk, self.dispatcher.create_network(hash_value(genesis)))
-        self._max_model_bytes = max(self._max_model_bytes, peer.layout.data_size)
-        tune_process(self._max_model_bytes)
-        with contextlib.closing(peer.database), contextlib.closing(runtime):
+        runtime = ThreadRuntime()
+        disk = disk or LocalDisk(site.data_path, local_peer_count=self.local_peer_count)
+        async with contextlib.AsyncExitStack() as stack:
+
+            def open_directory() -> tuple[Genesis, StoredState]:
+                genesis, key = site.read_genesis(), Signer(config.private_key, b"").key
+                stored = open_data_directory(disk, genesis, key, runtime.create_token, is_restored=is_restored)
+                databases.callback(stored.database.close)
+                return genesis, stored
+
+            # The threads end before the database closes.
+            databases = stack.enter_context(contextlib.ExitStack())
+            stack.push_async_callback(asyncio.to_thread, runtime.close)
+            genesis, stored = await runtime.run_blocking(open_directory)
+            peer = Peer(config, genesis, runtime, disk, self.dispatcher.create_network(hash_value(genesis)), stored)
+            self._max_model_bytes = max(self._max_model_bytes, peer.layout.data_size)
+            tune_process(self._max_model_bytes)
             hosted = HostedPeer(peer, site, disk, disk.read_inodes())
             async with peer.run():
                 yield hosted
 
-    def create_application(self, hosted: HostedPeer, endpoint: StudyEndpoint) -> web.Application:
+    def create_application(
+        self, hosted: HostedPeer, endpoint: StudyEndpoint, overrides: RouteOverrides
+    ) -> web.Application:
         limiter = self.api_listener.limiter
-        application = create_application(hosted.peer, endpoint.api_token, endpoint.read_token, limiter)
+        application = create_application(hosted.peer, endpoint.api_token, endpoint.read_token, limiter, overrides)
         application[handover.CHANNELS] = handover.ChannelTable(hosted.peer, hosted.site.path)
         application.on_shutdown.append(_close_channels)
         return application

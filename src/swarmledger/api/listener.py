@@ -30,7 +30,7 @@ _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 class StudyEndpoint:
     """Receives the requests with one study's tokens, also while its peer does not run."""
 
-    def __init__(self, site: Site, wait_for_peer: Callable[[], Awaitable[None]] | None) -> None:
+    def __init__(self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None) -> None:
         """`wait_for_peer` precedes each request, and raises a RequestError that says why the peer does not run."""
         self.api_token, self.read_token = site.read_api_token(), site.read_read_token()
         self.model_bytes = 0
@@ -66,7 +66,7 @@ class StudyEndpoint:
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
             if self._wait_for_peer is not None:
-                await self._wait_for_peer()
+                await self._wait_for_peer(request)
             if self._server is None:
                 raise RequestError("recovering", "this peer is starting or stopping")
         except RequestError as error:
@@ -89,7 +89,7 @@ class ApiListener:
 
     @contextlib.contextmanager
     def open_endpoint(
-        self, site: Site, wait_for_peer: Callable[[], Awaitable[None]] | None = None
+        self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None = None
     ) -> Iterator[StudyEndpoint]:
         endpoint = StudyEndpoint(site, wait_for_peer)
         digests = {hashlib.sha256(token.encode()).digest() for token in (endpoint.api_token, endpoint.read_token)}

@@ -42,7 +42,7 @@ _DIAGNOSTIC_GAUGES = {
 }
 
 
-class _PeerCollector(Collector):
+class PeerCollector(Collector):
     def __init__(self, view: PeerView, status: dict[str, Any], diagnostics: dict[str, Any]) -> None:
         self._view = view
         self._status = status
@@ -89,8 +89,12 @@ class _PeerCollector(Collector):
 
 def create_metrics_response(view: PeerView, status: dict[str, Any], diagnostics: dict[str, Any]) -> web.Response:
     """`status` and `diagnostics` are the documents of the endpoints with these names."""
+    return create_collector_response(PeerCollector(view, status, diagnostics))
+
+
+def create_collector_response(collector: Collector) -> web.Response:
     registry = CollectorRegistry()
-    registry.register(_PeerCollector(view, status, diagnostics))
+    registry.register(collector)
     ProcessCollector(registry=registry)
     return web.Response(
         body=generate_latest(registry), headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}

@@ -21,7 +21,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
     return {
         "name": view.name,
         "study_id": state.study_id.hex(),
-        "state": view.state_name,
+        "state": "ready" if view.history.genesis.is_consortium and view.state_name == "paused" else view.state_name,
         "voting": view.is_voting,
         "trainer": "ended" if state.is_finished else view.status.trainer_state.name.lower(),
         "committed_round": state.round,

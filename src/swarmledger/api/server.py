@@ -2,7 +2,8 @@
 
 import hmac
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
 
 from aiohttp import web
 
@@ -47,7 +48,16 @@ _STATUS_CODES = {
 _STATUS_BY_CODE = {code: status for status, codes in _STATUS_CODES.items() for code in codes}
 
 
-def create_application(peer: Peer, api_token: str, read_token: str, limiter: ConnectionLimiter) -> web.Application:
+class RouteOverrides(NamedTuple):
+    """Further routes for read.token and for api.token. Each replaces the route with its method and path."""
+
+    read: Sequence[web.RouteDef] = ()
+    full: Sequence[web.RouteDef] = ()
+
+
+def create_application(
+    peer: Peer, api_token: str, read_token: str, limiter: ConnectionLimiter, overrides: RouteOverrides
+) -> web.Application:
     public_routes = dashboard.PUBLIC_ROUTES
     read_routes = [
         *monitoring.READ_ROUTES,
@@ -65,7 +75,7 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
         *governance.FULL_ROUTES,
     ]
     public_handlers = {route.handler for route in public_routes}
-    full_handlers = {route.handler for route in full_routes}
+    full_handlers = {route.handler for route in (*full_routes, *overrides.full)}
 
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -83,7 +93,8 @@ def create_application(peer: Peer, api_token: str, read_token: str, limiter: Con
     application[PEER] = peer
     application[dashboard.SCORE_CACHE] = ScoreCache()
     application.cleanup_ctx.append(monitoring.run_warning_log)
-    application.add_routes([*public_routes, *read_routes, *full_routes])
+    routes = *public_routes, *read_routes, *full_routes, *overrides.read, *overrides.full
+    application.add_routes({(route.method, route.path): route for route in routes}.values())
     return application
 
 

@@ -7,18 +7,27 @@ from pathlib import Path
 import click
 
 from swarmledger.cli.founding import hash_model_file, print_study
-from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, NumberRange, json_option, parse_proposal_id
+from swarmledger.cli.options import (
+    DIRECTORY,
+    INPUT_FILE,
+    MODEL_PATH,
+    NumberRange,
+    consortium_option,
+    json_option,
+    parse_proposal_id,
+)
 from swarmledger.cli.output import print_line, print_result, show_progress
 from swarmledger.client.http import ApiConnection
 from swarmledger.cluster.resources import check_resources
 from swarmledger.cluster.sites import choose_base_port, find_sites, generate_sites, write_cluster
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.site.checkpoints import check_complete_checkpoint
 from swarmledger.site.config import LOOPBACK_HOST
-from swarmledger.site.founding import create_genesis
+from swarmledger.site.founding import create_consortium_genesis, create_genesis
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.study_file import read_study_settings
+from swarmledger.site.study_file import read_consortium_settings, read_study_settings
 
 # Concurrent approvals share one decision. Each needs a socket, and a process can often open only 1,024 files.
 _APPROVAL_THREAD_COUNT = 700
@@ -35,30 +44,40 @@ def cluster_command() -> None:
 @cluster_command.command("init")
 @_directory_argument
 @click.option("--peers", "peer_count", type=click.IntRange(1, MAX_MEMBER_COUNT), required=True, help="Site count.")
-@click.option("--study", "study_path", type=INPUT_FILE, required=True, help="The study.toml.")
-@click.option("--model", "model_path", type=MODEL_PATH, required=True, help="The initial model.")
+@click.option("--study", "study_path", type=INPUT_FILE, help="The study.toml. Optional for a consortium.")
+@click.option("--model", "model_path", type=MODEL_PATH, help="The initial model.")
+@consortium_option
 @click.option("--hosts", metavar="H1,H2,...", default=LOOPBACK_HOST, help="Assign the sites to these hosts in turn.")
 @click.option("--base-port", type=click.IntRange(1, 65534), help="Peer i gets P+2i, its API P+2i+1. Default: free.")
 @json_option
 def initialize_cluster(
     directory: Path,
     peer_count: int,
-    study_path: Path,
-    model_path: Path,
+    study_path: Path | None,
+    model_path: Path | None,
+    is_consortium: bool,
     hosts: str,
     base_port: int | None,
     as_json: bool,
 ) -> None:
-    """Create DIR/site-0000, DIR/site-0001, ... as the founders of a new study."""
-    settings = read_study_settings(study_path)
+    """Create DIR/site-0000, DIR/site-0001, ... as the founders of a new study or consortium."""
+    if is_consortium and model_path is not None:
+        raise click.UsageError("a consortium has no model; pass that to `swarmledger study create`")
+    if not is_consortium and (study_path is None or model_path is None):
+        raise click.UsageError("pass --study and --model, or --consortium")
+    read_settings = read_consortium_settings if is_consortium else read_study_settings
+    settings = StudySettings("consortium") if study_path is None else read_settings(study_path)
     base_port = base_port or choose_base_port(peer_count)
     new_sites = generate_sites(peer_count, [host.strip(" []") for host in hosts.split(",")], base_port)
-    check_complete_checkpoint(model_path)
-    layout, digest = hash_model_file(model_path)
-    genesis = create_genesis(settings, [new_site.member for new_site in new_sites], layout, digest)
+    founders = [new_site.member for new_site in new_sites]
+    if model_path is None:
+        genesis = create_consortium_genesis(settings, founders)
+    else:
+        check_complete_checkpoint(model_path)
+        genesis = create_genesis(settings, founders, *hash_model_file(model_path))
     with show_progress("Creating sites", peer_count) as advance:
-        write_cluster(directory, new_sites, genesis, ModelFile(model_path), advance)
-    print_study(genesis, layout, as_json, base_port=base_port)
+        write_cluster(directory, new_sites, genesis, ModelFile(model_path) if model_path else None, advance)
+    print_study(genesis, as_json, base_port=base_port)
 
 
 @cluster_command.command("up")

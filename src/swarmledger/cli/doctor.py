@@ -41,7 +41,9 @@ def doctor_command(
     inspection = inspect_site(site, [read_member(path) for path in member_files], timeout_seconds)
     if listen:
         click.echo(f"testing {len(inspection.targets)} members for up to {listen_seconds:g} s", err=True)
-    members = uvloop.run(check_members(site, inspection, timeout_seconds, listen_seconds if listen else None))
+    members = uvloop.run(
+        check_members(Site(site.root_path), inspection, timeout_seconds, listen_seconds if listen else None)
+    )
     # With --listen, the peer is stopped on purpose.
     checks = [check for check in inspection.checks if not (listen and check.name == "peer")]
     failed_names = [check.name for check in checks if check.outcome == "failed"]

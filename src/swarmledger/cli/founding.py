@@ -12,6 +12,7 @@ from swarmledger.cli.options import (
     OUTPUT_FILE,
     ROUND_NUMBER,
     NumberRange,
+    consortium_option,
     json_option,
     site_argument,
 )
@@ -32,12 +33,19 @@ from swarmledger.merge.manifest import hash_manifest
 from swarmledger.site.checkpoints import check_complete_checkpoint
 from swarmledger.site.creation import generate_site, write_site
 from swarmledger.site.directory import MEMBER_NAME, Site, read_genesis, read_member
-from swarmledger.site.founding import check_study_id, create_genesis, encode_genesis, join_study
+from swarmledger.site.founding import (
+    check_study_id,
+    create_consortium_genesis,
+    create_genesis,
+    encode_genesis,
+    join_study,
+)
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import LOST_VOTE_ERROR, SiteReader
-from swarmledger.site.study_file import read_study_settings
+from swarmledger.site.study_file import read_consortium_settings, read_study_settings
 from swarmledger.site.successor import check_successor_settings, describe_missing_consent, list_setting_changes
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
+from swarmledger.storage.models import create_layout
 from swarmledger.text import format_bytes
 
 _SECONDS_PER_DAY = 86400
@@ -94,6 +102,7 @@ def init_command(
 @click.option("--continue-from", metavar="SITE_DIR", type=DIRECTORY, help="A site of the study to continue.")
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="The round of that study to continue from.")
 @click.option("--allow-setting-changes", is_flag=True, help="Let the successor undo settings that were agreed.")
+@consortium_option
 @click.option("--link-mbit", type=NumberRange(0.001, 1e6), help="The slowest site's rate, to recommend a compression.")
 @json_option
 def genesis_command(
@@ -104,22 +113,27 @@ def genesis_command(
     continue_from: Path | None,
     round_number: int | None,
     allow_setting_changes: bool,
+    is_consortium: bool,
     link_mbit: float | None,
     as_json: bool,
 ) -> None:
-    """Found a study from its settings, founders and initial model."""
+    """Found a study from its settings, founders and initial model, or a consortium from its name and founders."""
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
     check_absent(output_path)
-    settings = read_study_settings(study_path)
+    if is_consortium and (model_path or continue_from or link_mbit):
+        raise click.UsageError("a consortium has no model; pass that to `swarmledger study create`")
+    settings = read_consortium_settings(study_path) if is_consortium else read_study_settings(study_path)
     founders = [read_member(path) for path in member_paths]
     other_fields: dict[str, object] = {}
-    if continue_from is not None and round_number is not None:
+    if is_consortium:
+        genesis = create_consortium_genesis(settings, founders)
+    elif continue_from is not None and round_number is not None:
         with SiteReader(Site(continue_from)) as reader:
             print_fork_notice(reader)
-            layout, digest, predecessor = _read_predecessor(reader, round_number, model_path)
+            layout, digest, predecessor = read_predecessor(reader, round_number, model_path)
             genesis = create_genesis(settings, founders, layout, digest, predecessor)
-            changes = _compare_with_predecessor(reader, genesis, allow_setting_changes)
+            changes = compare_with_predecessor(reader, genesis, allow_setting_changes)
         other_fields["changed_settings"] = changes if as_json else "; ".join(changes) or "none"
     elif model_path is not None:
         check_complete_checkpoint(model_path)
@@ -128,7 +142,7 @@ def genesis_command(
     else:
         raise click.UsageError("pass --model with the initial model")
     write_file(output_path, encode_genesis(genesis))
-    print_study(genesis, layout, as_json, link_mbit and link_mbit * 1e6 / 8, **other_fields)
+    print_study(genesis, as_json, link_mbit and link_mbit * 1e6 / 8, **other_fields)
     if not as_json:
         rows = [[member.name, format_fingerprint(member.key), member.address] for member in founders]
         print_table([["FOUNDER", "FINGERPRINT", "ADDRESS"], *rows])
@@ -175,11 +189,17 @@ def hash_model_file(path: Path, genesis: Genesis | None = None) -> tuple[ModelLa
         return model.layout, model.compute_digest(advance)
 
 
-def print_study(
-    genesis: Genesis, layout: ModelLayout, as_json: bool, link_rate: float | None = None, **other_fields: object
-) -> None:
+def print_study(genesis: Genesis, as_json: bool, link_rate: float | None = None, **other_fields: object) -> None:
     """`link_rate` is that of the slowest site, in bytes per second."""
-    settings = genesis.settings
+    settings, layout = genesis.settings, create_layout(genesis)
+    if genesis.is_consortium:
+        result = {
+            "study_id": hash_value(genesis).hex(),
+            "consortium": settings.name,
+            "founder_count": len(genesis.founders),
+        }
+        (print_json if as_json else print_fields)(result | other_fields)
+        return
     daily_bytes = _estimate_daily_bytes(settings, layout.file_size)
     update_bytes = estimate_update_size(layout, settings.update_encoding)
     fields = {
@@ -213,7 +233,7 @@ def _estimate_daily_bytes(settings: StudySettings, model_bytes: int) -> int:
     return round(model_bytes * _SECONDS_PER_DAY / settings.round_interval_seconds / keep_every) if keep_every else 0
 
 
-def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_setting_changes: bool) -> list[str]:
+def compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_setting_changes: bool) -> list[str]:
     """Return the changed settings, or refuse those that need `--allow-setting-changes`."""
     latest = reader.history.state
     changes = [change.format_change() for change in list_setting_changes(latest.settings, genesis.settings)]
@@ -240,7 +260,7 @@ def _compare_with_predecessor(reader: SiteReader, genesis: Genesis, allow_settin
     return [*changes, missing_consent] if missing_consent else changes
 
 
-def _read_predecessor(
+def read_predecessor(
     reader: SiteReader, round_number: int, model_path: Path | None
 ) -> tuple[ModelLayout, ModelDigest, Predecessor]:
     entry = reader.describe_round(round_number)

@@ -7,26 +7,18 @@ from typing import Any
 import click
 import msgspec
 
+from swarmledger.cli import studies
 from swarmledger.cli.assignments import find_value, parse_values, split_assignments
 from swarmledger.cli.options import INPUT_FILE, ROUND_NUMBER, json_option, parse_proposal_id, site_argument
-from swarmledger.cli.output import print_fields, print_json, print_line, print_result, print_table
+from swarmledger.cli.output import print_fields, print_json, print_line, print_table
+from swarmledger.cli.proposal_output import print_proposal, print_proposals
 from swarmledger.client.http import ApiConnection
 from swarmledger.ledger.genesis import format_member
 from swarmledger.ledger.members import normalize_name
 from swarmledger.ledger.settings import flatten_table
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.site.directory import Site, read_member
-from swarmledger.text import format_change, format_list
-
-_ID_PREFIX_LENGTH = 16
-_EXPLANATION_BY_STATE = {
-    "pending": "The other members approve it with `swarmledger proposal approve SITE_DIR {id_prefix}`; "
-    "`swarmledger proposal list` shows how many must.",
-    "approved": "It takes effect at a round boundary; `swarmledger proposal list` shows any reason for a delay.",
-    "applied": "The ledger has recorded it.",
-    "withdrawn": "No member approves it.",
-    "superseded": "An entry has changed its subject, so it is never applied.",
-}
+from swarmledger.text import format_change
 
 _member_argument = click.argument("member_path", metavar="MEMBER_JSON", type=INPUT_FILE)
 _model_loss_option = click.option(
@@ -96,7 +88,11 @@ def list_members(site_directory: Path, as_json: bool) -> None:
 
 @click.group("study")
 def study_command() -> None:
-    """Show the study's settings, or propose a change of its settings or state."""
+    """Show or change a study's settings and state, and create or delete the studies of a consortium."""
+
+
+for _command in (studies.create_study, studies.list_studies, studies.delete_study):
+    study_command.add_command(_command)
 
 
 @study_command.command("show")
@@ -185,8 +181,7 @@ def list_proposals(site_directory: Path, as_json: bool) -> None:
     elif not response["proposals"]:
         print_line("No proposal is pending.")
     else:
-        header = ["ID", "CHANGE", "APPROVED HERE", "APPROVERS", "STATE"]
-        print_table([header, *map(_format_proposal_row, response["proposals"])])
+        print_proposals(response["proposals"])
 
 
 @proposal_command.command("approve")
@@ -195,7 +190,7 @@ def list_proposals(site_directory: Path, as_json: bool) -> None:
 @json_option
 def approve_proposal(site_directory: Path, proposal_id: str, as_json: bool) -> None:
     """Approve a proposal, given its ID or a unique prefix of it."""
-    _print_proposal(_post_decision(site_directory, proposal_id, "approve"), as_json)
+    print_proposal(_post_decision(site_directory, proposal_id, "approve"), as_json)
 
 
 @proposal_command.command("withdraw")
@@ -204,7 +199,7 @@ def approve_proposal(site_directory: Path, proposal_id: str, as_json: bool) -> N
 @json_option
 def withdraw_approval(site_directory: Path, proposal_id: str, as_json: bool) -> None:
     """Withdraw this site's approval. The command fails if the change is applied first."""
-    _print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json)
+    print_proposal(_post_decision(site_directory, proposal_id, "withdraw"), as_json)
 
 
 def _propose_admission(
@@ -218,39 +213,10 @@ def _propose_admission(
 
 
 def _propose_change(site_directory: Path, change: dict[str, Any], as_json: bool) -> None:
-    _print_proposal(ApiConnection.from_site(site_directory).request_json("POST", "/v1/proposals", change), as_json)
+    print_proposal(ApiConnection.from_site(site_directory).request_json("POST", "/v1/proposals", change), as_json)
 
 
 def _post_decision(site_directory: Path, proposal_id: str, decision: str) -> Any:
     return ApiConnection.from_site(site_directory).request_json(
         "POST", f"/v1/proposals/{parse_proposal_id(proposal_id)}/{decision}"
     )
-
-
-def _print_proposal(response: dict[str, Any], as_json: bool) -> None:
-    proposal_id, state = response["proposal_id"], response["state"]
-    explanation = _EXPLANATION_BY_STATE[state].format(id_prefix=proposal_id[:_ID_PREFIX_LENGTH])
-    if applied_round := response.get("applied_round"):
-        explanation = (
-            f"Round {applied_round} went back to this model. "
-            f"To undo the rounds after it as well, pass --round {applied_round}."
-        )
-    withdrawals = [
-        f"This site no longer approves the contradicting proposal {other_id[:_ID_PREFIX_LENGTH]}."
-        for other_id in response.get("withdrawn_proposal_ids", ())
-    ]
-    print_result(response, as_json, f"Proposal {proposal_id} is {state}.", explanation, *withdrawals)
-
-
-def _format_proposal_row(proposal: dict[str, Any]) -> list[object]:
-    if proposal["is_approved"]:
-        state = "approved"
-    elif proposal["missing_approvers"]:
-        state = f"needs {proposal['approvals_needed']} more of {', '.join(proposal['missing_approvers'])}"
-    else:
-        state = "not approved"
-    if proposal["deferral_reason"]:
-        state += f"; deferred: {proposal['deferral_reason']}"
-    change = format_change(proposal["change"])
-    approval_cells = proposal["is_approved_by_this_site"], format_list(proposal["approvers"])
-    return [proposal["proposal_id"][:_ID_PREFIX_LENGTH], change, *approval_cells, state]

@@ -24,6 +24,9 @@ DIRECTORY = _DirectoryPath(file_okay=False, path_type=Path)
 ROUND_NUMBER = click.IntRange(min=0)
 
 site_argument = click.argument("site_directory", metavar="SITE_DIR", type=DIRECTORY)
+consortium_option = click.option(
+    "--consortium", "is_consortium", is_flag=True, help="Found a consortium, which runs many studies and has no model."
+)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 
 

@@ -9,11 +9,14 @@ import click
 
 from swarmledger.cli.options import json_option, site_argument
 from swarmledger.cli.output import print_fields, print_json, print_line, print_result
+from swarmledger.cli.site_wide import map_studies
+from swarmledger.cli.studies import print_studies
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_bytes, format_list
 
 _STATUS_FIELDS = ("name", "state", "voting", "trainer", "committed_round", "model_round", "last_merged_round", "leader")
+_TRAINING_FIELDS = "trainer", "model_round", "last_merged_round", "seconds_left"
 # A check takes up to three failure timeouts.
 _CHECK_TIMEOUT_SECONDS = 120
 
@@ -40,16 +43,20 @@ def status_command(site_directory: Path, check: bool, no_verify: bool, as_json: 
     """Show the state of a running peer.
 
     With --check, the members read every entry and retained model, and the command waits for that. Run it before you
-    erase a disk.
+    erase a disk. At a consortium's site, it covers every study.
     """
     if no_verify and not check:
         raise click.UsageError("--no-verify needs --check")
     connection = ApiConnection.from_site(site_directory)
     status = _check_peer(connection, no_verify) if check else connection.request_json("GET", "/v1/status")
+    if check and "studies" in status:
+        status["warnings"] += _check_studies(site_directory, status["studies"], no_verify)
     if as_json:
         print_json(status)
     else:
         print_fields(_summarize_status(status))
+        if status.get("studies"):
+            print_studies(status["studies"])
         for warning in status["warnings"]:
             print_line(f"warning: {warning}")
     if check and status["warnings"]:
@@ -63,8 +70,12 @@ def dashboard_command(site_directory: Path, as_json: bool) -> None:
     """Print a read-only login URL of the peer's dashboard."""
     from swarmledger.site.directory import Site
 
-    token = Site(site_directory).read_read_token()
-    url = f"{ApiConnection.from_site(site_directory).url}/#token={quote(token, safe='')}"
+    site = Site(site_directory)
+    token, page = (
+        site.read_read_token(),
+        "consortium.html" * (site.genesis_path.exists() and site.read_genesis().is_consortium),
+    )
+    url = f"{ApiConnection.from_site(site_directory).url}/{page}#token={quote(token, safe='')}"
     print_result({"url": url}, as_json, url)
 
 
@@ -77,11 +88,15 @@ def confirm_disk_command(site_directory: Path, as_json: bool) -> None:
     After a reboot or a move, a peer votes once a quorum has recorded its disk. If too many members wait for that, this
     command lets the peer vote at once. Never run it if data/ was restored from a snapshot or a backup, or if another
     copy of it may run: the study could then commit two models for one round. The peer may be running or stopped.
+    At a consortium's site, it covers every study.
     """
-    try:
-        ApiConnection.from_site(site_directory).request_json("POST", "/v1/disk/confirm")
-    except PeerUnreachableError:
-        _confirm_stopped_peer(site_directory)
+    from swarmledger.site.directory import Site
+    from swarmledger.site.studies import list_voting_paths
+
+    results = map_studies(_confirm_disk, list_voting_paths(Site(site_directory)))
+    _confirm_disk(site_directory)
+    if errors := [f"study {name}: {result}" for name, result in results.items() if result is not None]:
+        raise SwarmLedgerError(f"the other data directories are confirmed, but not these: {'; '.join(errors)}")
     print_result({"is_confirmed": True}, as_json, "The disk is confirmed until the next reboot.")
 
 
@@ -108,11 +123,26 @@ def _check_peer(connection: ApiConnection, no_verify: bool) -> Any:
             return status
 
 
-def _confirm_stopped_peer(site_directory: Path) -> None:
+def _check_studies(site_directory: Path, studies: list[dict[str, Any]], no_verify: bool) -> list[str]:
+    """Monitoring resumes no finished study. An unfounded one has nothing to lose but the proposer's initial model."""
+    skipped_states = ("invited", "proposed", "deleted", *(("finished", "removed") if no_verify else ()))
+    paths = [site_directory / "studies" / item["name"] for item in studies if item["state"] not in skipped_states]
+    results = map_studies(lambda path: _check_peer(ApiConnection.from_site(path), no_verify)["warnings"], paths)
+    return [
+        f"study {name}: {warning}"
+        for name, result in results.items()
+        for warning in ([result] if isinstance(result, SwarmLedgerError) else result)
+    ]
+
+
+def _confirm_disk(site_directory: Path) -> None:
     from swarmledger.site.confirmation import confirm_stopped_site
     from swarmledger.site.directory import Site
 
-    confirm_stopped_site(Site(site_directory))
+    try:
+        ApiConnection.from_site(site_directory).request_json("POST", "/v1/disk/confirm")
+    except PeerUnreachableError:
+        confirm_stopped_site(Site(site_directory))
 
 
 def _summarize_status(status: dict[str, Any]) -> dict[str, object]:
@@ -124,6 +154,8 @@ def _summarize_status(status: dict[str, Any]) -> dict[str, object]:
         "seconds_left": None if seconds_left is None else round(seconds_left, 1),
         "traffic": f"{format_bytes(status['bytes_sent'])} sent, {format_bytes(status['bytes_received'])} received",
     }
+    if "studies" in status:
+        return {name: value for name, value in fields.items() if name not in _TRAINING_FIELDS}
     if catch_up := status["catch_up"]:
         progress = f"{format_bytes(catch_up['bytes_done'])} of {format_bytes(catch_up['bytes_total'])}"
         estimate = "" if catch_up["seconds_left"] is None else f", about {catch_up['seconds_left']:.0f} s left"

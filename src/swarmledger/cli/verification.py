@@ -14,7 +14,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.site.audit import create_bundle, find_model_round, read_bundle, verify_bundle
 from swarmledger.site.bundle_file import write_bundle
-from swarmledger.site.directory import Site
+from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.site.founding import check_study_id
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import SiteReader
@@ -90,7 +90,7 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
             problems.append(str(error))
         report = verify_stored_models(reader)
     problems += report.errors.values()
-    if not report.valid_hashes and not report.errors:
+    if not (report.valid_hashes or report.errors or (site.path / DELETED_NAME).exists()):
         problems.append(f"{site.data_path} holds no model; `swarmledger run` downloads them from the other members")
     stored_rounds = reader.list_retained_rounds([*report.valid_hashes, *report.errors])
     if missing_rounds := sorted(reader.history.retained.model_hashes.keys() - stored_rounds):

@@ -23,6 +23,7 @@ from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.processes import get_core_count, set_batch_scheduling, set_parent_death_signal
 from swarmledger.site.confirmation import confirm_stopped_site
 from swarmledger.site.directory import Site
+from swarmledger.site.studies import list_voting_paths
 from swarmledger.text import format_message
 
 LOG_NAME = "peer.log"
@@ -200,10 +201,10 @@ def _run_logged_peer(site: Site, peer_count: int, should_confirm_disk: bool) -> 
             os.dup2(file.fileno(), descriptor)
     # Otherwise each message preempts its sender, in order to wake the receiver. See journal/scale.md.
     set_batch_scheduling(_choose_slice_seconds(peer_count))
-    if should_confirm_disk:
+    for path in [site.path, *list_voting_paths(site)] if should_confirm_disk else ():
         try:
-            confirm_stopped_site(site)
+            confirm_stopped_site(Site(path))
         except RequestError as error:
             # A removed site and a replaced disk have nothing to confirm, and their peers are still needed.
-            print(f"the disk was not confirmed: {error}", file=sys.stderr, flush=True)
+            print(f"{path}: the disk was not confirmed: {error}", file=sys.stderr, flush=True)
     run_peer(site, is_restored=False, local_peer_count=peer_count)

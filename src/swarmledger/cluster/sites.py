@@ -20,7 +20,7 @@ from swarmledger.site.creation import NewSite, generate_site, write_site
 from swarmledger.site.directory import CONFIG_NAME, DATA_NAME, GENESIS_NAME, Site
 from swarmledger.site.founding import join_study
 from swarmledger.site.model_file import ModelFile, ProgressCallback, ignore_progress
-from swarmledger.storage.models import get_model_name
+from swarmledger.storage.models import create_layout, get_model_name
 
 _WRITER_PROCESS_COUNT = 8
 _COPY_BYTES = 1024 * 1024
@@ -52,14 +52,14 @@ def write_cluster(
     directory: Path,
     new_sites: Sequence[NewSite],
     genesis: Genesis,
-    model: ModelFile,
+    model: ModelFile | None,
     on_progress: ProgressCallback = ignore_progress,
 ) -> None:
     """Write every site with its own copy of the model, or none of them."""
     if existing_path := min(directory.glob("site-[0-9]*"), default=None):
         raise SwarmLedgerError(f"{existing_path} already exists; a cluster is never overwritten")
     directory.mkdir(parents=True, exist_ok=True)
-    required_bytes, free_bytes = len(new_sites) * model.layout.file_size, shutil.disk_usage(directory).free
+    required_bytes, free_bytes = len(new_sites) * create_layout(genesis).file_size, shutil.disk_usage(directory).free
     if required_bytes > free_bytes:
         raise SwarmLedgerError(
             f"not enough disk space: the model copies need {required_bytes / 1e9:.1f} GB, "

@@ -19,6 +19,8 @@ class DemoResult:
     model_hash: str
     test_scan_count: int
     swarm_auc: float
+    """That of the first study."""
+    study_aucs: dict[str, float]
     single_site_aucs: dict[str, float]
     elapsed_seconds: float
 
@@ -46,7 +48,8 @@ def print_result(result: DemoResult, console: Console) -> None:
     table.add_column("Scans", justify="right")
     table.add_column(f"AUC on {result.test_scan_count:,} held-out scans", justify="right")
     total_sample_count = sum(profile.sample_count for profile in profiles.values())
-    table.add_row("the swarm", f"{total_sample_count:,}", f"{result.swarm_auc:.3f}", style="bold")
+    for name, auc in result.study_aucs.items():
+        table.add_row(f"the swarm, study {name}", f"{total_sample_count:,}", f"{auc:.3f}", style="bold")
     for name, auc in sorted(result.single_site_aucs.items(), key=lambda item: -item[1])[:_MAX_TABLE_ROW_COUNT]:
         table.add_row(f"{name} alone", f"{profiles[name].sample_count:,}", f"{auc:.3f}")
     console.print(table)

@@ -45,7 +45,7 @@ class Workspace:
         return (self.directory / f"{name}.out").read_text()
 
     def has_exited(self, name: str) -> bool:
-        return self._processes[name].poll() is not None
+        return name in self._processes and self._processes[name].poll() is not None
 
     def check_processes(self) -> None:
         """Raise if a child has failed."""

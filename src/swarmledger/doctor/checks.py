@@ -34,6 +34,7 @@ _FAILURE_CODES = {
     "not_approved",
     "incompatible",
     "link_degraded",
+    "study_failed",
     *_CHECK_BY_WARNING_CODE,
 }
 
@@ -86,6 +87,11 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
             except PeerUnreachableError as error:
                 inspection.checks = [Check("peer", "failed", str(error))]
                 inspection.checks += _check_stopped_peer(reader)
+            if reader.genesis.origin is not None:
+                # The consortium answers the probes.
+                inspection.study_id = reader.genesis.origin.consortium_id
+            if reader.genesis.is_consortium:
+                inspection.checks = [check for check in inspection.checks if not _is_about_training(check)]
     inspection.members += extra_members
     listed_members = extra_members if inspection.is_running else inspection.members
     targets = [Target(member.name, format_fingerprint(member.key), member.address) for member in listed_members]
@@ -93,6 +99,11 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
     targets_by_fingerprint.pop(format_fingerprint(inspection.key), None)
     inspection.targets = list(targets_by_fingerprint.values())
     return inspection
+
+
+def _is_about_training(check: Check) -> bool:
+    """A consortium's own ledger has no trainer and no transfers. Its warnings include those of the studies."""
+    return check.name in ("link", "trainer") and check.outcome in ("ok", "unknown")
 
 
 def _inspect_running_peer(site: Site, inspection: Inspection, timeout_seconds: float) -> None:
@@ -116,7 +127,12 @@ def _inspect_running_peer(site: Site, inspection: Inspection, timeout_seconds: f
     problem_names = {problem.name for problem in problems}
     summary = Check("peer", "ok", f"running in state {status['state']}, at round {status['committed_round']}")
     measurements = [check for check in _describe_measurements(status, diagnostics) if check.name not in problem_names]
-    inspection.checks = [summary, *measurements, _check_handover(connection), *problems]
+    studies = [
+        Check("study", "ok", f"{item['name']} is in state {item['state']}, at round {item['committed_round'] or 0}")
+        for item in status.get("studies", ())
+        if item["state"] != "failed"
+    ]
+    inspection.checks = [summary, *studies, *measurements, _check_handover(connection), *problems]
 
 
 def _check_handover(connection: ApiConnection) -> Check:

@@ -32,6 +32,13 @@ class Predecessor(Record, frozen=True):
     entry_hash: bytes
 
 
+class StudyOrigin(Record, frozen=True):
+    """The consortium of a study. The random `nonce` makes each study ID unique, and blinds the hash of the draft."""
+
+    consortium_id: bytes
+    nonce: bytes
+
+
 class Genesis(Record, frozen=True):
     format_version: int
     created_at_milliseconds: int
@@ -42,6 +49,9 @@ class Genesis(Record, frozen=True):
     manifest_hash: bytes
     predecessor: Predecessor | None = None
     tensor_catalog: TensorCatalog = EMPTY_CATALOG
+    is_consortium: bool = False
+    """Such a ledger records members and studies. It stays paused, and its model is a placeholder."""
+    origin: StudyOrigin | None = None
 
     @property
     def rules(self) -> FormatRules:
@@ -76,6 +86,11 @@ class _PredecessorDocument(msgspec.Struct):
     entry_hash: str
 
 
+class _OriginDocument(msgspec.Struct):
+    consortium_id: str
+    nonce: str
+
+
 class _GenesisDocument(_VersionedDocument):
     founders: list[_MemberDocument]
     created_at_milliseconds: Annotated[int, msgspec.Meta(ge=0, le=_MAX_TIME_MILLISECONDS)]
@@ -85,6 +100,8 @@ class _GenesisDocument(_VersionedDocument):
     manifest_hash: str
     predecessor: _PredecessorDocument | None
     tensor_catalog: TensorCatalog = EMPTY_CATALOG
+    is_consortium: bool = False
+    origin: _OriginDocument | None = None
 
 
 DocumentT = TypeVar("DocumentT", bound=_VersionedDocument)
@@ -96,6 +113,8 @@ def check_genesis(genesis: Genesis) -> None:
         raise LedgerError(f"the genesis has settings that its format version {genesis.format_version} lacks")
     if genesis.format_version < FIRST_CATALOG_FORMAT_VERSION and genesis.tensor_catalog != EMPTY_CATALOG:
         raise LedgerError(f"the genesis has a tensor_catalog, which its format version {genesis.format_version} lacks")
+    if (genesis.is_consortium or genesis.origin) and not genesis.rules.has_commands:
+        raise LedgerError(f"the genesis has a consortium, which its format version {genesis.format_version} lacks")
     if not genesis.founders:
         raise LedgerError("a study needs at least one founder")
     for founder in genesis.founders:
@@ -126,7 +145,7 @@ def parse_member(document: Any) -> Member:
 
 def format_genesis(genesis: Genesis) -> dict[str, Any]:
     """Return the content of genesis.json."""
-    has_catalog = genesis.tensor_catalog != EMPTY_CATALOG
+    has_catalog, origin = genesis.tensor_catalog != EMPTY_CATALOG, genesis.origin
     return {
         "format_version": genesis.format_version,
         "created_at_milliseconds": genesis.created_at_milliseconds,
@@ -135,6 +154,8 @@ def format_genesis(genesis: Genesis) -> dict[str, Any]:
         "model_hash": genesis.model_hash.hex(),
         "manifest_hash": genesis.manifest_hash.hex(),
         "predecessor": _format_predecessor(genesis.predecessor),
+        **({"is_consortium": True} if genesis.is_consortium else {}),
+        **({"origin": {"consortium_id": origin.consortium_id.hex(), "nonce": origin.nonce.hex()}} if origin else {}),
         "tensors": genesis.tensors,
         **({"tensor_catalog": msgspec.to_builtins(genesis.tensor_catalog)} if has_catalog else {}),
     }
@@ -153,6 +174,8 @@ def parse_genesis(document: Any) -> Genesis:
         manifest_hash=_parse_hex("manifest_hash", fields.manifest_hash),
         predecessor=None if predecessor is None else _create_predecessor(predecessor),
         tensor_catalog=fields.tensor_catalog,
+        is_consortium=fields.is_consortium,
+        origin=None if fields.origin is None else _create_origin(fields.origin),
     )
     check_genesis(genesis)
     return genesis
@@ -176,6 +199,12 @@ def _format_predecessor(predecessor: Predecessor | None) -> dict[str, Any] | Non
 def _create_predecessor(fields: _PredecessorDocument) -> Predecessor:
     study_id = _parse_hex("predecessor.study_id", fields.study_id)
     return Predecessor(study_id, fields.round, _parse_hex("predecessor.entry_hash", fields.entry_hash))
+
+
+def _create_origin(fields: _OriginDocument) -> StudyOrigin:
+    return StudyOrigin(
+        _parse_hex("origin.consortium_id", fields.consortium_id), _parse_hex("origin.nonce", fields.nonce)
+    )
 
 
 def _create_member(fields: _MemberDocument) -> Member:

@@ -81,6 +81,8 @@ class StudySettings(_Table, frozen=True):
     preprocessing_fingerprint: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
     min_ready_trainers: Count | None = None
     """The first merge waits until this many online members have had a trainer."""
+    min_first_updates: Count | None = None
+    """The fewest updates of the first merge. See `consortium/first_sums.py`."""
 
     @property
     def effective_clip_distance(self) -> float:

@@ -166,7 +166,14 @@ class StudyState:
     def min_updates(self) -> int:
         """The fewest updates that the open round may merge."""
         count = self.settings.min_updates or min(DEFAULT_MIN_UPDATES, self.members.majority)
+        if self.needs_first_updates:
+            count = max(count, self.settings.min_first_updates or 0)
         return max(count, MIN_SUM_UPDATE_COUNT) if self.settings.secure_aggregation else count
+
+    @property
+    def needs_first_updates(self) -> bool:
+        """Whether `min_first_updates` applies, because no merged update has changed the model."""
+        return self.settings.min_first_updates is not None and not self.median_distance
 
     @functools.cached_property
     def contribution_rule(self) -> ContributionRule:
@@ -308,7 +315,9 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         masking_keys=entry.masking_keys,
     )
     admitted_keys = [item.change.member.key for item in entry.proposals if isinstance(item.change, JoinChange)]
-    command_state = end_round(next_state, admitted_keys) if entry.rules.has_commands else CommandState()
+    command_state = (
+        end_round(next_state, admitted_keys, entry.proposals) if entry.rules.has_commands else CommandState()
+    )
     return dataclasses.replace(next_state, command_state=command_state)
 
 

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import sqlite3
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from swarmledger import tuning
 from swarmledger.archive.backfill import Backfill
@@ -40,6 +40,7 @@ from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
     DeferralRequest,
+    DraftRequest,
     ForwardedRequest,
     ModelCopiesRequest,
     ModelSurveyRequest,
@@ -55,7 +56,7 @@ from swarmledger.replica.voter import log_distrust
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import RETRY_SECONDS, Tasks
 from swarmledger.runtime.threads import Runtime
-from swarmledger.storage.data_directory import open_data_directory
+from swarmledger.storage.data_directory import StoredState, open_data_directory
 from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import Disk, is_disk_full
 from swarmledger.storage.history import discard_snapshot
@@ -64,7 +65,7 @@ from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.links import Links
 from swarmledger.transport.network import Network
 from swarmledger.transport.router import Router
-from swarmledger.transport.rpc import Rpc
+from swarmledger.transport.rpc import Rpc, RpcError
 
 logger = logging.getLogger(__name__)
 
@@ -108,12 +109,22 @@ class PeerConfig:
 class Peer:
     """No part knows the peer: each gets the parts that it needs, and calls `stepper.wake` after a change.
 
-    Create it inside a running event loop. The constructor blocks while it loads the data directory.
+    Create it inside a running event loop. Without `stored`, the constructor blocks while it loads the data directory.
     """
 
-    def __init__(self, config: PeerConfig, genesis: Genesis, runtime: Runtime, disk: Disk, network: Network) -> None:
+    def __init__(
+        self,
+        config: PeerConfig,
+        genesis: Genesis,
+        runtime: Runtime,
+        disk: Disk,
+        network: Network,
+        stored: StoredState | None = None,
+    ) -> None:
         signer = Signer(config.private_key, create_initial_state(genesis).study_id)
-        stored = open_data_directory(disk, genesis, signer.key, runtime.create_token, is_restored=config.is_restored)
+        stored = stored or open_data_directory(
+            disk, genesis, signer.key, runtime.create_token, is_restored=config.is_restored
+        )
         if stored.distrust_cause is not None:
             log_distrust(stored.distrust_cause)
         self.config, self.key, self.runtime, self.network = config, signer.key, runtime, network
@@ -207,6 +218,7 @@ class Peer:
         self._maintained_round = history.state.round
         self._maintained_at = -math.inf
         self._stepped_at = math.inf
+        self.serve_draft: Callable[[Key, DraftRequest], Awaitable[bytes]] | None = None
 
     @property
     def now(self) -> float:
@@ -498,6 +510,10 @@ class Peer:
         match request:
             case DeferralRequest():
                 return self.list_deferred_ids()
+            case DraftRequest():
+                if self.serve_draft is None:
+                    raise RpcError("this peer runs no consortium")
+                return await self.serve_draft(source, request)
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():

@@ -400,6 +400,12 @@ class DeferralRequest(Record, frozen=True, tag=18):
     """The reply has the IDs of the approved proposals that the next entry cannot apply."""
 
 
+class DraftRequest(Record, frozen=True, tag=70):
+    """The reply is the draft of a consortium's study, if that invites the caller."""
+
+    draft_hash: bytes
+
+
 class ModelCopiesRequest(Record, frozen=True, tag=40):
     """Asks a member which of `rounds` it holds, with an entry and a model that it read at most this long ago.
 
@@ -504,7 +510,15 @@ class ForwardedRequest(Record, frozen=True, tag=27):
 
 RoundRequest = EntriesRequest | CheckpointRequest | RoundReportRequest | LatestRoundRequest
 ReplicaRequest = RoundRequest | AcceptedValueRequest
-Request = ReplicaRequest | DeferralRequest | DataRequest | ForwardedRequest | ModelCopiesRequest | ModelSurveyRequest
+Request = (
+    ReplicaRequest
+    | DeferralRequest
+    | DraftRequest
+    | DataRequest
+    | ForwardedRequest
+    | ModelCopiesRequest
+    | ModelSurveyRequest
+)
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 REQUEST_DECODER: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

@@ -1,6 +1,7 @@
 """peer.toml: the local settings of one site. The ledger records none of them."""
 
 import logging
+import re
 import zlib
 from collections.abc import Callable
 from typing import Annotated, Any
@@ -22,6 +23,7 @@ LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral ports of Linux and macOS, which outgoing connections could occupy.
 AUTOMATIC_PORTS = range(20000, 32768)
 
+_STUDY_KEYS = {"name", "api_listen", "is_consortium_study"}
 _COMMENTS = {
     "name": "The member name, as in member.json.",
     "address": "What other members dial. A restart announces a changed value.",
@@ -31,6 +33,11 @@ _COMMENTS = {
     "proxy": "The HTTP proxy through which this peer dials. With a password, this file must not be world-readable.",
     "require_secure_aggregation": "Whether to refuse this site's updates while the study's secure_aggregation is off.",
     "require_min_updates": "Refuse this site's updates while the study's min_updates is lower.",
+    "trusted_proposers": "The fingerprints of the members whose new studies this site approves by itself.",
+    "max_memory_bytes": "The memory that a consortium's studies may reserve together.",
+    "max_disk_bytes": "The disk space that a consortium's studies may take together.",
+    "max_study_disk_bytes": "The disk space that one study of a consortium may take.",
+    "is_consortium_study": "The peer writes this file. Its settings are in ../../peer.toml.",
 }
 
 
@@ -43,6 +50,11 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     proxy: str | None = None
     require_secure_aggregation: bool | None = None
     require_min_updates: Annotated[int, msgspec.Meta(ge=1, le=MAX_MEMBER_COUNT)] | None = None
+    trusted_proposers: list[str] | None = None
+    max_memory_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    max_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    max_study_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    is_consortium_study: bool | None = None
 
     def __repr__(self) -> str:
         """Omit `proxy`, which may hold a password."""
@@ -76,11 +88,24 @@ def parse_config(table: dict[str, Any]) -> SiteConfig:
     check_addresses(config, lambda address, _: split_address(address))
     config.get_proxy()
     config = msgspec.structs.replace(config, name=normalize_name(config.name), listen=config.listen or config.address)
+    if config.is_consortium_study and (keys := table.keys() - _STUDY_KEYS):
+        raise SwarmLedgerError(f"{min(keys)} has no effect in a study's directory; move it to the site's peer.toml")
+    if config.trusted_proposers:
+        config = msgspec.structs.replace(
+            config, trusted_proposers=list(map(_parse_fingerprint, config.trusted_proposers))
+        )
     if not config.name:
         raise SwarmLedgerError("name must not be empty")
     if config.listen == config.api_listen:
         raise SwarmLedgerError(f"listen and api_listen need different ports, but both are {config.listen}")
     return config
+
+
+def _parse_fingerprint(text: str) -> str:
+    digits = re.sub(r"[-\s]", "", text)
+    if not re.fullmatch("[0-9a-fA-F]{32}", digits):
+        raise SwarmLedgerError(f"trusted_proposers: {text!r} is no fingerprint; `swarmledger member list` shows them")
+    return bytes.fromhex(digits).hex("-", 2)
 
 
 def check_addresses(config: SiteConfig, check: Callable[[str, bool], object]) -> None:
@@ -99,7 +124,7 @@ def format_config(config: SiteConfig) -> str:
     return "\n".join(
         f"# {_COMMENTS[key]}\n{key} = {msgspec.json.encode(value).decode()}\n"
         for key, value in msgspec.structs.asdict(config).items()
-        if value is not None
+        if value is not None and (key in _STUDY_KEYS or not config.is_consortium_study)
     )
 
 

@@ -1,4 +1,4 @@
-"""`confirm-disk` for a site whose peer is stopped."""
+"""`confirm-disk` for a site directory whose peer is stopped."""
 
 import secrets
 

@@ -54,8 +54,8 @@ def generate_site(
 def write_site(path: Path, new_site: NewSite) -> None:
     files = {
         directory.IDENTITY_KEY_NAME: (new_site.private_key_pem, SECRET_MODE),
-        directory.API_TOKEN_NAME: (_generate_token(), SECRET_MODE),
-        directory.READ_TOKEN_NAME: (_generate_token(), SECRET_MODE),
+        directory.API_TOKEN_NAME: (generate_token(), SECRET_MODE),
+        directory.READ_TOKEN_NAME: (generate_token(), SECRET_MODE),
         directory.MEMBER_NAME: (encode_json(format_member(new_site.member)), PUBLIC_MODE),
         directory.CONFIG_NAME: (format_config(new_site.config).encode(), new_site.config.get_file_mode()),
     }
@@ -77,5 +77,5 @@ def write_site(path: Path, new_site: NewSite) -> None:
         rollback.pop_all()
 
 
-def _generate_token() -> bytes:
+def generate_token() -> bytes:
     return f"{secrets.token_hex(32)}\n".encode()

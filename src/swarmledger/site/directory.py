@@ -38,6 +38,12 @@ API_TOKEN_NAME = "api.token"
 READ_TOKEN_NAME = "read.token"
 GENESIS_NAME = "genesis.json"
 DATA_NAME = "data"
+STUDIES_NAME = "studies"
+# The files that only the directory of a consortium's study has.
+DRAFT_NAME = "draft.json"
+SUSPENSION_NAME = "suspended.json"
+RESTORED_NAME = "restored"
+DELETED_NAME = "deleted"
 _LOCK_NAME = "peer.lock"
 _SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
@@ -47,12 +53,15 @@ class Site:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.data_path = path / DATA_NAME
-        self.identity_key_path = path / IDENTITY_KEY_NAME
+        self.studies_path = path / STUDIES_NAME
         self.genesis_path = path / GENESIS_NAME
         self.config_path = path / CONFIG_NAME
         if not self.config_path.exists():
             raise SwarmLedgerError(f"{path} is not a site directory: it has no {CONFIG_NAME}; see `swarmledger init`")
         self.config = read_toml(self.config_path, parse_config)
+        self.root_path = Path(os.path.normpath(path / "../..")) if self.config.is_consortium_study else path
+        """The directory that has the site's key and settings."""
+        self.identity_key_path = self.root_path / IDENTITY_KEY_NAME
         if self.config_path.stat().st_mode & stat.S_IROTH & ~self.config.get_file_mode():
             raise SwarmLedgerError(
                 f"{self.config_path} holds the proxy's credentials, and every user can read it; run `chmod 600` on it"
@@ -82,6 +91,8 @@ class Site:
             write_file(path, encode_json(format_member(msgspec.structs.replace(member, key=key))), overwrite=True)
 
     def read_genesis(self) -> Genesis:
+        if self.config.is_consortium_study and not self.genesis_path.exists():
+            raise SwarmLedgerError(f"the study in {self.path} waits for approvals; see `swarmledger proposal list`")
         if not self.genesis_path.exists():
             raise SwarmLedgerError(f"{self.path} has no {GENESIS_NAME}; install one with `swarmledger join`")
         return read_genesis(self.genesis_path)
@@ -123,10 +134,14 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        names = *_FILE_NAMES, DATA_NAME, _SEEDS_NAME
+        names = *_FILE_NAMES, DATA_NAME, _SEEDS_NAME, _LOCK_NAME
+        study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME
+        study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
+        own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
+        own_paths += [parent / name for parent in study_paths for name in study_names]
         real_path = Path(os.path.realpath(path))
-        if any(real_path.is_relative_to(os.path.realpath(self.path / name)) for name in (*names, _LOCK_NAME)):
-            raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.path}")
+        if any(real_path.is_relative_to(os.path.realpath(own_path)) for own_path in own_paths):
+            raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.root_path}")
         # These may be in another directory, which SWARMLEDGER_STATE_DIRECTORY names.
         if any(
             item.name.startswith("local-tensors-") or "local-tensor-history" in item.parts for item in (path, real_path)

@@ -1,10 +1,13 @@
 """Creating a genesis and installing it in a site directory."""
 
+import contextlib
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import tomlkit
+from msgspec.structs import replace
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import encode_json, read_text, write_file
@@ -14,6 +17,7 @@ from swarmledger.ledger.members import Member
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.state import create_initial_state
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.schema import TensorSpec
 from swarmledger.site.addresses import check_address
 from swarmledger.site.directory import Site
 from swarmledger.site.model_file import ModelDigest, ModelFile, ProgressCallback, ignore_progress
@@ -44,6 +48,21 @@ def create_genesis(
     return genesis
 
 
+def create_consortium_genesis(settings: StudySettings, founders: Sequence[Member]) -> Genesis:
+    """The model is one zero. A peer that always has a model needs no second code path for a consortium."""
+    with write_placeholder_model() as model:
+        genesis = create_genesis(replace(settings, start_paused=True), founders, model.layout, model.compute_digest())
+    return replace(genesis, is_consortium=True)
+
+
+@contextlib.contextmanager
+def write_placeholder_model() -> Iterator[ModelFile]:
+    layout = ModelLayout([TensorSpec("placeholder", "F32", (1,))])
+    with tempfile.TemporaryDirectory() as directory:
+        (path := Path(directory) / "model.safetensors").write_bytes(layout.header + bytes(layout.data_size))
+        yield ModelFile(path)
+
+
 def encode_genesis(genesis: Genesis) -> bytes:
     return encode_json(format_genesis(genesis))
 
@@ -66,7 +85,16 @@ def join_study(
     layout = create_layout(genesis)
     for seed in seeds:
         check_address(seed)
-    with site.lock():
+    if genesis.origin is not None and not site.config.is_consortium_study:
+        raise SwarmLedgerError(
+            "this genesis is that of a consortium's study; join the consortium, and approve the study"
+        )
+    if genesis.is_consortium and model is not None:
+        raise SwarmLedgerError("a consortium has no model; omit --model")
+    if seeds and site.config.is_consortium_study:
+        raise SwarmLedgerError(f"a study gets its addresses from the consortium; pass --seed with {site.root_path}")
+    with site.lock(), contextlib.ExitStack() as stack:
+        model = stack.enter_context(write_placeholder_model()) if genesis.is_consortium else model
         has_genesis = site.genesis_path.exists()
         if has_genesis and (installed_id := hash_value(site.read_genesis())) != study_id:
             raise SwarmLedgerError(

@@ -61,7 +61,7 @@ class ModelFile:
         file_hash, digests = hashlib.sha256(self.layout.header), []
         splitter = ChunkSplitter(self.layout, [(0, self.layout.data_size)])
         with attribute_errors(self.path):
-            for block in self._iterate_canonical_blocks():
+            for block in self.iterate_canonical_blocks():
                 file_hash.update(block)
                 for index, chunk in splitter.feed(block):
                     self._check_chunk(index, chunk)
@@ -96,6 +96,6 @@ class ModelFile:
                 "which keeps such buffers local, or register the buffer with persistent=False"
             ) from None
 
-    def _iterate_canonical_blocks(self) -> Iterator[bytes]:
+    def iterate_canonical_blocks(self) -> Iterator[bytes]:
         for spec in self.layout.tensors:
             yield from self._locations[spec.name].iterate_blocks()

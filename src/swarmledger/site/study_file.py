@@ -5,12 +5,22 @@ from typing import Any
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import read_toml
+from swarmledger.ledger.consortium import check_consortium_settings
 from swarmledger.ledger.setting_placement import check_file_placement
 from swarmledger.ledger.settings import StudySettings, check_best_mode, parse_settings
 
 
 def read_study_settings(path: Path) -> StudySettings:
     return read_toml(path, _parse_study_table)
+
+
+def read_consortium_settings(path: Path) -> StudySettings:
+    return read_toml(path, _parse_consortium_table)
+
+
+def _parse_consortium_table(table: dict[str, Any]) -> StudySettings:
+    check_consortium_settings(table.keys() - {"name"})
+    return _parse_study_table(table)
 
 
 def _parse_study_table(table: dict[str, Any]) -> StudySettings:

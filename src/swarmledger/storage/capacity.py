@@ -5,7 +5,7 @@ import bisect
 from swarmledger import tuning
 from swarmledger.ledger.history import History
 from swarmledger.ledger.keep_best import SCORE_TIMEOUT_MERGES
-from swarmledger.ledger.settings import StudySettings
+from swarmledger.ledger.settings import Retention, StudySettings
 from swarmledger.merge.codecs import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.storage.differences import compute_difference_capacity
@@ -47,6 +47,23 @@ def estimate_peak_bytes(layout: ModelLayout, settings: StudySettings, member_cou
     return model_bytes + scratch_bytes + sum_bytes + RESERVE_BYTES + _DATABASE_BYTES + tuning.FREE_SPACE_MARGIN_BYTES
 
 
+def estimate_lifetime_bytes(layout: ModelLayout, settings: StudySettings, member_count: int) -> int:
+    """Add the models that the study retains within the forecast horizon. Unbounded growth counts as none."""
+    policy, round_count = settings.retention, min(settings.max_rounds or 0, _HORIZON_ROUND_COUNT)
+    model_count = round_count
+    if not policy.keeps_everything:
+        model_count = (
+            _count_rotating_models(policy) - 1 + (round_count // policy.keep_every if policy.keep_every else 0)
+        )
+        model_count = min(model_count, round_count or _HORIZON_ROUND_COUNT)
+    return estimate_peak_bytes(layout, settings, member_count) + model_count * layout.file_size
+
+
+def _count_rotating_models(policy: Retention) -> int:
+    count = policy.keep_last or 1
+    return count if policy.keep_best is None else max(count, SCORE_TIMEOUT_MERGES + 1) + policy.keep_best.count
+
+
 def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: int, missing_count: int) -> int | None:
     """Return how many more rounds fit, or None if the disk lasts until the study's end or the forecast horizon.
 
@@ -56,10 +73,7 @@ def estimate_rounds_until_full(history: History, free_bytes: int, model_bytes: i
     horizon_count = min(_HORIZON_ROUND_COUNT, int(_HORIZON_SECONDS / settings.round_interval_seconds) + 1)
     if settings.max_rounds is not None:
         horizon_count = min(horizon_count, settings.max_rounds - history.state.round)
-    rotating_count = policy.keep_last or 1
-    if policy.keep_best is not None:
-        rotating_count = max(rotating_count, SCORE_TIMEOUT_MERGES + 1) + policy.keep_best.count
-    unfilled_count = max(0, rotating_count - len(history.retained.model_hashes))
+    unfilled_count = max(0, _count_rotating_models(policy) - len(history.retained.model_hashes))
 
     def compute_required_bytes(round_count: int) -> int:
         permanent_count = round_count // policy.keep_every if policy.keep_every else 0

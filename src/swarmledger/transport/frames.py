@@ -26,6 +26,8 @@ class Hello(msgspec.Struct):
     handshake_payload: bytes = b""
     generation: int = 0
     """That of the sender's current link to the receiver, plus 1 if this connection is to replace that link."""
+    is_passive: bool = False
+    """Whether the receiver may leave the study suspended (`api/study_runner.py`)."""
 
 
 class Ping(Record, frozen=True, tag=0):

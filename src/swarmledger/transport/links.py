@@ -110,6 +110,8 @@ class Links:
         """Why the last connection with a key was refused."""
         self.avoided_keys: set[Key] = set()
         """The peers whose links lose large frames, even after a reconnection. Routes bypass those links if they can."""
+        self.is_passive = False
+        """See `Hello.is_passive`."""
         self.version = 0
         """Increases whenever a route may have changed."""
         self.round_trip_seconds = 0.0
@@ -147,7 +149,9 @@ class Links:
         )
         payload = self.delegate.create_handshake_payload(key)
         connection.send_frame(
-            encode_frame(Hello(PROTOCOL_VERSION, self._study_id, self._process_id, payload, link.generation))
+            encode_frame(
+                Hello(PROTOCOL_VERSION, self._study_id, self._process_id, payload, link.generation, self.is_passive)
+            )
         )
 
     def close_link(self, link: Link) -> None:

@@ -52,7 +52,7 @@ function createPanel(series, createMarks) {
 }
 
 // The labels have enough digits to resolve a tenth of the range.
-function computeAxis({ points, includesZero }) {
+export function computeAxis({ points, includesZero }) {
   const values = points.map(([, value]) => value);
   const low = includesZero ? 0 : Math.min(...values), high = Math.max(...values);
   const neededCount = high === low ? 0 : Math.ceil(Math.log10(Math.max(-low, high) / (high - low))) + 2;

@@ -1,8 +1,8 @@
 // Polls /v1/dashboard, also in a hidden tab. The token arrives in the URL fragment, which a browser never sends.
 
 const POLL_INTERVAL_MILLISECONDS = 1000, MAX_AGE_MILLISECONDS = 3000, REQUEST_TIMEOUT_MILLISECONDS = 15000;
-const LOGIN_HELP = "Run “swarmledger dashboard SITE_DIR” and open the URL that it prints.";
-const NO_ANSWER = "The peer does not answer. Check that “swarmledger run” is running.";
+export const LOGIN_HELP = "Run “swarmledger dashboard SITE_DIR” and open the URL that it prints.";
+export const NO_ANSWER = "The peer does not answer. Check that “swarmledger run” is running.";
 
 // Holds the newest response, with the rounds and changes of the earlier ones. `problem` is null only while it is current.
 export class Feed {
@@ -79,7 +79,7 @@ function continuesHistory(status, previous) {
     && status.committed_round >= previous.committed_round;
 }
 
-function readToken() {
+export function readToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
     sessionStorage.setItem("token", token);
@@ -89,7 +89,7 @@ function readToken() {
 }
 
 // Returns null if the token is refused, also without the punctuation that follows a URL copied from a message.
-async function fetchWithToken(url, token) {
+export async function fetchWithToken(url, token) {
   const candidates = new Set([token, token.replace(/[\s\p{P}\p{S}]+$/u, "")]);
   for (const candidate of [...candidates].filter((text) => /^[ -~]+$/.test(text))) {
     const response = await fetch(url, {

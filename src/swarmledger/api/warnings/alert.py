@@ -37,6 +37,7 @@ AlertCode = Literal[
     "excluded",
     "clock",
     "proposal_waiting",
+    "study_failed",
 ]
 
 

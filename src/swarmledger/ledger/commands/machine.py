@@ -21,9 +21,12 @@ from swarmledger.ledger.commands.records import (
     SetAddress,
     verify_command,
 )
+from swarmledger.ledger.commands.studies import apply_study_operation, check_study_operation, follow_members
+from swarmledger.ledger.commands.study_records import StudyOperation
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_evaluation, check_update_fields
 from swarmledger.ledger.formats import format_4_import
+from swarmledger.ledger.governance import Proposal
 from swarmledger.ledger.signing import Key, verify_record
 
 FIRST_SEQUENCE = 2**52
@@ -59,6 +62,7 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
     if not commands:
         return state
     addresses, approvals, progress = dict(state.addresses), ApprovalTable(context), state.import_progress
+    studies, members = state.studies, context.configuration.members
     for command in commands:
         match operation := command.operation:
             case ChangeApprovals():
@@ -70,16 +74,21 @@ def apply_commands(context: CommandContext, commands: Sequence[Command]) -> Comm
                 if progress.is_complete:
                     addresses |= {record.signer: record.address for record in progress.approval_records}
                     approvals.import_approvals(progress.approval_records, progress.proposals)
+            case _ if isinstance(operation, StudyOperation):
+                signer = members.get_member(command.signer)
+                signer = replace(signer, address=addresses.get(signer.key, signer.address))
+                studies = apply_study_operation(studies, members, signer, operation)
     next_sequences = dict(state.next_sequences) | {command.signer: command.sequence + 1 for command in commands}
     return replace(
         approvals.create_state(),
         next_sequences=tuple(next_sequences.items()),
         addresses=tuple(addresses.items()),
         import_progress=progress,
+        studies=studies,
     )
 
 
-def end_round(context: CommandContext, admitted_keys: Collection[Key]) -> CommandState:
+def end_round(context: CommandContext, admitted_keys: Collection[Key], applied: Collection[Proposal]) -> CommandState:
     """Adapt the state to the changes of an entry. `context` follows that entry and its commands."""
     state, members = context.command_state, context.configuration.members
     remaining_keys = members.indices.keys() - admitted_keys
@@ -92,6 +101,7 @@ def end_round(context: CommandContext, admitted_keys: Collection[Key]) -> Comman
         next_sequences=tuple(next_sequences.items()),
         addresses=tuple(item for item in state.addresses if item[0] in remaining_keys),
         import_progress=ImportProgress(),
+        studies=follow_members(state.studies, members, applied) if applied else state.studies,
     )
 
 
@@ -108,6 +118,8 @@ def _check_operation(context: CommandContext, operation: Operation) -> None:
             for evaluation in operation.evaluations:
                 check_evaluation(context.study_id, evaluation)
                 _check_evaluated_round(context, evaluation.round)
+        case _ if isinstance(operation, StudyOperation):
+            check_study_operation(operation)
 
 
 def _check_evaluated_round(context: CommandContext, round_number: int) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.study_records import StudyOperation, StudyProposal
 from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.evaluation import Evaluation
 from swarmledger.ledger.governance import Change, Correction, Proposal, SignedApprovals
@@ -49,7 +50,7 @@ class ImportRecords(Record, frozen=True, tag=3):
     evaluations: tuple[Evaluation, ...] = ()
 
 
-Operation = ChangeApprovals | Evaluate | SetAddress | ImportRecords
+Operation = ChangeApprovals | Evaluate | SetAddress | ImportRecords | StudyOperation
 
 
 class Command(SignedRecord, frozen=True):
@@ -86,6 +87,8 @@ class CommandState(Record, frozen=True):
     next_proposal_number: int = 0
     corrections: tuple[tuple[Key, tuple[Correction, ...]], ...] = ()
     import_progress: ImportProgress = ImportProgress()
+    studies: tuple[StudyProposal, ...] = ()
+    """Those of a consortium."""
 
 
 def sign_command(signer: Signer, sequence: int, operation: Operation) -> Command:

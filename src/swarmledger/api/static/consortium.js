@@ -1,0 +1,91 @@
+// A consortium's page: the site's studies, and their scores in one chart. Each name opens that study's dashboard.
+
+import { computeAxis } from "./charts.js";
+import { createElement, createName, createNote, createSvgElement, formatCode, formatNumber, updateChildren } from "./elements.js";
+import { LOGIN_HELP, NO_ANSWER, fetchWithToken, readToken } from "./feed.js";
+
+const POLL_INTERVAL_MILLISECONDS = 2000, COLOR_COUNT = 8;
+const WIDTH = 960, HEIGHT = 260, LEFT = 64, RIGHT = 950, TOP = 10, BOTTOM = 236;
+const getElement = (id) => document.getElementById(id);
+let data = null, problem = null;
+
+function renderSection(id, ...children) {
+  updateChildren(getElement(id), createElement("div", {}, ...children));
+}
+
+function renderPage() {
+  renderSection("notice", problem ?? "");
+  getElement("notice").hidden = !problem;
+  getElement("content").hidden = !data;
+  getElement("content").classList.toggle("stale", Boolean(problem));
+  if (!data) return;
+  const { name, version, status, studies } = data;
+  document.title = `${status.warnings.length ? `(${status.warnings.length}) ` : ""}${status.name} · ${name}`;
+  renderSection("consortium", name);
+  renderSection("identity", "This site: ", createName(status.name),
+    ` · ${status.members.length} members · ${formatCode(status.state)} · swarmledger ${version}`);
+  renderSection("warnings", status.warnings.map((text) => createElement("li", { class: "caution" }, createElement("span", {}, text))));
+  const metrics = [...new Set(studies.flatMap(({ scores }) => Object.keys(scores ?? {})))].sort();
+  const metric = metrics.includes(getElement("metric").value) ? getElement("metric").value : metrics[0];
+  renderSection("metric", metrics.map((value) => createElement("option", { value }, value)));
+  Object.assign(getElement("metric"), { value: metric, hidden: !metrics.length });
+  const seriesList = studies.map((study, index) => ({
+    ...study, colorClass: `series-${index % COLOR_COUNT}`, points: Object.hasOwn(study.scores ?? {}, metric) ? study.scores[metric] : [],
+  }));
+  renderSection("comparison", metrics.length ? createComparison(seriesList, metric) : createNote("No study has a score yet."));
+  renderSection("studies", studies.length ? createStudyTable(seriesList, metric) : createNote("Run “swarmledger study create” to propose one."));
+}
+
+function createComparison(seriesList, metric) {
+  const allPoints = seriesList.flatMap(({ points }) => points), { low, high, ticks } = computeAxis({ points: allPoints });
+  const lastRound = Math.max(1, ...allPoints.map(([round]) => round));
+  const getX = (round) => LEFT + (RIGHT - LEFT) * round / lastRound;
+  const getY = (value) => BOTTOM - (BOTTOM - TOP) * (high === low ? 0.5 : (value / 2 - low / 2) / (high / 2 - low / 2));
+  const createLabel = (x, y, anchor, text) => createSvgElement("text", { x, y, "text-anchor": anchor }, text);
+  return createSvgElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${metric} of each study by round` },
+    ticks.flatMap(({ value, label }) => [
+      createSvgElement("line", { x1: LEFT, x2: RIGHT, y1: getY(value), y2: getY(value) }),
+      createLabel(LEFT - 5, getY(value) + 3, "end", label),
+    ]),
+    createLabel(LEFT, HEIGHT - 5, "start", "round 0"),
+    createLabel(RIGHT, HEIGHT - 5, "end", String(lastRound)),
+    seriesList.filter(({ points }) => points.length).map(({ name, points, colorClass }) => createSvgElement("g", { class: colorClass },
+      createSvgElement("title", {}, name),
+      createSvgElement("polyline", { points: points.map(([round, value]) => `${getX(round)},${getY(value)}`).join(" ") }),
+      createSvgElement("circle", { cx: getX(points.at(-1)[0]), cy: getY(points.at(-1)[1]), r: 3 }))));
+}
+
+function createStudyTable(seriesList, metric) {
+  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
+  const createLink = ({ name, read_token: token }) =>
+    (token ? createElement("a", { href: `./#token=${encodeURIComponent(token)}`, target: "_blank" }, createName(name)) : createName(name));
+  return createElement("table", {},
+    createElement("thead", {}, createRow("th", ["Study", "State", "Round", metric ? `Newest ${metric}` : ""])),
+    createElement("tbody", {}, seriesList.map((study) => createRow("td", [
+      [createElement("span", { class: study.colorClass }, "● "), createLink(study)],
+      formatCode(study.state),
+      String(study.committed_round ?? "–"),
+      study.points.length ? formatNumber(study.points.at(-1)[1], 4) : "",
+    ]))));
+}
+
+// Returns the problem to show, or null.
+async function fetchData() {
+  const token = readToken();
+  if (!token) return LOGIN_HELP;
+  const response = await fetchWithToken("v1/studies/dashboard", token);
+  if (!response) return `This peer refused the token. ${LOGIN_HELP}`;
+  const document = await response.json();
+  if (!response.ok) return `The peer reports an error: ${document.message}`;
+  data = document;
+  return null;
+}
+
+async function pollData() {
+  problem = await fetchData().catch(() => NO_ANSWER);
+  setTimeout(pollData, POLL_INTERVAL_MILLISECONDS);
+  renderPage();
+}
+
+getElement("metric").addEventListener("change", renderPage);
+pollData();

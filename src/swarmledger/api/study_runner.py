@@ -1,0 +1,296 @@
+"""Runs one study of a consortium, and restarts it after any error, which therefore stops no other study.
+
+A study that has nothing left to do is *suspended*: its peer is stopped, and a file has its last status. A request
+with its token resumes it, and so does the hello of a member. A peer that was resumed by a hello is *passive*. Its own
+hellos resume nobody, so the members cannot keep each other running.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import math
+
+import msgspec
+from aiohttp import web
+
+from swarmledger.api import rounds
+from swarmledger.api.dashboard_scores import compute_score_series
+from swarmledger.api.hosting import PeerHost
+from swarmledger.api.log_format import STUDY_NAME
+from swarmledger.api.server import RouteOverrides
+from swarmledger.api.warnings import find_warnings
+from swarmledger.api.warnings.alert import Alert
+from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
+from swarmledger.consortium.consent import get_catalog
+from swarmledger.consortium.membership import MemberReconciler
+from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.files import encode_json, sync_directory, write_file
+from swarmledger.ledger.commands.studies import iterate_studies
+from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import has_own_records
+from swarmledger.peer.view import create_view, get_peer_state
+from swarmledger.protocol.model_copy_count import decode_missing_rounds
+from swarmledger.runtime.tasks import Signal
+from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
+from swarmledger.site.studies import delete_models, has_database
+from swarmledger.storage.models import create_layout
+
+logger = logging.getLogger(__name__)
+
+IDLE_SECONDS = 30.0
+"""A finished study is suspended after this long without a request."""
+_POLL_SECONDS = 1.0
+_START_TIMEOUT_SECONDS = 20.0
+_RESTART_DELAY_RANGE_SECONDS = 1.0, 60.0
+_MAX_SEED_COUNT = 8
+
+
+class StudySummary(msgspec.Struct):
+    study_id: str | None
+    state: str
+    committed_round: int | None = None
+    scores: dict[str, list[tuple[int, float]]] = {}
+
+
+class StudyRunner:
+    def __init__(self, site: Site, host: PeerHost, root: Peer, budget: SiteBudget, usage: StudyUsage) -> None:
+        """This reads the study's files, and opens its endpoint until `stop`."""
+        self.site, self.name = site, site.path.name
+        self.peer: Peer | None = None
+        self._host, self._root, self._budget, self._usage = host, root, budget, usage
+        self._summary = _read_suspension(site) or StudySummary(None, "proposed")
+        self._is_suspended = self._summary.study_id is not None
+        self._is_founded = site.genesis_path.exists()
+        self._is_deleted = (site.path / DELETED_NAME).exists()
+        self._error: str | None = None
+        self._reconciler: MemberReconciler | None = None
+        self._active_at = self._resumed_at = -math.inf
+        """When this site, and when another one, last needed the peer."""
+        self._scored_position = 0, -1
+        self._changed = Signal()
+        self._stack = contextlib.ExitStack()
+        self.endpoint = self._stack.enter_context(host.api_listener.open_endpoint(site, self._wait_for_peer))
+        self._task = asyncio.create_task(self._run_with_restarts())
+
+    async def stop(self) -> None:
+        with self._stack:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+
+    def find_study(self) -> tuple[StudyProposal, int] | None:
+        """Return the study's proposal in the consortium's ledger, and its index in that."""
+        for proposal, index, study in iterate_studies(get_catalog(self._root)):
+            if study.name == self.name and study.study_id.hex() == self._summary.study_id:
+                return proposal, index
+        return None
+
+    def handle_founding(self) -> None:
+        self._is_founded = True
+        self._changed.notify()
+
+    def handle_record(self, proposal: StudyProposal, study: StudyRecord) -> None:
+        """A former member resumes, so that it learns of its readmission."""
+        if study.study_id.hex() == self._summary.study_id:
+            self._is_deleted |= study.is_deleted
+            if self._summary.state == "removed" and not study.final_keys and proposal.find_consent(self._root.key):
+                self._is_suspended = False
+            self._changed.notify()
+
+    def handle_hello(self) -> None:
+        self._resumed_at, self._is_suspended = self._root.now, False
+        self._changed.notify()
+
+    def get_summary(self) -> StudySummary:
+        summary = self._summary
+        if self.peer is not None:
+            state, round_number = get_peer_state(self.peer), self.peer.history.state.round
+            return msgspec.structs.replace(summary, state=state, committed_round=round_number)
+        if self._is_deleted or self._error:
+            return msgspec.structs.replace(summary, state="deleted" if self._is_deleted else "failed")
+        is_starting = self._is_founded and summary.state == "proposed"
+        return msgspec.structs.replace(summary, state="recovering") if is_starting else summary
+
+    def find_warnings(self) -> list[Alert]:
+        if self.peer is None:
+            return (
+                [Alert("study_failed", f"it has stopped and will be restarted: {self._error}")] if self._error else []
+            )
+        alerts = [] if self.peer.links.is_passive else find_warnings(create_view(self.peer))
+        if self._reconciler and (delay := self._reconciler.describe_delay()):
+            alerts.append(Alert("proposal_waiting", delay))
+        return alerts
+
+    async def update_scores(self) -> None:
+        if (peer := self.peer) is not None and peer.history.is_complete:
+            if (position := peer.history.state.position) != self._scored_position:
+                self._summary.scores, self._scored_position = await compute_score_series(peer), position
+
+    async def _wait_for_peer(self, request: web.BaseRequest) -> None:
+        was_suspended = self._is_suspended
+        self._active_at, self._is_suspended = self._root.now, False
+        self._changed.notify()
+        if self._is_founded:
+            await self._changed.wait_until(lambda: self.peer or self._error or self._is_deleted, _START_TIMEOUT_SECONDS)
+        if self._is_deleted:
+            raise RequestError(
+                "pruned", f"the study {self.name!r} is deleted; `log` and `verify` still read its ledger"
+            )
+        if (peer := self.peer) is None:
+            cause = self._error or ("is starting" if self._is_founded else "waits for approvals")
+            raise RequestError("recovering", f"the study {self.name!r} does not run yet: {cause}")
+        was_passive, peer.links.is_passive = peer.links.is_passive, False
+        if (was_suspended or was_passive) and request.method != "GET":
+            # The other members resume at the first hello, and accept the next connection.
+            quorum, timeout_seconds = peer.replica.quorum, peer.replica.detector.timeout_seconds
+            await peer.stepper.wait_until(
+                lambda: quorum.has_caught_up and quorum.thin_since is None, 3 * timeout_seconds
+            )
+
+    async def _run_with_restarts(self) -> None:
+        STUDY_NAME.set(self.name)
+        min_delay_seconds, max_delay_seconds = _RESTART_DELAY_RANGE_SECONDS
+        delay_seconds = min_delay_seconds
+        while True:
+            await self._changed.wait_until(lambda: self._is_deleted or (self._is_founded and not self._is_suspended))
+            started_at = self._root.now
+            try:
+                if self._is_deleted:
+                    await asyncio.to_thread(self._delete_models)
+                    return
+                with self.site.lock():
+                    await self._run_peer()
+            except Exception as error:
+                if self._root.now > started_at + max_delay_seconds:
+                    delay_seconds = min_delay_seconds
+                is_expected = isinstance(error, SwarmLedgerError | OSError)
+                logger.error("%s; restarting the study in %g s", error, delay_seconds, exc_info=not is_expected)
+                self._error, self._is_suspended = str(error) or type(error).__name__, False
+                self._changed.notify()
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, max_delay_seconds)
+
+    async def _run_peer(self) -> None:
+        """Return once the study is suspended or deleted."""
+        site, host, root = self.site, self._host, self._root
+        disk, is_restored = await asyncio.to_thread(self._open_directory)
+        async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
+            peer = hosted.peer
+            if is_restored:
+                await asyncio.to_thread(self._remove_file, RESTORED_NAME)
+            if self._resumed_at == -math.inf or is_restored:
+                self._active_at = root.now
+            peer.links.is_passive = self._active_at < root.now - IDLE_SECONDS and peer.history.state.is_finished
+            reconciler = MemberReconciler(root, peer, self.find_study)
+            put_update = web.put(f"{rounds.ROUND_PATH}/update", functools.partial(_put_update, reconciler))
+            application = host.create_application(hosted, self.endpoint, RouteOverrides(full=[put_update]))
+            async with self.endpoint.serve_application(application, peer.layout.data_size):
+                self.peer, self._reconciler, self._error = peer, reconciler, None
+                self._changed.notify()
+                logger.info("started at round %d", peer.history.state.round)
+                try:
+                    is_deleted = self._changed.wait_until(lambda: self._is_deleted)
+                    await hosted.run_until_failure(reconciler.run(), self._wait_until_idle(peer), is_deleted)
+                    self._summary = self.get_summary()
+                finally:
+                    self.peer = self._reconciler = None
+        self._usage.reservation = Reservation()
+        await asyncio.to_thread(self._write_suspension)
+        logger.info("suspended until a request arrives")
+
+    def _open_directory(self) -> tuple[StudyDisk, bool]:
+        """Return the disk, and whether it was restored."""
+        site, genesis = self.site, self.site.read_genesis()
+        if genesis.origin is None or genesis.origin.consortium_id != self._root.history.state.study_id:
+            raise SwarmLedgerError(f"{site.path} holds no study of this consortium; move it to another directory")
+        if genesis.settings.name != self.name:
+            raise SwarmLedgerError(f"{site.path} holds the study {genesis.settings.name!r}; give it that name")
+        self._summary.study_id = hash_value(genesis).hex()
+        self._remove_file(SUSPENSION_NAME)
+        site.sync_files()
+        model_bytes = create_layout(genesis).file_size
+        disk = StudyDisk(site.data_path, self._budget, self._usage, model_bytes, self._host.local_peer_count)
+        return disk, (site.path / RESTORED_NAME).exists()
+
+    def _list_seeds(self) -> list[str]:
+        """The founders may have left or moved, and the consortium's ledger has the current addresses."""
+        found, root = self.find_study(), self._root
+        keys = [consent.key for consent in found[0].consents if consent.key != root.key] if found else []
+        keys.sort(key=lambda key: key not in root.replica.detector.online)
+        return list(filter(None, map(root.pending.get_address, keys)))[:_MAX_SEED_COUNT]
+
+    async def _wait_until_idle(self, peer: Peer) -> None:
+        """Also keep the reservation current. A start has work too, so only lasting work resumes the other members."""
+        configuration, idle_at = None, self._root.now
+        while True:
+            state, now = peer.history.state, self._root.now
+            if configuration != (configuration := (state.settings, len(state.members), state.is_finished)):
+                reservation = estimate_reservation(peer.layout, state.settings, len(state.members))
+                self._usage.reservation = Reservation() if state.is_finished else reservation
+            has_work = self._has_work(peer)
+            idle_at = idle_at if has_work else now
+            if self.endpoint.is_busy or (has_work and (now > idle_at + IDLE_SECONDS / 2 or not state.is_finished)):
+                self._active_at = now
+            if has_work or _is_needed_by_member(peer):
+                self._resumed_at = now
+            peer.links.is_passive = now > self._active_at + IDLE_SECONDS
+            if now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
+                await self.update_scores()
+                if self._active_at < now:
+                    self._is_suspended = True
+                    return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def _has_work(self, peer: Peer) -> bool:
+        state_name = get_peer_state(peer)
+        if state_name not in ("finished", "removed", "learner") or (found := self.find_study()) is None:
+            return True
+        proposal, index = found
+        final_keys = proposal.studies[index].final_keys
+        if not final_keys and proposal.find_consent(peer.key):
+            return True
+        if peer.key not in peer.history.state.members:
+            return peer.key in final_keys
+        return not (peer.history.is_complete and has_own_records(peer)) or bool(
+            set(peer.store.missing.values()) - peer.model_replicas.lost_hashes
+        )
+
+    def _write_suspension(self) -> None:
+        write_file(self.site.path / SUSPENSION_NAME, encode_json(msgspec.to_builtins(self._summary)), overwrite=True)
+
+    def _remove_file(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            (self.site.path / name).unlink()
+            sync_directory(self.site.path)
+
+    def _delete_models(self) -> None:
+        with self.site.lock():
+            self._usage.used_bytes -= min(delete_models(self.site.path), self._usage.used_bytes)
+        self._usage.reservation, self._error = Reservation(), None
+
+
+def _read_suspension(site: Site) -> StudySummary | None:
+    """Return None if the peer must run. After a restore or the loss of its data directory, it has work."""
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        summary = msgspec.json.decode((site.path / SUSPENSION_NAME).read_bytes(), type=StudySummary)
+        is_intact = has_database(site.path) and not (site.path / RESTORED_NAME).exists()
+        return summary if is_intact or (site.path / DELETED_NAME).exists() else None
+    return None
+
+
+def _is_needed_by_member(peer: Peer) -> bool:
+    """Return whether an online member is still downloading from a finished study."""
+    state = peer.history.state
+    return state.is_finished and any(
+        key in state.members
+        and (seen.status.model_round < state.round or decode_missing_rounds(seen.progress.missing_rounds, state.round))
+        for key, seen in peer.replica.detector.online.items()
+    )
+
+
+async def _put_update(reconciler: MemberReconciler, request: web.Request) -> web.StreamResponse:
+    if hold := reconciler.find_update_hold(int(request.match_info["round"])):
+        raise RequestError("paused", hold)
+    return await rounds.put_update(request)

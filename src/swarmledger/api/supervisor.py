@@ -1,0 +1,244 @@
+"""Keeps a site's study directories, and one `StudyRunner` for each, in step with the consortium's ledger.
+
+A directory that has a genesis runs whatever the state of that ledger, so a stalled consortium stops no study.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Iterator
+from typing import Any
+
+from swarmledger.api.hosting import PeerHost
+from swarmledger.api.study_runner import StudyRunner, StudySummary
+from swarmledger.api.warnings.alert import Alert
+from swarmledger.consortium import views
+from swarmledger.consortium.budget import SiteBudget, StudyUsage, estimate_initial_reservation, measure_directory_bytes
+from swarmledger.consortium.consent import StudyConsent, commit_barrier, get_catalog, is_invitation_open
+from swarmledger.consortium.drafts import DraftStore
+from swarmledger.consortium.founding import Draft, create_study_genesis
+from swarmledger.consortium.invitations import InvitationHandler
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.files import TEMPORARY_NAME_PATTERN
+from swarmledger.ledger.commands.studies import compute_deletion_id, iterate_studies
+from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
+from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.signing import Key
+from swarmledger.peer.peer import Peer
+from swarmledger.runtime.tasks import Signal, run_until_first
+from swarmledger.site import studies
+from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
+from swarmledger.text import format_list
+from swarmledger.transport.frames import Hello
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 2.0
+_BUSY_POLL_SECONDS = 0.25
+
+
+class StudySupervisor:
+    def __init__(self, site: Site, host: PeerHost, root: Peer) -> None:
+        self.site, self.root = site, root
+        self.runners: dict[str, StudyRunner] = {}
+        self.drafts = DraftStore(root, site)
+        self._host = host
+        self._budget = SiteBudget(site)
+        self.consent = StudyConsent(root, site, self.drafts, self._budget, self._host_study)
+        self.invitations = InvitationHandler(root, site.config.trusted_proposers or (), self.drafts, self.consent)
+        self._errors: dict[str, str] = {}
+        """Why a study has no complete directory or no runner."""
+        self._founded_names: set[str] = set()
+        self._changed = Signal()
+
+    @contextlib.asynccontextmanager
+    async def host_studies(self) -> AsyncIterator[None]:
+        """Enter this before the API's port opens, so that no trainer's token is unknown meanwhile."""
+        self.root.serve_draft = self.drafts.serve_draft
+        self._host.dispatcher.handle_stopped_study = self._handle_hello
+        for path in self.site.studies_path.glob(TEMPORARY_NAME_PATTERN):
+            path.unlink()
+        try:
+            await self._update_runners()
+            yield
+        finally:
+            await asyncio.gather(*(runner.stop() for runner in self.runners.values()))
+
+    async def run(self) -> None:
+        await run_until_first(self._follow_directories(), self._follow_invitations())
+
+    async def wait_for_founding(self, proposal: StudyProposal, timeout_seconds: float) -> None:
+        names = {study.name for study in proposal.studies if not study.final_keys}
+        await self._changed.wait_until(lambda: names <= self._founded_names, timeout_seconds)
+
+    def describe_studies(self) -> list[dict[str, Any]]:
+        """Describe the studies that have a directory here, and those to which this site is invited."""
+        summaries = {name: StudySummary(None, "failed") for name in self._errors}
+        for proposal, _, study in iterate_studies(get_catalog(self.root)):
+            is_invited = is_invitation_open(self.root, proposal) and not study.final_keys
+            if is_invited or (self._is_participant(proposal, study) and study.name not in summaries):
+                state = "invited" if is_invited else "recovering" if study.study_id else "proposed"
+                summaries[study.name] = StudySummary(study.study_id.hex() or None, state)
+        summaries |= {name: runner.get_summary() for name, runner in self.runners.items()}
+        return [
+            {
+                "name": name,
+                "study_id": summary.study_id,
+                "directory": str((self.site.studies_path / name).absolute()) if name in self.runners else None,
+                "state": summary.state,
+                "committed_round": summary.committed_round,
+            }
+            for name, summary in sorted(summaries.items())
+        ]
+
+    def find_site_warnings(self) -> list[Alert]:
+        """Return the warnings that no study's own status shows."""
+        root, key = self.root, self.root.key
+        alerts = [Alert("study_failed", f"study {name}: {error}", [name]) for name, error in self._errors.items()]
+        waiting = [
+            (proposal.proposal_id, f"create {format_list([study.name for study in proposal.studies])}")
+            for proposal in views.list_open_creations(root)
+            if is_invitation_open(root, proposal) and key not in proposal.declined_keys
+        ]
+        deletions = views.list_open_deletions(root)
+        waiting += [
+            (compute_deletion_id(item), f"delete {item.name}") for item in deletions if key not in item.deletion_keys
+        ]
+        for proposal_id, action in waiting:
+            obstacle = self.invitations.obstacles.get(proposal_id)
+            message = (
+                f"the proposal to {action} is waiting for {root.config.name}{f' ({obstacle})' if obstacle else ''}; "
+                f"to agree, run `swarmledger proposal approve SITE_DIR {proposal_id.hex()[:12]}`"
+            )
+            alerts.append(Alert("proposal_waiting", message, [proposal_id.hex()]))
+        return alerts
+
+    def find_warnings(self) -> list[Alert]:
+        return self.find_site_warnings() + [
+            alert._replace(message=f"study {name}: {alert.message}")
+            for name, runner in sorted(self.runners.items())
+            for alert in runner.find_warnings()
+        ]
+
+    def _handle_hello(self, key: Key, hello: Hello) -> bool:
+        """A site that is linked in the consortium has the right release and consortium, and needs no diagnosis."""
+        for proposal, _, study in iterate_studies(get_catalog(self.root)):
+            if study.study_id == hello.study_id and any(consent.key == key for consent in proposal.consents):
+                if study.name in self.runners and not hello.is_passive:
+                    self.runners[study.name].handle_hello()
+                return True
+        return key in self.root.links.by_key and bool(hello.study_id)
+
+    async def _follow_invitations(self) -> None:
+        while True:
+            catalog = get_catalog(self.root)
+            is_busy = await self.invitations.handle_proposals() and not self.invitations.obstacles
+            await self._wait_for_change(catalog, _BUSY_POLL_SECONDS if is_busy else _POLL_SECONDS)
+
+    async def _follow_directories(self) -> None:
+        while True:
+            catalog, is_recovered = get_catalog(self.root), self.root.replica.quorum.is_recovered
+            async with self.consent.lock:
+                await self._update_runners()
+                if is_recovered:
+                    await self._update_directories()
+            self.drafts.release_drafts()
+            await self._wait_for_change(catalog, _POLL_SECONDS if is_recovered else _BUSY_POLL_SECONDS)
+
+    async def _wait_for_change(self, catalog: object, timeout_seconds: float) -> None:
+        await self.root.stepper.wait_until(lambda: get_catalog(self.root) is not catalog, timeout_seconds)
+
+    async def _update_runners(self) -> None:
+        names, self._founded_names = await asyncio.to_thread(studies.list_study_names, self.site)
+        for name in self.runners.keys() - names:
+            await self._stop_study(name)
+        for name in sorted(names - self.runners.keys()):
+            with self._record_error(name):
+                await self._host_study(name)
+
+    async def _update_directories(self) -> None:
+        expected_names = set()
+        for proposal, index, study in iterate_studies(get_catalog(self.root)):
+            if runner := self.runners.get(study.name):
+                runner.handle_record(proposal, study)
+            if self._is_participant(proposal, study):
+                expected_names.add(study.name)
+                if study.study_id and study.name not in self._founded_names:
+                    with self._record_error(study.name):
+                        await self._install_study(proposal, index)
+        if (
+            names := self.runners.keys() - expected_names - self._founded_names
+        ) and self.root.key in self.root.history.state.members:
+            with contextlib.suppress(SwarmLedgerError, OSError):
+                await self._remove_directories(names)
+        for name in self._errors.keys() - expected_names:
+            if not (self.site.studies_path / name).exists():
+                del self._errors[name]
+
+    def _is_participant(self, proposal: StudyProposal, study: StudyRecord) -> bool:
+        key = self.root.key
+        is_member = not study.final_keys or key in study.final_keys
+        return is_member and not study.is_deleted and proposal.find_consent(key) is not None
+
+    async def _install_study(self, proposal: StudyProposal, index: int) -> None:
+        study = proposal.studies[index]
+        draft = await self.drafts.load_draft(proposal, study)
+        await asyncio.to_thread(self._write_genesis, proposal, index, draft)
+        self._founded_names.add(study.name)
+        if runner := self.runners.get(study.name):
+            runner.handle_founding()
+        else:
+            await self._host_study(study.name)
+        self._changed.notify()
+
+    def _write_genesis(self, proposal: StudyProposal, index: int, draft: Draft) -> None:
+        genesis = create_study_genesis(draft, proposal.consents[: proposal.founder_count], index)
+        if (study_id := hash_value(genesis)) != (recorded_id := proposal.studies[index].study_id):
+            raise SwarmLedgerError(f"its genesis has the hash {study_id.hex()}, and the ledger has {recorded_id.hex()}")
+        first_consent = next(consent for consent in proposal.consents if consent.key == self.root.key)
+        studies.install_genesis(self.site, draft.content, genesis, first_consent.incarnations[index])
+
+    async def _remove_directories(self, names: set[str]) -> None:
+        """Remove those of ended proposals and failed requests, once no consent for them can commit any more."""
+        await commit_barrier(self.root)
+        for proposal, _, study in iterate_studies(get_catalog(self.root)):
+            if self._is_participant(proposal, study):
+                names.discard(study.name)
+        for name in names:
+            await self._stop_study(name)
+            await asyncio.to_thread(studies.remove_unfounded_study, self.site.studies_path / name)
+
+    async def _host_study(self, name: str) -> None:
+        """An unfounded study's runner is replaced, because its directory may have been written again."""
+        if name in self.runners:
+            if name in self._founded_names:
+                return
+            await self._stop_study(name)
+        site, usage = await asyncio.to_thread(self._open_study, name)
+        self.runners[name] = StudyRunner(site, self._host, self.root, self._budget, usage)
+        self._budget.usages[name] = usage
+
+    def _open_study(self, name: str) -> tuple[Site, StudyUsage]:
+        path = self.site.studies_path / name
+        studies.update_study_config(self.site, path)
+        site = Site(path)
+        usage = StudyUsage(path.stat().st_dev, measure_directory_bytes(site.data_path))
+        if not (path / SUSPENSION_NAME).exists():
+            genesis = site.read_genesis() if studies.has_genesis(path) else read_genesis(path / DRAFT_NAME)
+            usage.reservation = estimate_initial_reservation(genesis)
+        return site, usage
+
+    async def _stop_study(self, name: str) -> None:
+        await self.runners[name].stop()
+        del self.runners[name], self._budget.usages[name]
+
+    @contextlib.contextmanager
+    def _record_error(self, name: str) -> Iterator[None]:
+        try:
+            yield
+        except (SwarmLedgerError, OSError) as error:
+            if self._errors.get(name) != str(error):
+                logger.error("cannot set up the study %s: %s", name, error)
+            self._errors[name] = str(error)
+        else:
+            self._errors.pop(name, None)

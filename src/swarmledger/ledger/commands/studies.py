@@ -1,0 +1,194 @@
+"""The rules by which a consortium proposes, founds and deletes its studies.
+
+| Command | Takes effect if |
+|---|---|
+| `ProposeStudies` | No study has one of its names, and the signer is invited |
+| `ApproveStudies` | The signer is invited and has no consent yet, so a recorded incarnation never changes |
+| `DeclineStudies` | The signer is invited, and is no participant of founded studies |
+| `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
+| `RecordFinish` | The signer has consented to the study |
+| `SetDeletionApproval` | The signer is a member of the finished study. A majority of those that remain deletes it. |
+"""
+
+import unicodedata
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from swarmledger.ledger.commands.study_records import (
+    ApproveStudies,
+    Consent,
+    DeclineStudies,
+    FoundStudies,
+    ProposeStudies,
+    RecordFinish,
+    SetDeletionApproval,
+    StudyOperation,
+    StudyProposal,
+    StudyRecord,
+)
+from swarmledger.ledger.encoding import HASH_SIZE, LedgerError, hash_value
+from swarmledger.ledger.governance import Proposal, ReplaceMember
+from swarmledger.ledger.members import INCARNATION_SIZE, Member, MemberSet, normalize_name
+from swarmledger.ledger.signing import Key
+
+Catalog = tuple[StudyProposal, ...]
+
+MAX_SWEEP_STUDY_COUNT = 100
+_MAX_NAME_BYTES = 200
+_MAX_PARTICIPATION_COUNT = 200_000
+"""The limit of studies times members. Each pair takes up to 200 bytes of a checkpoint, which must fit into a frame."""
+
+
+def check_study_name(name: str) -> None:
+    """The name is that of a directory at each site."""
+    is_printable = not any(unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp") for character in name)
+    is_file_name = is_printable and not name.startswith(".") and not set(name) & set("/\\")
+    if not (is_file_name and 0 < len(name.encode()) <= _MAX_NAME_BYTES and name == normalize_name(name)):
+        raise LedgerError(
+            f"invalid study name {name!r}: it names a directory, so it needs 1 to {_MAX_NAME_BYTES} bytes in Unicode "
+            "NFC form, without slashes, control characters, surrounding spaces or a leading dot"
+        )
+
+
+def check_study_operation(operation: StudyOperation) -> None:
+    if isinstance(operation, ProposeStudies):
+        names = operation.names
+        if not 0 < len(names) <= MAX_SWEEP_STUDY_COUNT:
+            raise LedgerError(f"a proposal has {len(names)} studies; expected 1 to {MAX_SWEEP_STUDY_COUNT}")
+        if not len(names) == len(operation.draft_hashes) == len(operation.incarnations):
+            raise LedgerError("a proposal needs one draft hash and one incarnation for each study")
+        if len({name.casefold() for name in names}) < len(names):
+            raise LedgerError(f"two of the studies {', '.join(names)} have the same name")
+        for name in names:
+            check_study_name(name)
+    if isinstance(operation, ProposeStudies | ApproveStudies):
+        if any(len(incarnation) != INCARNATION_SIZE for incarnation in operation.incarnations):
+            raise LedgerError(f"a consent has an incarnation that is not {INCARNATION_SIZE} bytes long")
+    if isinstance(operation, FoundStudies) and any(len(item) != HASH_SIZE for item in operation.study_ids):
+        raise LedgerError(f"a founding has a study ID that is not {HASH_SIZE} bytes long")
+
+
+def compute_creation_id(draft_hashes: Sequence[bytes]) -> bytes:
+    return hash_value(("create_studies", draft_hashes))
+
+
+def compute_deletion_id(study: StudyRecord) -> bytes:
+    return hash_value(("delete_study", study.study_id))
+
+
+def iterate_studies(catalog: Catalog) -> Iterator[tuple[StudyProposal, int, StudyRecord]]:
+    """Yield each study with its proposal and its index in that."""
+    return ((proposal, index, study) for proposal in catalog for index, study in enumerate(proposal.studies))
+
+
+def find_proposal(catalog: Catalog, proposal_id: bytes) -> StudyProposal | None:
+    return next((proposal for proposal in catalog if proposal.proposal_id == proposal_id), None)
+
+
+def find_creation_conflict(catalog: Catalog, members: MemberSet, names: Sequence[str]) -> str | None:
+    """Return why no studies with `names` can be proposed. Some file systems ignore the case of a name."""
+    existing_names = {study.name.casefold(): study.name for _, _, study in iterate_studies(catalog)}
+    if name := next(filter(None, (existing_names.get(name.casefold()) for name in names)), None):
+        return f"the consortium already has a study named {name!r}; choose another name in study.toml"
+    if len(existing_names) + len(names) > (max_count := _MAX_PARTICIPATION_COUNT // len(members)):
+        return f"the consortium has {len(existing_names)} studies; with {len(members)} members the limit is {max_count}"
+    return None
+
+
+def list_deletion_voters(study: StudyRecord, members: MemberSet) -> list[Member]:
+    return [members.get_member(key) for key in study.final_keys if key in members]
+
+
+def apply_study_operation(catalog: Catalog, members: MemberSet, signer: Member, operation: StudyOperation) -> Catalog:
+    """`signer` has the site's current address."""
+    if not isinstance(operation, ProposeStudies):
+        return tuple(filter(None, (_apply_to_proposal(item, members, signer, operation) for item in catalog)))
+    proposal = StudyProposal(
+        compute_creation_id(operation.draft_hashes),
+        tuple(map(StudyRecord, operation.names, operation.draft_hashes)),
+        operation.invited_keys,
+        operation.min_founder_count,
+        (Consent(signer.key, signer.name, signer.address, operation.incarnations),),
+    )
+    is_valid = proposal.is_invited(signer.key) and not find_proposal(catalog, proposal.proposal_id)
+    return (
+        (*catalog, proposal) if is_valid and not find_creation_conflict(catalog, members, operation.names) else catalog
+    )
+
+
+def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Proposal]) -> Catalog:
+    """Adapt `catalog` to the `members` after an entry. A replacement inherits the invitations, but no consent."""
+    replacements = [item.change for item in applied if isinstance(item.change, ReplaceMember)]
+    proposals = []
+    for proposal in catalog:
+        invited_keys = list(proposal.invited_keys)
+        for change in replacements:
+            if change.key in invited_keys and change.member.key not in invited_keys:
+                invited_keys.append(change.member.key)
+        consents = [item if item.key in members else replace(item, has_left=True) for item in proposal.consents]
+        if proposal.founder_count or not consents[0].has_left:
+            remaining = (item for item in consents if proposal.founder_count or not item.has_left)
+            studies = tuple(_decide_deletion(study, members) for study in proposal.studies)
+            proposals.append(
+                replace(proposal, studies=studies, invited_keys=tuple(invited_keys), consents=tuple(remaining))
+            )
+    return tuple(proposals)
+
+
+def _apply_to_proposal(
+    proposal: StudyProposal, members: MemberSet, signer: Member, operation: StudyOperation
+) -> StudyProposal | None:
+    """Return None if the proposal ends."""
+    key = signer.key
+    if isinstance(operation, RecordFinish | SetDeletionApproval):
+        if not (proposal.founder_count and any(item.study_id == operation.study_id for item in proposal.studies)):
+            return proposal
+        studies = (_apply_to_study(proposal, study, members, key, operation) for study in proposal.studies)
+        return replace(proposal, studies=tuple(studies))
+    if isinstance(operation, ProposeStudies) or operation.proposal_id != proposal.proposal_id:
+        return proposal
+    consent, declined_keys = proposal.find_consent(key), tuple(item for item in proposal.declined_keys if item != key)
+    match operation:
+        case ApproveStudies(_, incarnations) if proposal.is_invited(key) and consent is None:
+            if len(incarnations) == len(proposal.studies):
+                consents = (*proposal.consents, Consent(key, signer.name, signer.address, incarnations))
+                return replace(proposal, consents=consents, declined_keys=declined_keys)
+        case DeclineStudies() if proposal.is_invited(key) and not (consent and proposal.founder_count):
+            if consent is proposal.consents[0]:
+                return None
+            consents = tuple(item for item in proposal.consents if item is not consent)
+            return replace(proposal, consents=consents, declined_keys=(*declined_keys, key))
+        case FoundStudies(_, consents_hash, study_ids) if consent and not proposal.founder_count:
+            is_current = consents_hash == hash_value(proposal.consents) and len(study_ids) == len(proposal.studies)
+            if is_current and len(proposal.consents) >= proposal.count_required_consents(members):
+                studies = (replace(item, study_id=study_ids[index]) for index, item in enumerate(proposal.studies))
+                return replace(proposal, studies=tuple(studies), founder_count=len(proposal.consents))
+    return proposal
+
+
+def _apply_to_study(
+    proposal: StudyProposal,
+    study: StudyRecord,
+    members: MemberSet,
+    key: Key,
+    operation: RecordFinish | SetDeletionApproval,
+) -> StudyRecord:
+    if study.study_id != operation.study_id or study.is_deleted:
+        return study
+    if isinstance(operation, RecordFinish):
+        is_valid = proposal.find_consent(key) and not study.final_keys
+        return replace(study, final_keys=operation.final_keys) if is_valid else study
+    if key not in study.final_keys:
+        return study
+    other_keys = tuple(item for item in study.deletion_keys if item != key)
+    deletion_keys = (*other_keys, key) if operation.is_approved else other_keys
+    return _decide_deletion(replace(study, deletion_keys=deletion_keys), members)
+
+
+def _decide_deletion(study: StudyRecord, members: MemberSet) -> StudyRecord:
+    if study.is_deleted or not study.deletion_keys:
+        return study
+    deletion_keys = tuple(key for key in study.deletion_keys if key in members)
+    is_deleted = len(deletion_keys) > len(list_deletion_voters(study, members)) // 2
+    return replace(study, deletion_keys=deletion_keys, is_deleted=is_deleted)

@@ -1,0 +1,114 @@
+"""What a consortium's ledger records about its studies, and the commands that change it (`studies.py`).
+
+Every member reads these records, so they hold no setting and no model hash. Those are in each study's *draft*: its
+genesis with the invited members as founders. Only the invited members get the draft, and its nonce blinds its hash.
+"""
+
+from swarmledger.ledger.encoding import Record
+from swarmledger.ledger.members import Member, MemberSet
+from swarmledger.ledger.signing import Key
+
+
+class StudyRecord(Record, frozen=True):
+    name: str
+    draft_hash: bytes
+    study_id: bytes = b""
+    """The hash of the genesis, once the study is founded."""
+    final_keys: tuple[Key, ...] = ()
+    """The members of the study, once it has finished."""
+    deletion_keys: tuple[Key, ...] = ()
+    """The members that approve the deletion of its models."""
+    is_deleted: bool = False
+
+
+class Consent(Record, frozen=True):
+    """A site's approval of a proposal. `incarnations` has that of its data directory for each of the studies."""
+
+    key: Key
+    name: str
+    address: str | None
+    incarnations: tuple[bytes, ...]
+    has_left: bool = False
+    """Whether the consortium has removed the site since. A readmitted site consents again."""
+
+    def create_member(self, study_index: int) -> Member:
+        return Member(self.name, self.key, self.address, self.incarnations[study_index])
+
+
+class StudyProposal(Record, frozen=True):
+    """One study, or the studies of a sweep. The first consent is the proposer's."""
+
+    proposal_id: bytes
+    studies: tuple[StudyRecord, ...]
+    invited_keys: tuple[Key, ...]
+    """Empty if every member is invited, including the later ones."""
+    min_founder_count: int
+    consents: tuple[Consent, ...] = ()
+    declined_keys: tuple[Key, ...] = ()
+    founder_count: int = 0
+    """The first consents are the founders'. After the founding, `consents` only grows."""
+
+    @property
+    def is_finished(self) -> bool:
+        return all(study.final_keys for study in self.studies)
+
+    def is_invited(self, key: Key) -> bool:
+        return not self.invited_keys or key in self.invited_keys
+
+    def list_invited_members(self, members: MemberSet) -> list[Member]:
+        invited_keys = set(self.invited_keys or members.keys)
+        return [member for member in members if member.key in invited_keys]
+
+    def count_required_consents(self, members: MemberSet) -> int:
+        return max(len(self.list_invited_members(members)) // 2 + 1, self.min_founder_count)
+
+    def is_decided(self, members: MemberSet) -> bool:
+        """Return whether it has enough consents, and every other invited member has declined."""
+        decided_keys = {*(consent.key for consent in self.consents), *self.declined_keys}
+        is_complete = all(member.key in decided_keys for member in self.list_invited_members(members))
+        return is_complete and len(self.consents) >= self.count_required_consents(members)
+
+    def find_consent(self, key: Key) -> Consent | None:
+        return next((consent for consent in self.consents if consent.key == key and not consent.has_left), None)
+
+
+class ProposeStudies(Record, frozen=True, tag=20):
+    """It includes the proposer's consent."""
+
+    names: tuple[str, ...]
+    draft_hashes: tuple[bytes, ...]
+    invited_keys: tuple[Key, ...]
+    min_founder_count: int
+    incarnations: tuple[bytes, ...]
+
+
+class ApproveStudies(Record, frozen=True, tag=21):
+    proposal_id: bytes
+    incarnations: tuple[bytes, ...]
+
+
+class DeclineStudies(Record, frozen=True, tag=22):
+    """Withdraws the signer's consent before the founding. From the proposer, it ends the proposal."""
+
+    proposal_id: bytes
+
+
+class FoundStudies(Record, frozen=True, tag=23):
+    """`study_ids` are the hashes of the geneses that follow from the consents with the hash `consents_hash`."""
+
+    proposal_id: bytes
+    consents_hash: bytes
+    study_ids: tuple[bytes, ...]
+
+
+class RecordFinish(Record, frozen=True, tag=24):
+    study_id: bytes
+    final_keys: tuple[Key, ...]
+
+
+class SetDeletionApproval(Record, frozen=True, tag=25):
+    study_id: bytes
+    is_approved: bool
+
+
+StudyOperation = ProposeStudies | ApproveStudies | DeclineStudies | FoundStudies | RecordFinish | SetDeletionApproval

@@ -1,0 +1,116 @@
+"""One proposal in the consortium changes the members of every study."""
+
+import pytest
+
+from harness.polling import wait_until
+from harness.processes import run_command, run_json_command
+from swarmledger.client.http import HttpStatusError
+
+pytestmark = pytest.mark.slow
+
+
+def apply_change(consortium, approvers, *arguments):
+    command, *other_arguments = arguments
+    proposal_id = run_json_command("member", command, approvers[0].path, *other_arguments)["proposal_id"]
+    consortium.approve_proposal(proposal_id, approvers[1:])
+
+
+def wait_for_members(study_peer, peers):
+    expected = {peer.name for peer in peers}
+    wait_until(lambda: set(study_peer.get_status()["members"]) == expected, f"the members {sorted(expected)}")
+
+
+def start_newcomer(consortium, name=None):
+    newcomer = consortium.add_site(name)
+    consortium.trust_proposer(consortium[0], [newcomer])
+    newcomer.start()
+    return newcomer
+
+
+def test_admission_and_removal_reach_every_study(create_consortium):
+    consortium = create_consortium(3)
+    studies = {
+        "plain": consortium.create_study("plain"),
+        "paused": consortium.create_study("paused", start_paused=True),
+    }
+    subset = consortium.create_study("subset", consortium[:3])
+    studies["plain"].start_trainers()
+    newcomer = start_newcomer(consortium)
+    assert (
+        "by approving it"
+        in run_command("member", "add", subset[0].path, newcomer.path / "member.json", check=False).stderr
+    )
+
+    apply_change(consortium, consortium[:2], "add", newcomer.path / "member.json")
+    for name, study in studies.items():
+        wait_for_members(consortium.add_study_peer(study, name, newcomer), consortium.peers)
+    assert consortium.get_states(newcomer).keys() == studies.keys()
+    studies["plain"].start_trainers()
+
+    leaver = consortium[1]
+    apply_change(consortium, [consortium[0], *consortium[2:]], "remove", leaver.name)
+    for study in (*studies.values(), subset):
+        wait_for_members(study[0], [peer for peer in study.peers if peer.name != leaver.name])
+        study[1].wait_for_state("removed")
+    remaining = [peer for peer in studies["plain"].peers if peer.name != leaver.name]
+    studies["plain"].wait_for_more_rounds(2, remaining)
+    studies["plain"].assert_agreement()
+    assert run_json_command("verify", remaining[-1].path)["is_valid"]
+
+    apply_change(consortium, [consortium[0], consortium[2]], "add", leaver.path / "member.json")
+    wait_until(lambda: len(leaver.request("POST", "/v1/proposals/all/approve")["proposal_ids"]) == 3, "the consents")
+    for study in (*studies.values(), subset):
+        wait_for_members(study[0], study.peers)
+        wait_until(lambda study=study: study[1].get_status()["voting"], "the vote of the returned site")
+
+
+def test_replacement_continues_the_site_in_a_secure_study_of_three(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("secure", consortium.peers, secure_aggregation=True)
+    study.start_trainers()
+    study.wait_for_round(2)
+    lost = consortium[2]
+    site_id = study[0].request("GET", "/v1/members")["members"][2]["site_id"]
+    assert study[0].get_status()["members"][2] == lost.name
+    lost.kill()
+    newcomer = consortium.add_site(lost.name)
+    newcomer.start()
+    apply_change(consortium, consortium[:2], "replace", lost.name, newcomer.path / "member.json")
+
+    # Two members cannot mask, so the study can apply the change only together with the new key's consent.
+    wait_until(lambda: any("has removed site-0002" in item for item in consortium[0].get_status()["warnings"]))
+    wait_until(lambda: newcomer.request("POST", "/v1/proposals/all/approve")["proposal_ids"], "the consent")
+    joiner = consortium.add_study_peer(study, "secure", newcomer)
+    study.start_trainers([joiner])
+    wait_until(lambda: joiner.get_status()["last_merged_round"], "a merged update of the new key")
+    member = study[0].request("GET", "/v1/members")["members"][2]
+    assert member["site_id"] == site_id != member["fingerprint"]
+
+
+def test_no_update_follows_a_removal_that_the_study_cannot_apply(create_consortium):
+    consortium = create_consortium(3)
+    study = consortium.create_study("secure", secure_aggregation=True)
+    study.wait_for_round(0)
+    apply_change(consortium, consortium[:2], "remove", consortium[2].name)
+    consortium[2].wait_for_state("removed")
+    with pytest.raises(HttpStatusError, match="the consortium has removed site-0002"):
+        study[2].submit_update(1)
+
+
+def test_removal_from_one_study_is_final(create_consortium):
+    consortium = create_consortium(3)
+    proposal_id = consortium.propose_study("study", start_paused=True)
+    consortium[2].request("POST", f"/v1/proposals/{proposal_id}/withdraw")
+    consortium.approve_proposal(proposal_id, consortium[1:2])
+    study = consortium.get_study("study", consortium[:2])
+    consortium.approve_proposal(proposal_id, consortium[2:])
+    joiner = consortium.add_study_peer(study, "study", consortium[2])
+    joiner.wait_for_state("paused")
+    run_command("member", "remove", joiner.path, joiner.name)
+    wait_for_members(study[0], consortium[:2])
+    for peer in study[:2]:
+        wait_until(lambda peer=peer: peer.request("POST", "/v1/proposals", {"type": "resume"}))
+    study.start_trainers(study[:2])
+    study.wait_for_more_rounds(3, study[:2])
+    assert study[0].request("GET", "/v1/proposals")["proposals"] == []
+    assert len(study[0].get_status()["members"]) == 2

@@ -1,0 +1,111 @@
+"""The consortium's state machine for its studies."""
+
+import random
+
+import msgspec
+import pytest
+
+from swarmledger.ledger.commands import studies
+from swarmledger.ledger.commands.records import CommandState
+from swarmledger.ledger.commands.study_records import (
+    ApproveStudies,
+    DeclineStudies,
+    FoundStudies,
+    ProposeStudies,
+    RecordFinish,
+    SetDeletionApproval,
+)
+from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
+from swarmledger.ledger.governance import Proposal, ReplaceMember
+from swarmledger.ledger.members import Member, MemberSet
+
+SITES = [Member(f"site-{index}", bytes([index]) * 32, f"host:{index + 1}", bytes(16)) for index in range(7)]
+
+
+def create_operation(generator, catalog):
+    incarnations = (generator.randbytes(16),)
+    if not catalog or generator.random() < 0.1:
+        invited_keys = tuple(site.key for site in generator.sample(SITES, generator.choice([0, 3, 5])))
+        name = generator.choice(["a", "A", "b", "c", "d"])
+        return ProposeStudies((name,), (generator.randbytes(32),), invited_keys, generator.randint(1, 3), incarnations)
+    proposal = generator.choice(catalog)
+    # The sender of a founding may not know the newest consent.
+    consents = proposal.consents[: len(proposal.consents) - generator.choice([0, 0, 1])]
+    study_id = proposal.studies[0].study_id or b"unknown"
+    return generator.choice(
+        [
+            *3 * [ApproveStudies(proposal.proposal_id, incarnations)],
+            DeclineStudies(proposal.proposal_id),
+            FoundStudies(proposal.proposal_id, hash_value(consents), (hash_value((proposal.proposal_id, consents)),)),
+            RecordFinish(study_id, tuple(consent.key for consent in proposal.consents)),
+            SetDeletionApproval(study_id, generator.random() < 0.8),
+        ]
+    )
+
+
+def check_transition(previous, proposal, members):
+    study, keys = proposal.studies[0], [consent.key for consent in proposal.consents if not consent.has_left]
+    assert len(set(keys)) == len(keys) and all(key in members and proposal.is_invited(key) for key in keys)
+    if previous is None or not proposal.founder_count:
+        assert not (proposal.founder_count or study.study_id or study.final_keys)
+    elif not previous.founder_count:
+        invited_count = sum(map(proposal.is_invited, members.keys))
+        assert 2 * proposal.founder_count > invited_count and proposal.founder_count >= proposal.min_founder_count
+        assert study.study_id == hash_value((proposal.proposal_id, proposal.consents))
+    else:
+        assert (proposal.founder_count, study.study_id) == (previous.founder_count, previous.studies[0].study_id)
+        recorded, current = ([item.create_member(0) for item in value.consents] for value in (previous, proposal))
+        assert current[: len(recorded)] == recorded
+        assert study.is_deleted >= previous.studies[0].is_deleted
+        if study.is_deleted > previous.studies[0].is_deleted:
+            voter_keys = set(study.final_keys) & set(members.keys)
+            assert 2 * len(voter_keys.intersection(study.deletion_keys)) > len(voter_keys)
+
+
+def test_random_commands_and_member_changes_keep_the_invariants():
+    founded_count = deleted_count = 0
+    for seed in range(60):
+        generator, catalog, sites = random.Random(seed), (), SITES[:5]
+        for _ in range(150):
+            previous = catalog
+            if generator.random() < 0.05:
+                members = MemberSet(sites := generator.sample(SITES, generator.randint(3, 7)), 64)
+                catalog = studies.follow_members(catalog, members, ())
+            else:
+                members, operation = MemberSet(sites, 64), create_operation(generator, catalog)
+                catalog = studies.apply_study_operation(catalog, members, generator.choice(sites), operation)
+            for proposal in catalog:
+                check_transition(studies.find_proposal(previous, proposal.proposal_id), proposal, members)
+            assert all(studies.find_proposal(catalog, item.proposal_id) for item in previous if item.founder_count)
+            assert len({proposal.studies[0].name.lower() for proposal in catalog}) == len(catalog)
+        state = CommandState(studies=catalog)
+        assert msgspec.msgpack.decode(encode_value(state), type=CommandState) == state
+        founded_count += sum(proposal.founder_count > 0 for proposal in catalog)
+        deleted_count += sum(proposal.studies[0].is_deleted for proposal in catalog)
+    assert founded_count > 30 and deleted_count > 0
+
+
+def test_replacement_inherits_the_invitation_but_no_consent():
+    members, (proposer, replaced, _, replacement) = MemberSet(SITES[:3], 64), SITES[:4]
+    operation = ProposeStudies(("a",), (bytes(32),), (proposer.key, replaced.key), 2, (bytes(16),))
+    catalog = studies.apply_study_operation((), members, proposer, operation)
+    catalog = studies.apply_study_operation(
+        catalog, members, replaced, ApproveStudies(catalog[0].proposal_id, (bytes(16),))
+    )
+    change = Proposal(ReplaceMember(replaced.name, replaced.key, replacement), 0)
+    (proposal,) = studies.follow_members(catalog, MemberSet([proposer, replacement, SITES[2]], 64), [change])
+    assert proposal.is_invited(replacement.key) and not proposal.is_invited(SITES[2].key)
+    assert [consent.key for consent in proposal.consents] == [proposer.key]
+
+
+@pytest.mark.parametrize(
+    "name", ["", "..", ".a", "a/b", "a\\b", "a\0", " a", "a\n", "e\u0301", "\u00e9" * 101, "\ud800"]
+)
+def test_name_that_is_no_portable_directory_name_is_refused(name):
+    with pytest.raises(LedgerError, match="invalid study name"):
+        studies.check_study_name(name)
+
+
+@pytest.mark.parametrize("name", ["cv-0.001", "Tumor detection (2027)", "肿瘤", "a..b"])
+def test_ordinary_name_is_accepted(name):
+    studies.check_study_name(name)
