@@ -1,24 +1,36 @@
-"""Times `cluster approve --all` for a setting, joins and removals, in an idle study on one machine.
+"""Times approvals and evaluations in a study on one machine. See journal/commands-in-the-log.md.
 
-Usage: python -m experiments.approval_time FOUNDER_COUNT JOINER_COUNT. See journal/cost-of-the-fixes.md.
+Usage: python -m experiments.approval_time FOUNDER_COUNT JOINER_COUNT idle|busy|evaluations
+
+`idle` and `busy` time `cluster approve --all` for a setting, joins and removals. With `busy`, every founder submits an
+update as soon as it has the previous model. `evaluations` alternates such rounds with and without a score of each site.
 """
 
 import contextlib
+import itertools
+import multiprocessing
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 from safetensors.numpy import save_file
 
 from harness.cluster import StudyDirectory, map_in_parallel
 from harness.polling import wait_until
 from harness.processes import raise_open_file_limit, run_command, run_json_command
 from harness.site import Site, format_site_name
+from swarmledger import Client
 
 _BASE_PORT = 10000
+_PARAMETER_COUNT = 1_000_000
+_TRAINER_PROCESS_COUNT = 16
+_EVALUATION_ROUNDS = (3, 5, 7)
 
 
 def create_joiner(study: StudyDirectory, founder: Site, index: int) -> Site:
@@ -29,44 +41,100 @@ def create_joiner(study: StudyDirectory, founder: Site, index: int) -> Site:
     return Site(path)
 
 
+def run_trainers(paths: Sequence[Path], evaluation_rounds: Sequence[int]) -> None:
+    step = np.random.default_rng().standard_normal(_PARAMETER_COUNT, np.float32) / 100
+
+    def train_site(path: Path) -> None:
+        client = Client(path)
+        for task in client.iter_tasks():
+            task.submit({"weight": task.weights["weight"] + step}, 100)
+            if task.round in evaluation_rounds:
+                client.submit_evaluation(task.round - 1, {"accuracy": 0.5}, 100)
+
+    for path in paths:
+        threading.Thread(target=train_site, args=(path,)).start()
+
+
+def get_committed_round(site: Site) -> int:
+    return wait_until(lambda: site.request("GET", "/v1/status", timeout_seconds=60), "a status")["committed_round"]
+
+
 def measure_step(name: str, proposer: Site, bodies: list[dict], is_applied: Callable[[], bool]) -> None:
+    def post_proposal(body: dict) -> None:
+        wait_until(lambda: proposer.request("POST", "/v1/proposals", body, 60), "a proposal", 120)
+
     start_time = time.monotonic()
-    for body in bodies:
-        wait_until(lambda body=body: proposer.request("POST", "/v1/proposals", body, 60), "a proposal", 120)
-    print(f"{name}: proposed in {time.monotonic() - start_time:.0f} s", flush=True)
-    first_round, start_time = proposer.get_status()["committed_round"], time.monotonic()
+    post_proposal(bodies[0])
+    first_seconds = time.monotonic() - start_time
+    with ThreadPoolExecutor(len(bodies)) as executor:
+        list(executor.map(post_proposal, bodies[1:]))
+    print(f"{name}: first proposal {first_seconds:.1f} s, all {time.monotonic() - start_time:.1f} s", flush=True)
+    first_round, start_time = get_committed_round(proposer), time.monotonic()
     approved_count = run_json_command("cluster", "approve", proposer.path.parent, "--all")["approved_count"]
-    print(f"{name}: {approved_count} approvals in {time.monotonic() - start_time:.0f} s", flush=True)
-    wait_until(is_applied, name, 120, poll_seconds=1)
-    entry_count = proposer.get_status()["committed_round"] - first_round
+    print(f"{name}: {approved_count} approvals in {time.monotonic() - start_time:.1f} s", flush=True)
+    wait_until(is_applied, name, 120, poll_seconds=0.5)
+    entry_count = get_committed_round(proposer) - first_round
     print(f"{name}: applied within {time.monotonic() - start_time:.0f} s and {entry_count} entries", flush=True)
 
 
-def run_experiment(founder_count: int, joiner_count: int) -> None:
+def measure_approvals(proposer: Site, joiners: Sequence[Site]) -> None:
+    def has_no_proposals() -> bool:
+        return not proposer.request("GET", "/v1/proposals", timeout_seconds=60)["proposals"]
+
+    for name, bodies in {
+        "setting": [{"type": "set", "settings": {"retention.keep_last": 3}}],
+        "joins": [{"type": "add", "record": site.record} for site in joiners],
+        "removals": [{"type": "remove", "member": site.name} for site in joiners],
+    }.items():
+        measure_step(name, proposer, bodies, has_no_proposals)
+
+
+def measure_rounds(site: Site) -> None:
+    def wait_for_commit(round_number: int) -> tuple[float, float]:
+        wait_until(lambda: get_committed_round(site) >= round_number, f"round {round_number}", 300, poll_seconds=0.1)
+        times = psutil.cpu_times()
+        return time.monotonic(), times.user + times.system + times.softirq
+
+    rounds = range(1, max(_EVALUATION_ROUNDS) + 2)
+    for number, (start, end) in zip(rounds[1:], itertools.pairwise(map(wait_for_commit, rounds)), strict=True):
+        kind = "with" if number in _EVALUATION_ROUNDS else "without"
+        print(
+            f"round {number} {kind} evaluations: {end[0] - start[0]:.1f} s, {end[1] - start[1]:.0f} CPU s", flush=True
+        )
+
+
+def run_experiment(founder_count: int, joiner_count: int, mode: str) -> None:
     raise_open_file_limit()
     with contextlib.ExitStack() as stack:
         study = StudyDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
-        study.study_path.write_text('name = "approvals"\nround_interval_seconds = 20\n')
-        save_file({"weight": np.zeros(20_000, np.float32)}, study.model_path)
+        # Joiners have no trainers, so rounds end at their deadlines.
+        interval_seconds = 120 if mode == "evaluations" else 20
+        study.study_path.write_text(
+            f'name = "approvals"\nround_interval_seconds = {interval_seconds}\ncompression = "int8"\n'
+            "close_early = true\n[retention]\nkeep_last = 2\n"
+        )
+        save_file({"weight": np.ones(_PARAMETER_COUNT, np.float32)}, study.model_path)
         founders = list(map(Site, study.create_loopback_sites(study.directory / "founders", founder_count, _BASE_PORT)))
         proposer, indices = founders[0], range(founder_count, founder_count + joiner_count)
         joiners = map_in_parallel(lambda index: create_joiner(study, proposer, index), indices)
-        for sites in (founders, joiners):
+        for sites in filter(None, (founders, joiners)):
             stack.callback(stack.enter_context(study.start_launcher(sites)).terminate)
         for site in founders:
             wait_until(lambda site=site: site.get_status()["state"] == "ready", site.name, 300)
-
-        def has_no_proposals() -> bool:
-            return not proposer.request("GET", "/v1/proposals", timeout_seconds=60)["proposals"]
-
-        for name, bodies in {
-            "setting": [{"type": "set", "settings": {"retention.keep_last": 3}}],
-            "joins": [{"type": "add", "record": site.record} for site in joiners],
-            "removals": [{"type": "remove", "member": site.name} for site in joiners],
-        }.items():
-            measure_step(name, proposer, bodies, has_no_proposals)
-            print(f"{name}: {len(proposer.request('GET', '/v1/members')['members'])} members", flush=True)
+        for index in range(0 if mode == "idle" else _TRAINER_PROCESS_COUNT):
+            paths = [site.path for site in founders[index::_TRAINER_PROCESS_COUNT]]
+            arguments = paths, _EVALUATION_ROUNDS if mode == "evaluations" else ()
+            process = multiprocessing.get_context("spawn").Process(target=run_trainers, args=arguments)
+            process.start()
+            stack.callback(process.kill)
+        if mode == "evaluations":
+            measure_rounds(proposer)
+        else:
+            wait_until(lambda: mode == "idle" or get_committed_round(proposer), "round 1", 300, poll_seconds=0.5)
+            measure_approvals(proposer, joiners)
 
 
 if __name__ == "__main__":
-    run_experiment(int(sys.argv[1]), int(sys.argv[2]))
+    if len(sys.argv) != 4 or sys.argv[3] not in ("idle", "busy", "evaluations"):
+        sys.exit(__doc__)
+    run_experiment(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])

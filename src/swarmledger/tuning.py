@@ -259,6 +259,8 @@ SCRUB_INTERVAL_RANGE_SECONDS = 5.0, 300.0
 
 # A leader waits this long for each member that has sent no command, so that concurrent requests share a decision.
 COMMAND_DELAY_SECONDS_PER_MEMBER = 0.001
+# It stops waiting once no command has arrived for this fraction of that time, so that a single request is fast.
+COMMAND_QUIET_FRACTION = 0.1
 # While a list is sealed, commands wait this long for its entry. A decision in flight would delay that entry.
 SEALED_COMMAND_DELAY_TIMEOUTS = 0.5
 # A command waits while the members vote on an entry, which needs their downloads. The client's timeout is 30 s.

@@ -29,6 +29,7 @@ class CommandQueue:
         self._history = history
         self._detector = detector
         self._batches: dict[Key, _Batch] = {}
+        self._last_added_at = -math.inf
         self._position = 0, 0
         self._round_byte_count = 0
         """The size of the commands in the decisions before `_position`."""
@@ -52,6 +53,7 @@ class CommandQueue:
         if not is_own or not self._is_valid(CommandChecker(self._history.state), commands):
             return False
         self._batches[key] = _Batch(commands, batch.first_received_at if batch else now, now)
+        self._last_added_at = now
         return True
 
     def get_first_arrival(self) -> float:
@@ -61,7 +63,9 @@ class CommandQueue:
     def get_due_time(self) -> float:
         """A decision costs each peer time in proportion to the members, and so does the wait for more commands."""
         first_arrival, member_count = self.get_first_arrival(), len(self._history.state.members)
-        return first_arrival + (member_count - len(self._batches)) * tuning.COMMAND_DELAY_SECONDS_PER_MEMBER
+        delay_seconds = (member_count - len(self._batches)) * tuning.COMMAND_DELAY_SECONDS_PER_MEMBER
+        quiet_at = max(first_arrival, self._last_added_at) + tuning.COMMAND_QUIET_FRACTION * delay_seconds
+        return min(first_arrival + delay_seconds, quiet_at)
 
     def select_commands(self, now: float) -> tuple[Command, ...]:
         """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""
