@@ -41,6 +41,9 @@ def format_change(change: Mapping[str, Any]) -> str:
         return f"create {format_list(change['names'])}, proposed by {change['proposer']}"
     if change["type"] == "delete_study":
         return f"delete the models of {format_list(change['names'])}"
+    if change["type"] == "upgrade":
+        exclusion = " without the outdated members" if change["exclude_outdated"] else ""
+        return f"upgrade to ledger format {change['format_version']}{exclusion}"
     if "member" not in change:
         return str(change["type"])
     replacement = f" by {change['replacement']}" if "replacement" in change else ""

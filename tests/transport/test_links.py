@@ -11,6 +11,7 @@ from swarmledger.transport.links import Links
 from swarmledger.transport.network import MAX_UNAUTHORIZED_FRAME_BYTES
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import Rpc, RpcError
+from swarmledger.versions import MIN_PROTOCOL_VERSION
 from tests.transport.endpoints import CLOSED, LENGTHS, TIMEOUT_SECONDS, encode_unit
 from tests.transport.test_framing import read_frames
 
@@ -44,7 +45,11 @@ def encode_packet(kind, value, **fields):
 
 @pytest.mark.parametrize(
     ("hello", "message"),
-    [(Hello(PROTOCOL_VERSION + 1), "protocol version"), (Hello(PROTOCOL_VERSION), "another study")],
+    [
+        (Hello(PROTOCOL_VERSION + 2, STUDY_ID, min_protocol_version=PROTOCOL_VERSION + 1), "release at this site"),
+        (Hello(MIN_PROTOCOL_VERSION - 1, STUDY_ID), "release at that site"),
+        (Hello(PROTOCOL_VERSION + 1, min_protocol_version=PROTOCOL_VERSION), "another study"),
+    ],
 )
 def test_other_version_or_study_is_refused(listener, hello, message):
     links, _ = start_links(listener)

@@ -21,9 +21,9 @@ from swarmledger.ledger.views import describe_entry
 from swarmledger.peer.approvals import list_proposals
 from swarmledger.peer.queries import has_left_study, has_own_records
 from swarmledger.peer.view import PeerView
-from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.storage.database import Database
 from swarmledger.text import format_change
+from swarmledger.versions import SOFTWARE_VERSION
 
 SCORE_CACHE = web.AppKey("score_cache", ScoreCache)
 

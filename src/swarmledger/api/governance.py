@@ -10,7 +10,8 @@ from swarmledger.api.handling import PEER, create_json_response, get_view, read_
 from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.consortium import check_requested_change
-from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetLifecycle
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
+from swarmledger.ledger.governance import AddMember, Change, RemoveMember, ReplaceMember, SetFormatVersion, SetLifecycle
 from swarmledger.ledger.setting_placement import check_retention_keys
 from swarmledger.ledger.settings import check_best_mode
 from swarmledger.peer import approvals
@@ -28,13 +29,14 @@ from swarmledger.site.directory import parse_new_member
 
 
 class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
-    type: Literal["add", "remove", "replace", "set", "pause", "resume", "finish", "revert"]
+    type: Literal["add", "remove", "replace", "set", "pause", "resume", "finish", "revert", "upgrade"]
     round: Annotated[int, msgspec.Meta(ge=0)] | None = None
     member: str = ""
     record: dict[str, Any] = {}
     settings: dict[str, Any] = {}
     accept_model_loss: bool = False
     site_id: str | None = None
+    exclude_outdated: bool = False
 
 
 async def list_proposals(request: web.Request) -> web.Response:
@@ -50,6 +52,8 @@ async def create_proposal(request: web.Request) -> web.Response:
     await wait_for_proposed_commands(peer)
     if body.accept_model_loss and body.type not in ("remove", "replace"):
         raise RequestError("invalid_proposal", '"accept_model_loss" needs a proposal of type "remove" or "replace"')
+    if body.exclude_outdated and body.type != "upgrade":
+        raise RequestError("invalid_proposal", '"exclude_outdated" needs a proposal of type "upgrade"')
     if body.type in ("add", "replace"):
         # The site IDs follow from all earlier admissions.
         await require_history(peer, 0 if peer.history.departures else peer.history.first_round)
@@ -112,6 +116,8 @@ def _create_change(peer: Peer, body: _ProposalBody) -> Change:
             check_best_mode(body.settings)
             check_retention_keys(body.settings)
             return approvals.create_settings_change(peer, body.settings)
+        case "upgrade":
+            return SetFormatVersion(LEDGER_FORMAT_VERSION, body.exclude_outdated)
         case "revert" if not peer.history.genesis.is_consortium:
             raise SwarmLedgerError('a proposal of type "revert" needs the field "round"')
         case _:

@@ -13,7 +13,7 @@ from prometheus_client.registry import Collector
 from swarmledger.api.warnings.alert import AlertCode
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.peer.view import PeerView
-from swarmledger.protocol.version import SOFTWARE_VERSION
+from swarmledger.versions import SOFTWARE_VERSION
 
 _STATES = (
     "recovering",

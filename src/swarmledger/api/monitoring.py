@@ -9,6 +9,7 @@ from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
 from swarmledger.errors import RequestError
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
@@ -25,6 +26,8 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "voting": view.is_voting,
         "trainer": "ended" if state.is_finished else view.status.trainer_state.name.lower(),
         "committed_round": state.round,
+        "format_version": state.configuration.next_format_version,
+        "max_format_version": LEDGER_FORMAT_VERSION,
         "first_round": view.history.first_round,
         "model_round": view.model_round,
         "leader": view.leader and view.get_name(view.leader),
@@ -64,6 +67,7 @@ def describe_members(view: PeerView) -> list[dict[str, Any]]:
                 "link": _describe_link(view, member.key),
                 "voting": view.can_vote(member.key),
                 "version": observation and observation.status.software_version,
+                "max_format_version": observation and observation.status.max_format_version,
             }
         )
     return descriptions

@@ -28,6 +28,7 @@ _STATUS_CODES = {
     404: ("not_found", "not_committed"),
     408: ("upload_interrupted",),
     409: (
+        "upgrade_required",
         "stale_round",
         "future_round",
         "wrong_base_model",

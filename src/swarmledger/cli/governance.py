@@ -152,6 +152,24 @@ def revert_study(site_directory: Path, round_number: int, as_json: bool) -> None
     _propose_change(site_directory, {"type": "revert", "round": round_number}, as_json)
 
 
+@study_command.command("upgrade")
+@site_argument
+@click.option("--exclude-outdated", is_flag=True, help="Do not wait for the members that have an older release.")
+@json_option
+def upgrade_study(site_directory: Path, exclude_outdated: bool, as_json: bool) -> None:
+    """Propose and approve the newest ledger format that this site's peer supports.
+
+    This cannot be undone. A peer of an older release stops at the upgrade, until its site installs a newer one.
+    """
+    _propose_change(site_directory, {"type": "upgrade", "exclude_outdated": exclude_outdated}, as_json)
+    if not as_json:
+        status = ApiConnection.from_site(site_directory).request_json("GET", "/v1/status")
+        print_line(
+            f"The study has ledger format {status['format_version']}. "
+            f"The newest format of this release is {status['max_format_version']}."
+        )
+
+
 def _add_lifecycle_command(action: str, help_text: str) -> None:
     @study_command.command(action, help=help_text)
     @site_argument

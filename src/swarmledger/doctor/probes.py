@@ -17,9 +17,9 @@ from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key
 from swarmledger.transport.frames import (
     HELLO_REQUEST,
-    PROTOCOL_VERSION,
     Hello,
     Ping,
+    create_hello,
     decode_frame,
     decode_hello,
     encode_frame,
@@ -81,7 +81,7 @@ class Prober:
         """Another release closes the connection instead of replying, which is no sign of lost packets."""
         result = ProbeResult(exchange.connection.remote_key, hello)
         payload = self._site_key if result.is_doctor else msgspec.msgpack.encode(None)
-        exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, hello.study_id, handshake_payload=payload)))
+        exchange.connection.send_frame(encode_frame(create_hello(hello.study_id, payload=payload)))
         exchange.connection.send_frame(encode_frame(Ping(0.0, padding=bytes(PROBE_CHUNK_BYTES))))
         try:
             await asyncio.wait_for(exchange.read_large_ping(), self._timeout_seconds)
@@ -127,7 +127,7 @@ async def answer_probes(
 
     async def answer_probe(exchange: _Exchange) -> None:
         with contextlib.closing(exchange.connection), contextlib.suppress(TimeoutError):
-            exchange.connection.send_frame(encode_frame(Hello(PROTOCOL_VERSION, study_id, _DOCTOR_PROCESS_ID)))
+            exchange.connection.send_frame(encode_frame(create_hello(study_id, _DOCTOR_PROCESS_ID)))
             hello = await asyncio.wait_for(exchange.read_hello(), timeout_seconds)
             if hello is None:
                 return

@@ -15,6 +15,9 @@ import msgspec
 from swarmledger.errors import SwarmLedgerError
 
 LEDGER_FORMAT_VERSION = 5
+"""The newest format of this release. A study keeps its format until its members upgrade it (spec/upgrades.md)."""
+BASE_FORMAT_VERSION = 5
+"""The first format that several releases share. A study of an earlier format moves to it with its next entry."""
 HASH_SIZE = 32
 
 DECODE_ERRORS = (msgspec.DecodeError, RecursionError, UnicodeDecodeError)

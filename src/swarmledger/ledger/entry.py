@@ -11,7 +11,14 @@ from swarmledger.ledger.commands.records import Command, list_evaluations
 from swarmledger.ledger.encoding import LedgerError, Record, hash_value
 from swarmledger.ledger.evaluation import Evaluation as Evaluation
 from swarmledger.ledger.formats.rules import FormatRules, get_format_rules
-from swarmledger.ledger.governance import MembershipChange, Proposal, Revert, SetSettings, SignedApprovals
+from swarmledger.ledger.governance import (
+    MembershipChange,
+    Proposal,
+    Revert,
+    SetFormatVersion,
+    SetSettings,
+    SignedApprovals,
+)
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.masking_keys import MaskingKeys
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
@@ -178,6 +185,11 @@ class Entry(Record, frozen=True):
     @property
     def rules(self) -> FormatRules:
         return get_format_rules(self.format_version)
+
+    @property
+    def next_format_version(self) -> int:
+        versions = (item.change.format_version for item in self.proposals if isinstance(item.change, SetFormatVersion))
+        return max(versions, default=self.format_version)
 
     @property
     def changes_members(self) -> bool:

@@ -9,7 +9,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, Record, encode_value, hash_value
+from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, LedgerError, Record, encode_value, hash_value
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.masked_sums import check_masking_members
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, Member, MemberSet, check_member
@@ -51,11 +51,21 @@ class Revert(Record, frozen=True, tag="revert"):
     manifest_hash: bytes
 
 
+class SetFormatVersion(Record, frozen=True, tag="set_format_version"):
+    """The entry that applies it has the earlier format, so that every member can validate it.
+
+    It waits until every member's release supports `format_version`, or with `excludes_outdated` a majority's.
+    """
+
+    format_version: int
+    excludes_outdated: bool = False
+
+
 LIFECYCLE_ACTIONS = ("pause", "resume", "finish")
 
 JoinChange = AddMember | ReplaceMember
 MembershipChange = AddMember | ReplaceMember | RemoveMember
-Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle | Revert
+Change = AddMember | ReplaceMember | RemoveMember | SetSettings | SetLifecycle | Revert | SetFormatVersion
 
 
 class Proposal(Record, frozen=True):
@@ -113,6 +123,8 @@ class Configuration:
     is_paused: bool
     is_finished: bool
     generations: Mapping[bytes, int]
+    next_format_version: int = BASE_FORMAT_VERSION
+    """The format in which a leader writes the next entry."""
 
     def get_generation(self, change: Change) -> int:
         counter_names = (change, *_iterate_counter_names(change, is_raised=False))
@@ -152,6 +164,8 @@ def _iterate_counter_names(change: Change, *, is_raised: bool) -> Iterator[tuple
         yield from (("member_key", change.member.key), ("member_name", change.member.name))
     if isinstance(change, SetLifecycle | Revert):
         yield "study", "model" if isinstance(change, Revert) else "lifecycle"
+    if isinstance(change, SetFormatVersion):
+        yield "study", "format"
 
 
 def compute_proposal_id(study_id: bytes, proposal: Proposal) -> bytes:
@@ -196,34 +210,38 @@ def apply_proposal(
     is_repeated = configuration.find_applied_generation(change) == proposal.generation
     if is_repeated or proposal.generation != base.get_generation(change):
         raise LedgerError(f"proposal generation {proposal.generation} is not the current one")
-    next_configuration = apply_change(configuration, change)
+    next_configuration = apply_change(configuration, change, base.next_format_version)
     if not proposal.is_deliberate:
-        check_difference(base, change)
+        check_difference(base, change, base.next_format_version)
     generations = {**configuration.generations, hash_value(("applied", change)): proposal.generation + 1}
     for counter_hash in map(hash_value, dict.fromkeys(_iterate_counter_names(change, is_raised=True))):
         generations[counter_hash] = generations.get(counter_hash, 0) + 1
     return dataclasses.replace(next_configuration, generations=generations)
 
 
-def apply_change(
-    configuration: Configuration, change: Change, format_version: int = LEDGER_FORMAT_VERSION
-) -> Configuration:
-    """Return the configuration after `change`, with the same `generations`."""
+def apply_change(configuration: Configuration, change: Change, format_version: int | None = None) -> Configuration:
+    """Return the configuration after `change`, with the same `generations`. `format_version` is that of its entry."""
     if configuration.is_finished:
         raise LedgerError("the study is finished")
     if isinstance(change, Revert):
         return configuration
     if isinstance(change, SetLifecycle):
         return _apply_lifecycle(configuration, change.action)
+    if isinstance(change, SetFormatVersion):
+        if change.format_version < configuration.next_format_version:
+            raise LedgerError(
+                f"a study of format {configuration.next_format_version} cannot return to {change.format_version}"
+            )
+        return dataclasses.replace(configuration, next_format_version=change.format_version)
     settings, members = configuration.settings, list(configuration.members)
     if isinstance(change, SetSettings):
-        settings = update_settings(settings, change.values, format_version)
+        settings = update_settings(settings, change.values, format_version or configuration.next_format_version)
     else:
         apply_membership_change(members, change)
     return dataclasses.replace(configuration, settings=settings, members=create_member_set(members, settings))
 
 
-def check_difference(configuration: Configuration, change: Change, format_version: int = LEDGER_FORMAT_VERSION) -> None:
+def check_difference(configuration: Configuration, change: Change, format_version: int) -> None:
     """Refuse settings, a pause or a resume that `configuration` has already."""
     if isinstance(change, SetSettings):
         if _has_values(configuration.settings, change.values, format_version):
@@ -243,7 +261,9 @@ def is_in_effect(configuration: Configuration, model_hash: bytes, change: Change
         case ReplaceMember(_, key, member):
             return key not in members and is_in_effect(configuration, model_hash, AddMember(member))
         case SetSettings(values):
-            return _has_values(configuration.settings, values, LEDGER_FORMAT_VERSION)
+            return _has_values(configuration.settings, values, configuration.next_format_version)
+        case SetFormatVersion(format_version):
+            return configuration.next_format_version >= format_version
         case Revert():
             return model_hash == change.model_hash
         case SetLifecycle("finish"):

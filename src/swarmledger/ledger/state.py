@@ -11,9 +11,9 @@ from swarmledger.ledger.commands.machine import CommandChecker, apply_commands, 
 from swarmledger.ledger.commands.records import Command, CommandState
 from swarmledger.ledger.contributions import ContributionRule
 from swarmledger.ledger.encoding import (
+    BASE_FORMAT_VERSION,
     DECODE_ERRORS,
     HASH_SIZE,
-    LEDGER_FORMAT_VERSION,
     LedgerError,
     Record,
     check_format_version,
@@ -127,7 +127,7 @@ class StudyState:
 
     @property
     def rules(self) -> FormatRules:
-        """Those of the last entry. After an upgrade, the open round's entry can have a later format."""
+        """Those of the open round. Before `BASE_FORMAT_VERSION`, the round's entry can have a later format."""
         return get_format_rules(self.format_version)
 
     @functools.cached_property
@@ -221,7 +221,14 @@ def create_initial_state(genesis: Genesis) -> StudyState:
         entry_hash=study_id,
         model_hash=genesis.model_hash,
         manifest_hash=genesis.manifest_hash,
-        configuration=Configuration(genesis.settings, members, genesis.settings.start_paused, False, {}),
+        configuration=Configuration(
+            genesis.settings,
+            members,
+            genesis.settings.start_paused,
+            False,
+            {},
+            next_format_version=max(genesis.format_version, BASE_FORMAT_VERSION),
+        ),
         next_leader=members[0].key,
         owner_weights=bytes(FULL_OWNER_WEIGHT if member.address else 0 for member in members),
         last_extended_round=None,
@@ -232,7 +239,7 @@ def create_initial_state(genesis: Genesis) -> StudyState:
 
 def create_checkpoint(state: StudyState) -> Checkpoint:
     fields = _get_fields(state) | _get_fields(state.configuration)
-    del fields["configuration"], fields["decisions"]
+    del fields["configuration"], fields["decisions"], fields["next_format_version"]
     table = msgspec.to_builtins(state.settings)
     fields["settings"] = {name: value for name, value in table.items() if value is not None and value is not False}
     fields["members"], fields["generations"] = tuple(state.members), msgspec.msgpack.encode(fields["generations"])
@@ -247,6 +254,7 @@ def restore_state(checkpoint: Checkpoint, decisions: tuple[Decision, ...]) -> St
     except DECODE_ERRORS as error:
         raise LedgerError(f"the checkpoint after round {checkpoint.round} is malformed: {error}") from None
     fields["members"] = MemberSet(checkpoint.members, settings.max_group_size)
+    fields["next_format_version"] = max(checkpoint.format_version, BASE_FORMAT_VERSION)
     configuration = Configuration(*[fields.pop(field.name) for field in dataclasses.fields(Configuration)])
     return StudyState(configuration=configuration, decisions=decisions, **fields)
 
@@ -284,10 +292,12 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
     check_format_version(f"entry {entry.round}", entry.format_version)
     if entry.round != state.round + 1 or entry.parent_hash != state.entry_hash:
         raise LedgerError(f"entry {entry.round} is not the successor of entry {state.round}")
-    if entry.format_version < state.format_version:
+    if not state.format_version <= entry.format_version <= state.configuration.next_format_version:
         raise LedgerError(
             f"entry {entry.round} has format version {entry.format_version}, after version {state.format_version}"
         )
+    if entry.next_format_version != entry.format_version and not entry.rules.has_upgrades:
+        raise LedgerError(f"entry {entry.round} has an upgrade, which format {entry.format_version} lacks")
     if entry.decisions[: len(state.decisions)] != state.decisions:
         raise LedgerError(f"entry {entry.round} does not repeat the {len(state.decisions)} decisions of its round")
     state, entry_hash = apply_decisions(state, entry), hash_value(entry)
@@ -303,7 +313,7 @@ def apply_entry(state: StudyState, entry: Entry) -> StudyState:
         next_leader=entry.next_leader,
         owner_weights=entry.owner_weights,
         last_extended_round=entry.round if entry.was_deadline_extended else state.last_extended_round,
-        format_version=entry.format_version,
+        format_version=entry.next_format_version,
         membership_hash=(
             compute_membership_hash(state.membership_hash, entry_hash)
             if entry.changes_members
@@ -325,7 +335,7 @@ def apply_changes(
     configuration: Configuration,
     proposals: Iterable[Proposal],
     claims: Iterable[IncarnationClaim],
-    format_version: int = LEDGER_FORMAT_VERSION,
+    format_version: int = BASE_FORMAT_VERSION,
 ) -> Configuration:
     entry_base = configuration
     for proposal in proposals:

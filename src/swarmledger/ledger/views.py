@@ -16,6 +16,7 @@ from swarmledger.ledger.governance import (
     RemoveMember,
     ReplaceMember,
     Revert,
+    SetFormatVersion,
     SetSettings,
     compute_proposal_id,
 )
@@ -127,6 +128,8 @@ def describe_change(change: Change) -> dict[str, Any]:
             return {"type": "set", "settings": values}
         case Revert(round_number, model_hash):
             return {"type": "revert", "round": round_number, "model_hash": model_hash.hex()}
+        case SetFormatVersion(format_version, excludes_outdated):
+            return {"type": "upgrade", "format_version": format_version, "exclude_outdated": excludes_outdated}
         case _:
             return {"type": change.action}
 

@@ -50,7 +50,7 @@ from swarmledger.peer.queries import (
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import REPETITION_REASON, describe_pruned_target, is_target_pruned, select_changes
 from swarmledger.protocol.messages import DeferralRequest
-from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
+from swarmledger.protocol.proposals import PendingProposals, is_unsupported, list_proposal_ids, needs_repetition
 from swarmledger.transport.rpc import RpcError
 
 _MAX_CORRECTION_BYTES = 256 * 1024
@@ -297,7 +297,7 @@ def _select_compatible_numbers(
 
     def is_conflicting(change: Change) -> bool:
         is_incompatible = not is_valid and find_incompatibility(configuration, change, changes)
-        return bool(is_incompatible or _find_contradiction(peer, change, pending.proposals))
+        return bool(is_incompatible or is_unsupported(change) or _find_contradiction(peer, change, pending.proposals))
 
     return tuple(
         pending.numbers[proposal_id]
@@ -315,6 +315,11 @@ async def _approve_if_compatible(peer: Peer, proposal: Proposal) -> dict[bytes, 
         return ChangeApprovals((proposal,))
 
     proposal_id = compute_proposal_id(peer.history.state.study_id, proposal)
+    if is_unsupported(proposal.change):
+        raise RequestError(
+            "upgrade_required",
+            f"this release does not support the ledger format of proposal {proposal_id.hex()}; install a newer one",
+        )
     leader_deferred_ids = await _fetch_deferred_ids(peer, proposal)
     replaced = await _change_approvals(peer, create_operation, [proposal_id])
     if isinstance(proposal.change, Revert):

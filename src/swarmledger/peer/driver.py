@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import VoterReport
-from swarmledger.errors import RestartRequiredError
-from swarmledger.ledger.encoding import LedgerError, encode_value
+from swarmledger.errors import RestartRequiredError, SwarmLedgerError
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, encode_value
 from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Decision, Entry, check_certificate
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, Segment, create_segment, find_fork, validate_records
@@ -151,6 +151,11 @@ class Driver:
                 raise RpcError(f"the entries from round {stored_round + 1} to {gap_end - 1} are not fetched yet")
             last_round, decisions = min(last_round, stored_round), ()
         entries = await self.read_entries(max(first_round, 1), last_round, max_bytes)
+        for index, item in enumerate(entries):
+            if item.entry.next_format_version != item.entry.format_version:
+                # An outdated release must be able to decode the reply that has the upgrade.
+                entries, decisions = entries[: index + 1], ()
+                break
         is_complete = not entries or entries[-1].entry.round == last_round
         return EntriesReply(Segment(tuple(entries), decisions if is_complete else ()), fork.evidence if fork else None)
 
@@ -205,6 +210,7 @@ class Driver:
             case FetchCheckpoint(source, chain):
                 return await fetch_checkpoint(self._rpc, self._context.runtime, source, chain)
             case Write():
+                _require_supported_format(action)
                 await self._context.runtime.run_blocking(lambda: self._write_state(action))
                 return True
 
@@ -264,6 +270,17 @@ class Driver:
                 fork = find_fork(history, [*(own or self._replica.replication.decisions), *remote])
                 other_round, step = round_number, 2 * step
         return fork
+
+
+def _require_supported_format(write: Write) -> None:
+    """Stop the peer before it stores an unsupported state, so that this release can still read the data directory."""
+    for _, state in write.records:
+        if state.format_version > LEDGER_FORMAT_VERSION:
+            raise SwarmLedgerError(
+                f"upgrade_required: the study has ledger format {state.format_version} after round {state.round}, and "
+                f"this release supports formats up to {LEDGER_FORMAT_VERSION}; install a newer release, and start the "
+                "peer on the same site directory"
+            )
 
 
 def _limit_decisions(decisions: tuple[CommittedDecision, ...], max_bytes: int) -> tuple[CommittedDecision, ...]:

@@ -11,6 +11,7 @@ Only members and learners may use relays and send large frames.
 """
 
 import functools
+import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -34,6 +35,8 @@ from swarmledger.replica.replica import Replica
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transport.rpc import BulkReply, RpcError
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -72,7 +75,12 @@ class Gateway:
         self._replica.detector.record_closed_link(key, self._get_time())
 
     def handle_message(self, source: Key, body: msgspec.Raw) -> None:
-        message = MESSAGE_DECODER.decode(body)
+        try:
+            message = MESSAGE_DECODER.decode(body)
+        except msgspec.ValidationError as error:
+            # After an upgrade of the format, the link must remain, so that this peer can fetch the upgrade.
+            logger.debug("ignored a message of an unknown schema: %s", error)
+            return
         if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()
         elif self._replica.detector.next_review_at <= now:

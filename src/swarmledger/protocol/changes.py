@@ -1,7 +1,7 @@
 """Which approved proposals and incarnation claims the next entry may carry, and why the others must wait."""
 
 import contextlib
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from typing import NamedTuple
 
 from swarmledger.ledger.commands.conflicts import is_contradiction
@@ -18,6 +18,7 @@ from swarmledger.ledger.governance import (
     RemoveMember,
     ReplaceMember,
     Revert,
+    SetFormatVersion,
     SetLifecycle,
     SetSettings,
     apply_proposal,
@@ -31,6 +32,7 @@ from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applica
 from swarmledger.protocol.admissions import check_single_key
 from swarmledger.protocol.messages import Status, get_proposal_prefix
 from swarmledger.protocol.proposals import PendingProposals, list_proposal_ids, needs_repetition
+from swarmledger.text import format_list
 
 REPETITION_REASON = (
     "it precedes the upgrade, and an entry about its subject may have overruled it; "
@@ -92,6 +94,8 @@ def _select_changes(
             check_mode_separation(history, proposal.change, model_hash)
             if needs_repetition(history, proposal):
                 raise LedgerError(REPETITION_REASON)
+            if isinstance(proposal.change, SetFormatVersion):
+                _check_support(state, proposal.change, pending.approvers[proposal_id], configuration.members, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
             continue
@@ -215,6 +219,23 @@ def _check_readiness(
             )
 
 
+def _check_support(
+    state: StudyState, change: SetFormatVersion, approvers: Set[Key], members: MemberSet, online: Mapping[Key, Status]
+) -> None:
+    """A release approves only the formats that it supports, so an offline member counts by its approval."""
+    version = change.format_version
+    supporters = {key: status for key, status in online.items() if status.max_format_version >= version}
+    # The outdated members stop at the entry, so the others must be able to commit both it and the next one.
+    if not (has_voting_majority(state.members, supporters) and has_voting_majority(members, supporters)):
+        raise LedgerError(f"no majority of the members is online with a release that supports format {version}")
+    supporting_keys = supporters.keys() | (approvers - online.keys())
+    if not change.excludes_outdated and (names := [item.name for item in members if item.key not in supporting_keys]):
+        raise LedgerError(
+            f"it waits for {format_list(names)} to run a release that supports format {version}; to continue without "
+            "them, a majority can run `swarmledger study upgrade SITE_DIR --exclude-outdated`"
+        )
+
+
 def _check_order(state: StudyState, pending: PendingProposals, change: Change, waiting_ids: Collection[bytes]) -> None:
     """Nothing follows the final entry, and a revert after a resume would undo the resumed rounds."""
     for proposal_id in waiting_ids:
@@ -274,7 +295,7 @@ def _get_order(state: StudyState, change: Change) -> int:
     """Joins come before removals, so that the next majority is as large as possible. Nothing follows `finish`."""
     if is_final_change(state, change):
         return 5 if isinstance(change, SetLifecycle) else 4
-    if isinstance(change, SetLifecycle):
+    if isinstance(change, SetLifecycle | SetFormatVersion):
         return 3
     if isinstance(change, RemoveMember):
         return 2

@@ -9,7 +9,7 @@ import msgspec
 from swarmledger.consensus.acceptor import Prepare
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.ledger.commands.records import Command
-from swarmledger.ledger.encoding import Record, hash_value
+from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, Record, hash_value
 from swarmledger.ledger.entry import (
     Ballot,
     Certificate,
@@ -27,6 +27,7 @@ from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 """The limit on the decoded size of the chunks in one request."""
@@ -157,6 +158,9 @@ class Status(DataStatus, frozen=True, kw_only=True):
     nominee: Key | None = None
     """The voter that campaigns in place of the sender, a candidate that hears a quorum but cannot lead it."""
     hears_lost_majority: bool = False
+    protocol_versions: tuple[int, int] = MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
+    """The oldest and the newest of the sender's release. A relayed sender shows them in no `Hello`."""
+    max_format_version: int = BASE_FORMAT_VERSION
 
     @property
     def is_coordinator(self) -> bool:

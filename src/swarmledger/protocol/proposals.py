@@ -1,8 +1,16 @@
 """An index of the open proposals and the members' addresses, which follows the log."""
 
 from swarmledger.ledger.commands.records import CommandState
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.formats.format_3_proposals import is_leftover, may_precede_change, needs_entries
-from swarmledger.ledger.governance import Change, JoinChange, Proposal, compute_proposal_id, is_approved
+from swarmledger.ledger.governance import (
+    Change,
+    JoinChange,
+    Proposal,
+    SetFormatVersion,
+    compute_proposal_id,
+    is_approved,
+)
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key
@@ -95,6 +103,11 @@ def list_proposal_ids(history: History, proposal: Proposal) -> list[bytes]:
     """Return the unmarked and the marked ID of the proposal's change and generation. At most one is ever applied."""
     proposals = (Proposal(proposal.change, proposal.generation, is_deliberate) for is_deliberate in (False, True))
     return [compute_proposal_id(history.state.study_id, item) for item in proposals]
+
+
+def is_unsupported(change: Change) -> bool:
+    """Return whether `change` is an upgrade after which this release cannot run the study."""
+    return isinstance(change, SetFormatVersion) and change.format_version > LEDGER_FORMAT_VERSION
 
 
 def may_be_leftover(history: History, change: Change) -> bool:

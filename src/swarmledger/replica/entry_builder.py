@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from swarmledger import tuning
 from swarmledger.consensus.election import choose_next_leader
-from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import Decision, Entry, ExclusionReason
 from swarmledger.ledger.governance import Revert
 from swarmledger.ledger.history import History
@@ -265,7 +264,9 @@ class EntryBuilder:
         weights = planner.compute_next_weights(next_members)
 
         def is_voting(key: Key) -> bool:
-            return key in online and online[key].status.voter.incarnation == next_members.get_member(key).incarnation
+            if key not in online or online[key].status.max_format_version < changes.configuration.next_format_version:
+                return False
+            return online[key].status.voter.incarnation == next_members.get_member(key).incarnation
 
         def is_dialable_voter(key: Key) -> bool:
             return is_voting(key) and pending.has_address(key) and key not in self._suspended_leaders
@@ -274,7 +275,7 @@ class EntryBuilder:
             return weights[next_members.indices[key]] > 0 and is_dialable_voter(key)
 
         entry = Entry(
-            format_version=LEDGER_FORMAT_VERSION,
+            format_version=state.configuration.next_format_version,
             round=state.round + 1,
             parent_hash=state.entry_hash,
             leader=own_key,

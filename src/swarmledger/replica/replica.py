@@ -28,6 +28,7 @@ from swarmledger.consensus.acceptor import Prepare, VoterState
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.consensus.recovery import VoteWitness
 from swarmledger.ledger.checkpoint import VerifiedCheckpoint
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.entry import CommittedDecision, IncarnationClaim
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, create_record, find_fork
@@ -60,7 +61,6 @@ from swarmledger.protocol.messages import (
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.pings import LinkActivity
 from swarmledger.protocol.status_table import StatusTable
-from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.replica.actions import (
     Action,
     Call,
@@ -82,6 +82,7 @@ from swarmledger.replica.quorum import Quorum
 from swarmledger.replica.replication import LedgerHead, Replication
 from swarmledger.replica.round_clock import RoundClock
 from swarmledger.replica.voter import Voter
+from swarmledger.versions import SOFTWARE_VERSION, has_common_protocol
 
 
 class Replica:
@@ -271,6 +272,7 @@ class Replica:
             nominee=election.nominee,
             hears_lost_majority=self.table.counter.has_lost_majority,
             software_version=SOFTWARE_VERSION,
+            max_format_version=LEDGER_FORMAT_VERSION,
             is_history_complete=self.history.is_complete,
             **asdict(data_status),
         )
@@ -350,7 +352,7 @@ class Replica:
             return self.detector.record_heartbeat(source, heartbeat, status, progress, now)
         head = LedgerHead(status.voter.position, status.head_prefix, status.is_forked)
         is_source = self.replication.record_source(source, head, now)
-        if not self.is_participant(source):
+        if not (self.is_participant(source) and has_common_protocol(*status.protocol_versions)):
             return is_source
         self.voter.record_witness(source, status.voter)
         if not is_source and source in self.history.state.members:

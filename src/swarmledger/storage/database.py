@@ -11,12 +11,13 @@ from typing import NamedTuple, TypeVar, cast
 import msgspec
 
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
-from swarmledger.ledger.encoding import encode_value
+from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, LEDGER_FORMAT_VERSION, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
 from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes, refill_reserve, retry_with_reserve
 
-DATA_FORMAT_VERSION = 5
+DATA_FORMAT_VERSION = LEDGER_FORMAT_VERSION
+"""The newest one. A directory has the version of its study, so the previous release can open it until an upgrade."""
 _CHECKSUM_SIZE = 16
 _PAGE_ENTRY_COUNT = 8
 _TABLE_STATEMENTS = (
@@ -25,10 +26,6 @@ _TABLE_STATEMENTS = (
 )
 # No checksum covers the header. So from format 4 on, the application ID is this value plus the format version.
 APPLICATION_ID_BASE = 0x53574C00
-_VERSION_STATEMENTS = (
-    f"PRAGMA user_version = {DATA_FORMAT_VERSION}",
-    f"PRAGMA application_id = {APPLICATION_ID_BASE + DATA_FORMAT_VERSION}",
-)
 _VERSION_QUERY = (
     "SELECT user_version, application_id, (SELECT count(*) FROM sqlite_schema) "
     "FROM pragma_user_version, pragma_application_id"
@@ -78,7 +75,8 @@ class Database:
                     f"the data directory has format version {version}, but this release supports version "
                     f"{DATA_FORMAT_VERSION}; install the release that wrote it, or a later one"
                 )
-            if 0 < version < DATA_FORMAT_VERSION and not read_only:
+            self._version = max(version, BASE_FORMAT_VERSION)
+            if 0 < version < BASE_FORMAT_VERSION and not read_only:
                 # An earlier release must refuse the directory. It would take newer values for damage, and discard them.
                 retry_with_reserve(disk, self._write_version)
             self._row_reader = self._reader = _Reader(self._connection, self._lock)
@@ -182,6 +180,7 @@ class Database:
         value_rows = [(name, _encode_content(value)) for name, value in values.items() if value is not None]
         deleted_names = [(name,) for name, value in values.items() if value is None]
 
+        version = max((committed.entry.next_format_version for committed in entries), default=0)
         attempt_numbers = itertools.count()
 
         def run_transaction() -> None:
@@ -191,12 +190,15 @@ class Database:
                 self._connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
             with self._connection as connection:
                 connection.execute("BEGIN IMMEDIATE")
+                for statement in _list_version_statements(version) if version > self._version else ():
+                    connection.execute(statement)
                 connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", entry_rows)
                 connection.executemany("INSERT OR REPLACE INTO named_values VALUES (?, ?)", value_rows)
                 connection.executemany("DELETE FROM named_values WHERE name = ?", deleted_names)
 
         with self._lock, self._detect_corruption():
             retry_with_reserve(self._disk, run_transaction, is_starting=self._is_starting)
+            self._version = max(self._version, version)
             # The first read after a commit writes a mark into the log's mapped index, which blocks on a frozen volume.
             with contextlib.suppress(sqlite3.Error):
                 self._connection.execute("PRAGMA user_version").fetchall()
@@ -213,7 +215,8 @@ class Database:
 
     def _write_version(self, *schema_statements: str) -> None:
         try:
-            self._connection.executescript(";".join(("BEGIN", *schema_statements, *_VERSION_STATEMENTS, "COMMIT")))
+            statements = *schema_statements, *_list_version_statements(BASE_FORMAT_VERSION)
+            self._connection.executescript(";".join(("BEGIN", *statements, "COMMIT")))
         except sqlite3.Error:
             self._connection.rollback()
             raise
@@ -294,6 +297,10 @@ class Database:
 
     def _decode_content(self, content: object, value_type: type[ValueT], subject: str) -> ValueT:
         return msgspec.msgpack.decode(self._check_content(content, subject), type=value_type)
+
+
+def _list_version_statements(version: int) -> list[str]:
+    return [f"PRAGMA user_version = {version}", f"PRAGMA application_id = {APPLICATION_ID_BASE + version}"]
 
 
 def _limit_entries(sized_entries: Iterable[tuple[CommittedEntry, int]], max_bytes: int) -> list[CommittedEntry]:

@@ -10,8 +10,8 @@ from swarmledger.ledger.encoding import Record
 from swarmledger.ledger.members import MAX_MEMBER_COUNT
 from swarmledger.ledger.signing import Key
 from swarmledger.tuning import PROBE_CHUNK_BYTES
+from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, has_common_protocol
 
-PROTOCOL_VERSION = 7
 # Learners and former members are neighbors too.
 _MAX_NEIGHBOR_COUNT = 4 * MAX_MEMBER_COUNT
 _MIN_COMPRESSED_BYTES = 16 * 1024
@@ -28,6 +28,8 @@ class Hello(msgspec.Struct):
     """That of the sender's current link to the receiver, plus 1 if this connection is to replace that link."""
     is_passive: bool = False
     """Whether the receiver may leave the study suspended (`api/study_runner.py`)."""
+    min_protocol_version: int | None = None
+    """None means `protocol_version`."""
 
 
 class Ping(Record, frozen=True, tag=0):
@@ -115,10 +117,19 @@ def decompress_packet(packet: Packet, max_bytes: int) -> Packet:
     return msgspec.structs.replace(packet, body=msgspec.Raw(body), is_compressed=False)
 
 
+def create_hello(
+    study_id: bytes, process_id: bytes = b"", payload: bytes = b"", generation: int = 0, *, is_passive: bool = False
+) -> Hello:
+    return Hello(PROTOCOL_VERSION, study_id, process_id, payload, generation, is_passive, MIN_PROTOCOL_VERSION)
+
+
 def find_mismatch(hello: Hello, study_id: bytes) -> str | None:
     """Return why a peer that sent `hello` cannot take part in the study `study_id`."""
-    if hello.protocol_version != PROTOCOL_VERSION:
-        return f"it uses protocol version {hello.protocol_version}, and this release uses version {PROTOCOL_VERSION}"
+    if not has_common_protocol(hello.min_protocol_version or hello.protocol_version, hello.protocol_version):
+        return (
+            f"it uses protocol version {hello.protocol_version}, and this release uses version {PROTOCOL_VERSION}; "
+            f"install a newer release at {'this' if hello.protocol_version > PROTOCOL_VERSION else 'that'} site"
+        )
     if hello.study_id != study_id:
         return f"it runs another study, {hello.study_id[:32].hex()}"
     return None

@@ -20,11 +20,11 @@ from swarmledger import tuning
 from swarmledger.ledger.encoding import DECODE_ERRORS
 from swarmledger.ledger.signing import Key
 from swarmledger.transport.frames import (
-    PROTOCOL_VERSION,
     Hello,
     Neighbors,
     Packet,
     Ping,
+    create_hello,
     create_neighbors,
     decode_frame,
     decode_hello,
@@ -150,7 +150,7 @@ class Links:
         payload = self.delegate.create_handshake_payload(key)
         connection.send_frame(
             encode_frame(
-                Hello(PROTOCOL_VERSION, self._study_id, self._process_id, payload, link.generation, self.is_passive)
+                create_hello(self._study_id, self._process_id, payload, link.generation, is_passive=self.is_passive)
             )
         )
 

@@ -33,6 +33,7 @@ AlertCode = Literal[
     "link_degraded",
     "unreachable",
     "incompatible",
+    "upgrade_required",
     "not_voting",
     "excluded",
     "clock",

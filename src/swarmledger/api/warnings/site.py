@@ -12,7 +12,7 @@ from swarmledger.ledger.views import describe_change
 from swarmledger.peer.view import PeerView
 from swarmledger.protocol.changes import list_blocking_ids
 from swarmledger.protocol.messages import TrainerState
-from swarmledger.protocol.proposals import list_proposal_ids, needs_repetition
+from swarmledger.protocol.proposals import is_unsupported, list_proposal_ids, needs_repetition
 from swarmledger.storage.capacity import compute_required_link_rate, estimate_rounds_until_full
 from swarmledger.storage.compression_advice import describe_advice
 from swarmledger.text import format_bytes, format_change, format_duration, format_list, format_rate
@@ -136,6 +136,14 @@ def _check_format_3_proposals(view: PeerView) -> Iterator[Alert]:
 def check_proposals(view: PeerView) -> Iterator[Alert]:
     """A batch of proposals is one warning."""
     pending = view.pending
+    unsupported_ids = [key.hex() for key, item in pending.proposals.items() if is_unsupported(item.change)]
+    if unsupported_ids and not view.state.is_finished:
+        yield Alert(
+            "upgrade_required",
+            f"a member proposes a ledger format that the release of {view.name} does not support; install a newer "
+            "release, because this peer stops if the study upgrades without it",
+            unsupported_ids,
+        )
     if lapsed_ids := [key.hex() for key in sorted(pending.lapsed_ids) if view.key in pending.approvers[key]]:
         yield Alert(
             "proposal_waiting",

@@ -47,6 +47,8 @@ class FormatRules:
         self.has_lane_checksums = version >= 5
         """The last lane of a masked payload holds a checksum. Before, it is 0."""
         self.records_faulty_members = version >= 5
+        self.has_upgrades = version >= 5
+        """Only a `SetFormatVersion` changes the format. Before, a leader writes the newest one of its release."""
         self.has_commands = version >= 5
         """The log orders approvals and evaluations. Before, an entry has the signed records that it relies on."""
         self.has_masking_keys = version >= 5

@@ -1,0 +1,12 @@
+"""The versions of this release and of its wire protocol."""
+
+import importlib.metadata
+
+SOFTWARE_VERSION = importlib.metadata.version("swarmledger")
+PROTOCOL_VERSION = 7
+MIN_PROTOCOL_VERSION = 7
+"""The oldest version with which this release runs one study. spec/upgrades.md says how two such versions differ."""
+
+
+def has_common_protocol(min_version: int, max_version: int) -> bool:
+    return max(min_version, MIN_PROTOCOL_VERSION) <= min(max_version, PROTOCOL_VERSION)
