@@ -13,20 +13,20 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from swarmledger.ledger.commands.machine import CommandChecker
+from swarmledger.ledger.commands.records import ChangeApprovals, sign_command
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
-from swarmledger.ledger.entry import Ballot, Certificate, CommittedEntry, Entry, UpdateHeader, sign_vote
+from swarmledger.ledger.entry import Ballot, Certificate, CommittedEntry, Decision, Entry, UpdateHeader, sign_vote
 from swarmledger.ledger.governance import (
     AddMember,
     Change,
     Proposal,
     RemoveMember,
     ReplaceMember,
-    SignedApprovals,
-    compute_proposal_id,
 )
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.signing import Key, Signer
-from swarmledger.ledger.state import FULL_OWNER_WEIGHT, apply_changes, apply_entry, create_initial_state
+from swarmledger.ledger.state import FULL_OWNER_WEIGHT, apply_changes, apply_decision, apply_entry, create_initial_state
 from swarmledger.merge.manifest import hash_manifest
 from swarmledger.site.directory import Site
 from swarmledger.storage.database import Database
@@ -92,6 +92,8 @@ class _LedgerBuilder:
     def _create_entry(self, updates: tuple[UpdateHeader, ...], model_hash: bytes, changes: Sequence[Change]) -> Entry:
         state = self.state
         proposals = tuple(Proposal(change, state.configuration.get_generation(change)) for change in changes)
+        if proposals:
+            state = apply_decision(state, self._create_approval_decision(proposals))
         next_members = apply_changes(state.configuration, proposals, ()).members
         return Entry(
             format_version=LEDGER_FORMAT_VERSION,
@@ -104,25 +106,32 @@ class _LedgerBuilder:
             model_hash=model_hash,
             manifest_hash=hash_manifest(self._last_model.manifest),
             proposals=proposals,
-            approvals=self._sign_approvals(proposals),
+            approvals=(),
             incarnation_claims=(),
             next_leader=state.next_leader,
             owner_weights=bytes([FULL_OWNER_WEIGHT]) * len(next_members),
             was_deadline_extended=False,
+            decisions=state.decisions,
             checkpoint_hash=state.checkpoint_hash,
             membership_hash=state.membership_hash,
         )
 
-    def _sign_approvals(self, proposals: Sequence[Proposal]) -> tuple[SignedApprovals, ...]:
-        study_id, members, ids_by_key = self.state.study_id, self.state.members, dict[Key, list[bytes]]()
+    def _create_approval_decision(self, proposals: Sequence[Proposal]) -> Decision:
+        state, members, proposals_by_key = self.state, self.state.members, dict[Key, list[Proposal]]()
         for proposal in proposals:
             change = proposal.change
             for key in (change.key,) if isinstance(change, RemoveMember) else members.keys[: members.majority]:
-                ids_by_key.setdefault(key, []).append(compute_proposal_id(study_id, proposal))
-        return tuple(
-            _get_signer(self._private_keys[key], study_id).sign_record(SignedApprovals(b"", b"", 1, None, tuple(ids)))
-            for key, ids in ids_by_key.items()
+                proposals_by_key.setdefault(key, []).append(proposal)
+        checker = CommandChecker(state)
+        commands = tuple(
+            sign_command(
+                _get_signer(self._private_keys[key], state.study_id),
+                checker.get_next_sequence(key),
+                ChangeApprovals(tuple(approved)),
+            )
+            for key, approved in proposals_by_key.items()
         )
+        return Decision(*state.position, state.head_hash, commands=commands)
 
 
 def _write_changed_model(site: Site) -> StoredModel:

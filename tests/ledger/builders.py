@@ -5,7 +5,7 @@ import hashlib
 from msgspec.structs import replace
 
 from swarmledger.ledger.commands.machine import CommandChecker
-from swarmledger.ledger.commands.records import sign_command
+from swarmledger.ledger.commands.records import ChangeApprovals, sign_command
 from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, hash_value
 from swarmledger.ledger.entry import (
     Ballot,
@@ -25,7 +25,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.state import apply_changes, validate_committed_entry, validate_decision
+from swarmledger.ledger.state import apply_changes, apply_decision, validate_committed_entry, validate_decision
 
 SITE_COUNT = 12
 
@@ -103,8 +103,13 @@ class Study:
         previous_incarnation = self.state.members.get_member(self.keys[site_index]).incarnation
         return self.signers[site_index].sign_record(IncarnationClaim(b"", b"", previous_incarnation, incarnation))
 
-    def create_entry(self, updates=(), proposals=(), approvers=(), claims=()):
+    def create_entry(self, updates=(), proposals=(), approvers=(), claims=(), *, has_commands=None):
+        """With `has_commands`, by default that of the state's format, a new decision in the entry has the approvals."""
         state, merged_keys = self.state, {update.signer for update in updates}
+        has_commands = state.rules.has_commands if has_commands is None else has_commands
+        if has_commands and approvers:
+            commands = (self.create_command(index, ChangeApprovals(tuple(proposals))) for index in approvers)
+            state = apply_decision(state, Decision(*state.position, state.head_hash, commands=tuple(commands)))
         next_members = apply_changes(state.configuration, proposals, claims).members
         excluded_indices = [index for index, key in enumerate(state.members.keys) if key not in merged_keys]
         return Entry(
@@ -118,7 +123,7 @@ class Study:
             model_hash=hash_text(f"model {state.round + 1}") if updates else state.model_hash,
             manifest_hash=hash_text(f"manifest {state.round + 1}") if updates else state.manifest_hash,
             proposals=tuple(proposals),
-            approvals=self.create_approvals(proposals, approvers),
+            approvals=() if has_commands else self.create_approvals(proposals, approvers),
             incarnation_claims=tuple(claims),
             next_leader=next_members[0].key,
             owner_weights=bytes(len(next_members)),
@@ -145,8 +150,8 @@ class Study:
         """Validate and append `entry`, and return the (round, model hash) pairs that leave retention."""
         return self.history.append_entry(entry, validate_committed_entry(self.state, self.certify_entry(entry)))
 
-    def commit_change(self, change):
-        approvers = [self.keys.index(key) for key in self.state.members.keys]
-        entry = self.create_entry(proposals=[self.create_proposal(change)], approvers=approvers)
+    def commit_change(self, change, approvers=(), **options):
+        approvers = approvers or [self.keys.index(key) for key in self.state.members.keys]
+        entry = self.create_entry(proposals=[self.create_proposal(change)], approvers=approvers, **options)
         self.commit_entry(entry)
         return entry

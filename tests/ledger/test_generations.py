@@ -102,7 +102,7 @@ def test_upgrade_ends_the_leftover_proposals_of_format_3_and_keeps_the_others(ap
     pending = create_pending(study, [Proposal(leftover, 0), second_pause])
     assert list(pending.approved.values()) == [second_pause] == [create_proposal(study.history, second_pause.change)]
     assert not pending.learners
-    study.commit_entry(study.create_entry((), [second_pause], (0, 1, 2)))
+    study.commit_entry(study.create_entry((), [second_pause], (0, 1, 2), has_commands=True))
 
 
 def test_setting_that_format_3_has_changed_can_be_proposed_again():
@@ -110,7 +110,7 @@ def test_setting_that_format_3_has_changed_can_be_proposed_again():
     commit_format_3_change(study, SetSettings({"retention.keep_last": 10}))
     proposals = [create_proposal(study.history, change), Proposal(SetSettings({"retention.keep_every": 5}), 0)]
     assert len(create_pending(study, proposals).approved) == 2
-    study.commit_entry(study.create_entry((), proposals, (0, 1)))
+    study.commit_entry(study.create_entry((), proposals, (0, 1), has_commands=True))
 
 
 def test_site_that_left_under_format_3_can_be_admitted_again():

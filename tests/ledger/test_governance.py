@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import (
     AddMember,
@@ -21,9 +22,30 @@ def list_names(members):
     return [member.name for member in members]
 
 
+class Format4Study(Study):
+    """Its entries have the signed approvals that they rely on."""
+
+    def __init__(self, *arguments, **settings):
+        super().__init__(*arguments, format_version=4, **settings)
+
+    def create_entry(self, *arguments, **fields):
+        return replace(super().create_entry(*arguments, **fields), format_version=4)
+
+
+@pytest.mark.parametrize(("approvers", "message"), [((0, 1), "lacks the approval"), ((0, 1, 5), "not from a member")])
+def test_change_needs_the_commands_of_a_majority(approvers, message):
+    study = Study(4)
+    proposals = [study.create_proposal(AddMember(JOINER))]
+    assert_refused(study, study.create_entry((), proposals, approvers), message)
+    assert_refused(study, study.create_entry((), proposals, (0, 1, 3), has_commands=False), "outside commands")
+    study.commit_operation([1], ChangeApprovals(tuple(proposals)))
+    assert_refused(study, study.create_entry((), proposals, (0, 1)), "lacks the approval")
+    study.commit_entry(study.create_entry((), proposals, (0, 3)))
+
+
 @pytest.mark.parametrize("approvers", [(), (0, 1), (0, 1, 1), (0, 1, 5), (5, 6, 7)])
 def test_change_needs_a_majority_of_distinct_current_members(approvers):
-    study = Study(4)
+    study = Format4Study(4)
     proposals = [study.create_proposal(AddMember(JOINER))]
     assert_refused(study, study.create_entry((), proposals, approvers), "lacks the approval")
     study.commit_entry(study.create_entry((), proposals, (0, 1, 3)))
@@ -31,7 +53,7 @@ def test_change_needs_a_majority_of_distinct_current_members(approvers):
 
 
 def test_approvals_are_counted_over_the_members_before_the_entry():
-    study = Study(4)
+    study = Format4Study(4)
     pause, removal = study.create_proposal(SetLifecycle("pause")), RemoveMember("site-3", study.keys[3])
     entry = study.create_entry((), [study.create_proposal(removal), pause], (0, 3))
     assert_refused(study, entry, "lacks the approval")
@@ -52,7 +74,7 @@ def test_member_may_leave_alone_but_not_replace_itself_or_remove_another():
 
 
 def test_approvals_cannot_be_replayed():
-    study = Study()
+    study = Format4Study()
     addition = study.commit_change(AddMember(JOINER))
     study.commit_change(RemoveMember(JOINER.name, JOINER.key))
     entry = study.create_entry((), [study.create_proposal(AddMember(JOINER))], (0, 1))
@@ -63,7 +85,7 @@ def test_approvals_cannot_be_replayed():
 
 
 def test_approval_of_another_proposal_or_study_is_refused():
-    study, other_study = Study(), Study(name="other-study")
+    study, other_study = Format4Study(), Format4Study(name="other-study")
     proposals = [study.create_proposal(SetLifecycle("finish"))]
     entry = study.create_entry((), proposals, (0, 1))
     other_approvals = study.create_approvals([study.create_proposal(SetLifecycle("pause"))], (0, 1))

@@ -122,11 +122,16 @@ def test_revert_needs_a_majority_and_the_model_of_its_round():
         commit_updates(study, "distance", [1.0])
     entry = study.create_revert(1)
     wrong_round = study.create_proposal(Revert(0, entry.model_hash, entry.manifest_hash))
+
+    def create_approved_fields(proposals, approvers):
+        other = study.create_entry((), proposals, approvers)
+        return {name: getattr(other, name) for name in ("proposals", "decisions", "checkpoint_hash")}
+
     for fields, cause in (
-        ({"approvals": entry.approvals[:1]}, "approval of a majority"),
+        (create_approved_fields(entry.proposals, [0]), "approval of a majority"),
         ({"model_hash": hash_text("model 0")}, "changes the model"),
         ({"updates": (study.create_update(0),), "excluded": entry.excluded[1:]}, "has updates"),
-        ({"proposals": (wrong_round,), "approvals": study.create_approvals([wrong_round], [0, 1])}, "does not have"),
+        (create_approved_fields([wrong_round], [0, 1]), "does not have"),
     ):
         with pytest.raises(LedgerError, match=cause):
             study.commit_entry(replace(entry, **fields))

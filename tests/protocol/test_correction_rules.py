@@ -50,7 +50,7 @@ def test_correction_is_renewed_only_after_its_mistake_alone(applied, is_renewed)
     study = Study()
     approve_in_order(study, [0], MISTAKE.change, FIRST.change)
     for proposal in applied:
-        study.commit_change(proposal.change)
+        study.commit_change(proposal.change, (1, 2))
     assert list_approved_changes(study) == [FIRST.change] * is_renewed
     assert not study.state.command_state.corrections
 
@@ -65,7 +65,7 @@ def test_confirmation_lasts_for_two_rounds_once_its_mistake_has_no_approver(appr
     study.commit_operation([0], ChangeApprovals(confirmed=(FIRST.change,)))
     for _ in range(empty_entry_count):
         study.commit_entry(study.create_entry())
-    study.commit_change(MISTAKE.change)
+    study.commit_change(MISTAKE.change, (1, 2))
     assert list_approved_changes(study) == [FIRST.change] * is_renewed
 
 
@@ -74,7 +74,7 @@ def test_renewal_must_be_valid_after_what_the_site_or_a_majority_approves(approv
     study, mistake = Study(), SetSettings({"merge": "clipped_mean", "clip_distance": 1})
     approve_in_order(study, [0], mistake, MEDIAN)
     approve_in_order(study, approvers, INT8)
-    study.commit_change(mistake)
+    study.commit_change(mistake, (1, 2))
     assert (MEDIAN in list_approved_changes(study)) == is_renewed
 
 
@@ -82,7 +82,7 @@ def test_another_members_own_removal_does_not_end_a_correction():
     study, change = Study(), SetSettings({"secure_aggregation": True, "training.rate": 1})
     approve_in_order(study, [0], MISTAKE.change, change)
     approve_in_order(study, [2], REMOVAL)
-    study.commit_change(MISTAKE.change)
+    study.commit_change(MISTAKE.change, (1, 2))
     assert list_approved_changes(study) == [change]
 
 

@@ -53,6 +53,6 @@ def test_unknown_last_merged_round_has_no_sample():
 def test_site_that_joins_after_format_4_turned_secure_aggregation_off_has_not_consented():
     study = Study(format_version=4, secure_aggregation=True)
     turn_off_in_format_4(study)
-    study.commit_change(AddMember(study.records[3]))
+    study.commit_change(AddMember(study.records[3]), has_commands=True)
     assert [UnmaskingConsent(study.history).is_missing(key) for key in study.keys[:4]] == [False, False, False, True]
     assert "unmasked updates of site-3, who did not approve" in describe_missing_consent(study.history, study.state)

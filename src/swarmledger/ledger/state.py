@@ -499,6 +499,9 @@ def _check_model(state: StudyState, entry: Entry) -> None:
 def _check_commands(state: StudyState, entry: Entry) -> None:
     if not entry.rules.has_commands and entry.list_commands():
         raise LedgerError(f"entry {entry.round} has commands, which format {entry.format_version} lacks")
+    # The log may have withdrawn an approval that was signed outside it.
+    if entry.rules.has_commands and (entry.approvals or entry.pending_proposals):
+        raise LedgerError(f"entry {entry.round} of format {entry.format_version} has approvals outside commands")
     CommandChecker(state).check_commands(entry.commands)
 
 
