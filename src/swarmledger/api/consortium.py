@@ -28,9 +28,9 @@ from swarmledger.ledger.commands.studies import (
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import require_own_records, wait_for_leader_log
-from swarmledger.protocol.version import SOFTWARE_VERSION
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.storage.models import create_layout
+from swarmledger.versions import SOFTWARE_VERSION
 
 SUPERVISOR = web.AppKey("supervisor", StudySupervisor)
 

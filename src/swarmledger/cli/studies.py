@@ -68,6 +68,8 @@ def create_study(
     with SiteReader(site) as reader:
         reader.check_database()
         consortium_id, members = reader.history.state.study_id, list(reader.history.state.members)
+        # Every member's release supports the consortium's format.
+        version = reader.history.state.configuration.next_format_version
     invited = [
         replace(member, incarnation=bytes(INCARNATION_SIZE)) for member in _select_members(members, member_names)
     ]
@@ -76,7 +78,9 @@ def create_study(
             reader = stack.enter_context(SiteReader(Site(continue_from)))
             print_fork_notice(reader)
             layout, digest, predecessor = read_predecessor(reader, round_number, model_path)
-            geneses = [create_genesis(settings, invited, layout, digest, predecessor) for settings in settings_list]
+            geneses = [
+                create_genesis(settings, invited, layout, digest, predecessor, version) for settings in settings_list
+            ]
             for genesis in geneses:
                 compare_with_predecessor(reader, genesis, allow_setting_changes)
             if model_path is None:
@@ -86,7 +90,7 @@ def create_study(
         elif model_path is not None:
             check_complete_checkpoint(model_path)
             layout, digest = hash_model_file(model_path)
-            geneses = [create_genesis(settings, invited, layout, digest) for settings in settings_list]
+            geneses = [create_genesis(settings, invited, layout, digest, None, version) for settings in settings_list]
             blocks = ModelFile(model_path).iterate_canonical_blocks()
         else:
             raise click.UsageError("pass --model with the initial model")

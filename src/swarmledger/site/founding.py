@@ -31,9 +31,10 @@ def create_genesis(
     layout: ModelLayout,
     digest: ModelDigest,
     predecessor: Predecessor | None = None,
+    format_version: int = LEDGER_FORMAT_VERSION,
 ) -> Genesis:
     genesis = Genesis(
-        format_version=LEDGER_FORMAT_VERSION,
+        format_version=format_version,
         created_at_milliseconds=time.time_ns() // 1_000_000,
         settings=settings,
         founders=tuple(founders),
