@@ -26,7 +26,7 @@ sys.exit(pytest.main(["-x", "-q", "-s", sys.argv[2]]))
 @pytest.mark.timeout(1200)
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
 @pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
-@pytest.mark.parametrize("test_name", ["codecs", "delta", "int2", "ring"])
+@pytest.mark.parametrize("test_name", ["codecs", "constraints", "delta", "int2", "ring"])
 @pytest.mark.long_running
 def test_kernels_pass_under_sanitizers(test_name, flags, tmp_path):
     extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]

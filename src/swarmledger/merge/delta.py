@@ -44,6 +44,15 @@ def create_encoding_steps(layout: ChunkLayout, index: int, data: Buffer, base: B
     return encoded or data
 
 
+def measure_prefix(layout: ChunkLayout, index: int, data: Buffer, base: Buffer, byte_count: int) -> Steps[int]:
+    """Return the size of the encoding of a chunk's first `byte_count` bytes, which is a multiple of 8."""
+    if not native.IS_AVAILABLE:
+        return byte_count
+    element_type = native.KERNEL_TYPES.index(_choose_dtype(layout, index, base))
+    encoded, _ = yield "encode_delta", (memoryview(data)[:byte_count], memoryview(base)[:byte_count], element_type)
+    return len(encoded) or byte_count
+
+
 def create_decoding_steps(layout: ChunkLayout, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
     dtype = _choose_dtype(layout, index, base)
     if len(encoded) == len(base):

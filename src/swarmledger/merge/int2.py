@@ -9,7 +9,7 @@ A record has these parts, all little-endian:
   all zeros of the base, and then the first and the last index of each range.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,6 +30,10 @@ _SCALE_BIAS = (1023 - 256) << 6
 _HAS_MASK = 0x8000
 _KEEPS_ZEROS = 0x80
 _MIN_RANGE_LENGTH = 16
+_WHOLE_RECORD_BYTES = SCALE_BYTES + BLOCK_SIZE // 4
+_MAX_MASK_BYTES = 1 + 2 * (BLOCK_SIZE // _MIN_RANGE_LENGTH + 1)
+
+CountT = TypeVar("CountT", int, NDArray[np.int64])
 
 
 class Blocks(NamedTuple):
@@ -55,13 +59,18 @@ def encode_records(blocks: Blocks, differences: NDArray[np.float64], seed: int) 
     codes = (is_large + 2 * (values < 0)).astype(np.uint32)
     scales = energies.astype(np.float64) / _fold_terms(values * _LEVELS[codes]) * units
     scale_bits = ((scales.view(np.int64) + 2 ** (_SCALE_SHIFT - 1)) >> _SCALE_SHIFT) - _SCALE_BIAS
-    records = []
-    for index, (count, bits) in enumerate(zip(blocks.counts.tolist(), scale_bits.tolist(), strict=True)):
-        fields = codes[index, : len(_CODE_SHIFTS) * _count_words(count)].reshape(len(_CODE_SHIFTS), -1)
-        words = (fields << _CODE_SHIFTS).sum(axis=0).astype("<u4")
-        mask = _encode_mask(differences[index, :count] == 0, blocks.is_base_zero[index, :count])
-        records += [(bits | _HAS_MASK if mask else bits).to_bytes(SCALE_BYTES, "little"), words.tobytes(), mask]
-    return is_changed, b"".join(records)
+    records = np.zeros((len(codes), _WHOLE_RECORD_BYTES + _MAX_MASK_BYTES), np.uint8)
+    sizes = SCALE_BYTES + 4 * _count_words(blocks.counts)
+    for size in np.unique(sizes).tolist():
+        is_selected, word_count = sizes == size, size // 4
+        fields = codes[is_selected, : len(_CODE_SHIFTS) * word_count].reshape(-1, len(_CODE_SHIFTS), word_count)
+        records[is_selected, SCALE_BYTES:size] = (fields << _CODE_SHIFTS).sum(axis=1, dtype="<u4").view(np.uint8)
+    for index, mask in _encode_masks(blocks, differences == 0).items():
+        records[index, sizes[index] : sizes[index] + len(mask)] = mask
+        sizes[index] += len(mask)
+        scale_bits[index] |= _HAS_MASK
+    records[:, :SCALE_BYTES] = scale_bits.astype("<u2")[:, None].view(np.uint8)
+    return is_changed, records[np.arange(records.shape[1]) < sizes[:, None]].tobytes()
 
 
 def decode_records(
@@ -70,31 +79,35 @@ def decode_records(
     """Return a row of differences for each block, or None if `records` is malformed."""
     values = np.zeros(blocks.is_base_zero.shape, np.float32)
     is_masked = np.zeros(values.shape, bool)
-    scale_bits = np.zeros(len(values), np.int64)
-    offset = 0
-    for index in np.flatnonzero(is_changed).tolist():
-        count = int(blocks.counts[index])
-        word_count = _count_words(count)
-        start = offset
-        offset += SCALE_BYTES + 4 * word_count
+    sizes = (SCALE_BYTES + 4 * _count_words(blocks.counts)) * is_changed
+    starts, offset = [], 0
+    for index, size in enumerate(sizes.tolist()):
+        starts.append(offset)
+        offset += size
         if offset > len(records):
             return None
-        scale_bits[index] = int.from_bytes(records[start : start + SCALE_BYTES], "little")
-        codes = np.frombuffer(records, "<u4", word_count, start + SCALE_BYTES) >> _CODE_SHIFTS & 3
-        values[index, :count] = _LEVELS[codes.reshape(-1)[:count]]
-        if scale_bits[index] & _HAS_MASK:
+        if size and records[starts[-1] + 1] << 8 & _HAS_MASK:
+            count = blocks.counts[index]
             mask_size = _decode_mask(records, offset, blocks.is_base_zero[index, :count], is_masked[index, :count])
             if mask_size is None:
                 return None
             offset += mask_size
     if offset != len(records):
         return None
+    scale_bits = np.zeros(len(values), np.int64)
+    for count in np.unique(blocks.counts[is_changed]).tolist():
+        is_selected = is_changed & (blocks.counts == count)
+        offsets = np.array(starts)[is_selected, None] + np.arange(SCALE_BYTES + 4 * _count_words(count))
+        rows = np.frombuffer(records, np.uint8)[offsets]
+        scale_bits[is_selected] = rows[:, :SCALE_BYTES].view("<u2")[:, 0]
+        codes = rows[:, None, SCALE_BYTES:].view("<u4") >> _CODE_SHIFTS & 3
+        values[is_selected, :count] = _LEVELS[codes.reshape(len(rows), -1)[:, :count]]
     _rotate_blocks(blocks, values, seed, is_inverse=True)
     scales = ((scale_bits % _HAS_MASK + _SCALE_BIAS) << _SCALE_SHIFT).view(np.float64)
     return np.where(is_masked, 0.0, values * scales[:, None])
 
 
-def _count_words(count: int) -> int:
+def _count_words(count: CountT) -> CountT:
     return -(-count // len(_CODE_SHIFTS))
 
 
@@ -120,17 +133,23 @@ def _fold_terms(terms: Float32Array) -> Float32Array:
     return terms[:, 0]
 
 
-def _encode_mask(is_unchanged: NDArray[np.bool], is_base_zero: NDArray[np.bool]) -> bytes:
-    """A range at either end of the block has no minimum length, because its row may continue in the next block."""
-    if not is_unchanged.any():
-        return b""
-    keeps_zeros = bool(is_base_zero.any() and is_unchanged[is_base_zero].all())
-    bounds = []
-    for start, stop in np.flatnonzero(np.diff(is_unchanged, prepend=False, append=False)).reshape(-1, 2).tolist():
-        is_long = stop - start >= _MIN_RANGE_LENGTH or start == 0 or stop == len(is_unchanged)
-        if is_long and not (keeps_zeros and is_base_zero[start:stop].all()):
-            bounds += [start, stop - 1]
-    return bytes([len(bounds) // 2 + keeps_zeros * _KEEPS_ZEROS, *bounds]) if bounds or keeps_zeros else b""
+def _encode_masks(blocks: Blocks, is_unchanged: NDArray[np.bool]) -> dict[int, list[int]]:
+    """Return the bytes of the mask of each block that has one, by the block's index.
+
+    A range at either end of the block has no minimum length, because its row may continue in the next block.
+    """
+    is_unchanged = is_unchanged & (np.arange(BLOCK_SIZE) < blocks.counts[:, None])
+    keeps_zeros = blocks.is_base_zero.any(axis=1) & ~(blocks.is_base_zero & ~is_unchanged).any(axis=1)
+    masks = {index: [_KEEPS_ZEROS] for index in np.flatnonzero(keeps_zeros).tolist()}
+    edges = np.flatnonzero(np.diff(is_unchanged, prepend=False, append=False))
+    (indices, starts), stops = np.divmod(edges[::2], BLOCK_SIZE + 1), edges[1::2] % (BLOCK_SIZE + 1)
+    is_long = (stops - starts >= _MIN_RANGE_LENGTH) | (starts == 0) | (stops == blocks.counts[indices])
+    for index, start, stop in np.stack([indices, starts, stops], axis=1)[is_long].tolist():
+        if not (keeps_zeros[index] and blocks.is_base_zero[index, start:stop].all()):
+            mask = masks.setdefault(index, [0])
+            mask[0] += 1
+            mask += [start, stop - 1]
+    return masks
 
 
 def _decode_mask(

@@ -90,6 +90,13 @@ def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /)
     return sums.tobytes()
 
 
+def average_sums(inputs: KernelInputs, divisor: float, limit: float, /) -> bytes | None:
+    """Return the float64 total of the sums in `inputs` divided by `divisor`, or None unless it is within `limit`."""
+    with np.errstate(all="ignore"):
+        means = sum((np.frombuffer(sums) for sums, _, _ in inputs), np.zeros(1)) / divisor
+        return means.tobytes() if np.abs(means).max() <= limit else None
+
+
 def apply_codes(quantization: Quantization, encoded: Buffer, base: Buffer, exact: Buffer, /) -> bytes | None:
     """Return the chunk: base plus the differences inside the runs, and the bytes of `exact` between them."""
     differences = _decode_differences(quantization, encoded, base)

@@ -11,7 +11,9 @@ from swarmledger.merge import native
 
 ResultT = TypeVar("ResultT")
 
-KernelName: TypeAlias = Literal["encode_delta", "decode_delta", "quantize_update", "apply_codes"]
+KernelName: TypeAlias = Literal[
+    "encode_delta", "decode_delta", "quantize_update", "apply_codes", "encode_flags", "apply_flags"
+]
 KernelCall: TypeAlias = tuple[KernelName, tuple[object, ...]]
 """`_native.pyi` has the arguments and the result of each kernel."""
 Steps: TypeAlias = Generator[KernelCall, Any, ResultT]

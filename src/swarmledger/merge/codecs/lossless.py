@@ -36,9 +36,7 @@ class ExactArithmetic:
         return encoded or chunk, squared_distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
-        element_type = self._find_kernel_type(index, base)
-        # The kernel does not record which float64 elements are changed.
-        if element_type is None or native.KERNEL_TYPES[element_type] == "F64" or not isinstance(self._rule, MeanRule):
+        if (element_type := self._find_mean_type(index, base)) is None or not isinstance(self._rule, MeanRule):
             decoded = (item._replace(data=decode_delta(self._layout, index, item.data, base)) for item in inputs)
             return self._rule.reduce_group(self._layout, index, decoded, base)
         weighted = tuple((item.data, item.sample_count, self._rule.compute_scale(item.distance)) for item in inputs)
@@ -50,7 +48,14 @@ class ExactArithmetic:
     def combine_sums(
         self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer, keeps_indices: bool = False
     ) -> Buffer:
-        merged: Buffer = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
+        merged: Buffer
+        element_type = self._find_mean_type(index, base)
+        # The rule raises the error for a partial sum of another size.
+        if element_type is not None and {*map(len, partials)} == {self._count_sum_bytes(element_type, base)}:
+            inputs = tuple((sums, 1, None) for sums in partials)
+            merged = native.kernels.round_means(inputs, total_sample_count, base, element_type)
+        else:
+            merged = self._rule.combine_groups(self._layout, index, partials, total_sample_count, base)
         if keeps_indices:
             merged = bytearray(merged)
             for byte_range in self._layout.find_index_ranges(index):
@@ -59,6 +64,14 @@ class ExactArithmetic:
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         return delta.create_decoding_steps(self._layout, index, encoded, base)
+
+    def _find_mean_type(self, index: int, base: Buffer) -> int | None:
+        """The kernels of the mean do not record which float64 elements are changed."""
+        element_type = self._find_kernel_type(index, base) if isinstance(self._rule, MeanRule) else None
+        return None if element_type == native.KERNEL_TYPES.index("F64") else element_type
+
+    def _count_sum_bytes(self, element_type: int, base: Buffer) -> int:
+        return len(base) // NUMPY_DTYPES[native.KERNEL_TYPES[element_type]].itemsize * NUMPY_DTYPES["F64"].itemsize
 
     def _find_kernel_type(self, index: int, base: Buffer) -> int | None:
         """Return the element type if the native module can process the chunk as one float array."""

@@ -5,7 +5,7 @@ partial sum is the 4-byte length of the exact part's result, that result, and th
 
 A small step changes few bits of a 16-bit float, so its lossless delta can be shorter than its codes. The encoded chunk
 is then _DELTA_MARKER, the 8-byte rounding seed and the whole chunk's delta. The owner quantizes such an update before
-it sums it, so the choice never changes the model.
+it sums it, so the choice never changes the model. It is made on the delta of the chunk's first _DELTA_SAMPLE_BYTES.
 
 The flags of constraints.py may precede any other encoding, after their 4-byte length plus _HAS_FLAGS. Without them, an
 update or a partial sum has the default flags, and a merged chunk needs no correction.
@@ -16,29 +16,35 @@ import hashlib
 from array import array
 from collections.abc import Sequence
 from types import ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmledger.merge import delta, native, quantization
-from swarmledger.merge.codecs.constraints import ChunkConstraints, Flags
+from swarmledger.merge import constraints, delta, native, quantization
+from swarmledger.merge.bitmap import convert_deflate_stream
 from swarmledger.merge.codecs.interface import Codec
 from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
+from swarmledger.merge.constraints import DEFAULT_FLAGS
 from swarmledger.merge.layout import ChunkLayout, ModelLayout, Segment, is_index_tensor
 from swarmledger.merge.quantization import CODE_BITS, Quantization, is_quantized
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
-from swarmledger.merge.steps import KernelName, Steps, run_steps
+from swarmledger.merge.steps import KernelName, Steps, run_batch, run_steps
 from swarmledger.merge.validation import check_encoded_update, compute_magnitude_limit
+
+ResultT = TypeVar("ResultT")
 
 _LENGTH_BYTES = 4
 _SEED_BYTES = 8
 _DELTA_MARKER = b"\xff" * _LENGTH_BYTES
 _HAS_FLAGS = 1 << 31
+_DELTA_SAMPLE_BYTES = 16 * 1024
+# The whole chunk's delta is computed unless its sample is longer than the codes by this factor.
+_DELTA_SAMPLE_MARGIN = 1.1
 # Rounding a step up can raise a difference above the magnitude limit, but never to twice that limit.
 _MAX_MERGED_DIFFERENCE = 2 * compute_magnitude_limit(1)
 
@@ -113,6 +119,10 @@ class QuantizedCodec(Codec):
     def _kernels(self) -> ModuleType:
         return native.kernels if native.is_enabled() else quantization
 
+    @property
+    def _flag_kernels(self) -> ModuleType:
+        return native.kernels if native.is_enabled() else constraints
+
     def create_encoding_steps(
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
     ) -> Steps[tuple[Buffer, float]]:
@@ -125,12 +135,10 @@ class QuantizedCodec(Codec):
             limit = compute_magnitude_limit(sample_count)
             codes, quantized_distance = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
-        encoded = _join_parts(exact, codes)
-        if runs:
-            constraints = ChunkConstraints(runs, base)
-            encoded = _prepend_flags(constraints.encode_unless_default(constraints.measure_flags(chunk)), encoded)
+        flags = (yield from _call_flag_kernel("encode_flags", runs, chunk, base)) if runs else DEFAULT_FLAGS
+        encoded = _join_parts(exact, codes, None if flags == DEFAULT_FLAGS else flags)
         if self._exact_layout.parts[index].has_16_bit_runs:
-            encoded = min(encoded, (yield from self._encode_as_delta(index, chunk, base, seed)), key=len)
+            encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base, seed)
         return encoded, distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
@@ -138,29 +146,19 @@ class QuantizedCodec(Codec):
         if not runs:
             exact_inputs = [item._replace(data=self._split_result(index, item.data)[0]) for item in inputs]
             return _join_parts(self._exact_codec.sum_inputs(index, exact_inputs, exact_base), b"")
-        constraints = ChunkConstraints(runs, base)
-        exact_inputs, quantized_inputs, input_flags = [], [], []
-        for data, sample_count, distance in inputs:
-            if not _is_delta(data):
-                encoded_flags, data = _split_flags(data)
-                exact, codes = self._split_result(index, data)
-                flags = constraints.decode_flags(encoded_flags)
-            else:
-                chunk, seed = run_steps(self._decode_as_delta(index, data, base))
-                exact, limit = self._split_chunk(index, chunk)[1], compute_magnitude_limit(sample_count)
-                codes = run_steps(_call_kernel("quantize_update", runs, chunk, base, limit, seed))[0]
-                flags = constraints.measure_flags(chunk)
+        exact_inputs, quantized_inputs, flag_inputs = [], [], []
+        steps = {number: self._split_update(index, item, runs, base) for number, item in enumerate(inputs)}
+        for (exact, codes, flags), (_, sample_count, distance) in zip(run_batch(steps).values(), inputs, strict=True):
             scale = self._rule.compute_scale(distance)
             exact_inputs.append(MergeInput(exact, sample_count, distance))
             quantized_inputs.append((codes, sample_count, scale))
-            # A clipped update lies between its values and the base.
-            input_flags.append(flags if scale is None else flags & constraints.base_flags)
+            flag_inputs.append((flags, sample_count, scale))
+        flags, _ = _check_flags(self._flag_kernels.intersect_flags(runs, tuple(flag_inputs), base))
         sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base)
         if sums is None:
             raise SchemaError(f"an update's codes for chunk {index} are malformed")
         exact_sums = self._exact_codec.sum_inputs(index, exact_inputs, exact_base) if exact_base else b""
-        group_flags = constraints.encode_unless_default(functools.reduce(np.bitwise_and, input_flags))
-        return _prepend_flags(group_flags, _join_parts(exact_sums, sums))
+        return _join_parts(exact_sums, sums, None if flags == DEFAULT_FLAGS else flags)
 
     def combine_sums(
         self, index: int, partials: Sequence[Buffer], total_sample_count: int, base: Buffer, keeps_indices: bool = False
@@ -172,17 +170,17 @@ class QuantizedCodec(Codec):
             exact = self._exact_codec.combine_sums(index, exact_sums, total_sample_count, exact, keeps_indices)
         if not runs:
             return _join_parts(exact, b"")
-        differences = np.zeros(self._exact_layout.parts[index].quantized_count)
-        with np.errstate(all="ignore"):
-            for sums in quantized_sums:
-                if len(sums) != differences.nbytes:
-                    raise SchemaError(f"a sum of chunk {index} has {len(sums)} bytes, expected {differences.nbytes}")
-                differences += np.frombuffer(sums)
-            differences /= total_sample_count
-            if not -_MAX_MERGED_DIFFERENCE <= differences.min() <= differences.max() <= _MAX_MERGED_DIFFERENCE:
-                raise SchemaError(f"the sums of chunk {index} are not finite or exceed the magnitude limit")
-        flags = functools.reduce(np.bitwise_and, map(ChunkConstraints(runs, base).decode_flags, group_flags))
-        return self._join_merged(index, exact, runs, differences, flags, base)
+        expected_size = self._exact_layout.parts[index].quantized_count * NUMPY_DTYPES["F64"].itemsize
+        for sums in quantized_sums:
+            if len(sums) != expected_size:
+                raise SchemaError(f"a sum of chunk {index} has {len(sums)} bytes, expected {expected_size}")
+        sum_inputs = tuple((sums, 1, None) for sums in quantized_sums)
+        differences = self._kernels.average_sums(sum_inputs, total_sample_count, _MAX_MERGED_DIFFERENCE)
+        if differences is None:
+            raise SchemaError(f"the sums of chunk {index} are not finite or exceed the magnitude limit")
+        flag_inputs = tuple((DEFAULT_FLAGS if flags is None else flags, 1, None) for flags in group_flags)
+        flags, has_flags = _check_flags(self._flag_kernels.intersect_flags(runs, flag_inputs, base))
+        return self._join_merged(index, exact, runs, differences, flags if has_flags else None, base)
 
     def encode_merged(
         self,
@@ -199,8 +197,8 @@ class QuantizedCodec(Codec):
             exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
         if not runs:
             return _join_parts(exact, b"")
-        flags = ChunkConstraints(runs, base).create_run_flags(non_negative_runs, is_unchanged)
-        return self._join_merged(index, exact, runs, differences, flags, base)
+        flags = constraints.encode_run_flags(runs, non_negative_runs, is_unchanged, base)
+        return self._join_merged(index, exact, runs, differences.data, flags, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         runs, exact_base = self._split_chunk(index, base)
@@ -215,36 +213,50 @@ class QuantizedCodec(Codec):
             raise SchemaError(f"the merged codes of chunk {index} are malformed")
         if not runs or encoded_flags is None:
             return chunk
-        constraints = ChunkConstraints(runs, base)
-        return constraints.apply_flags(constraints.decode_flags(encoded_flags), chunk)
+        encoded_flags = convert_deflate_stream(encoded_flags, len(base))
+        corrected: Buffer | None = yield from _call_flag_kernel("apply_flags", runs, encoded_flags, base, chunk)
+        return _check_flags(corrected)
 
     def estimate_encoded_fraction(self) -> float:
         return estimate_update_size(self._layout, self._compression) / self._layout.data_size
 
-    def _join_merged(
-        self,
-        index: int,
-        exact: Buffer,
-        runs: Quantization,
-        differences: NDArray[np.float64],
-        flags: Flags,
-        base: Buffer,
-    ) -> bytes:
-        codes = self._kernels.quantize_differences(runs, differences.data, base, self._derive_seed(""))
-        encoded = _join_parts(exact, codes)
-        if flags.any():
-            constraints = ChunkConstraints(runs, base)
-            chunk = self.decode_merged(index, encoded, base)
-            if constraints.apply_flags(flags, chunk) != chunk:
-                encoded = _prepend_flags(constraints.encode_flags(flags), encoded)
-        if self._exact_layout.parts[index].has_16_bit_runs:
-            chunk = self.decode_merged(index, encoded, base)
-            encoded = min(encoded, run_steps(self._encode_as_delta(index, chunk, base, 0)), key=len)
-        return encoded
+    def _split_update(
+        self, index: int, update: MergeInput, runs: Quantization, base: Buffer
+    ) -> Steps[tuple[Buffer, Buffer, Buffer]]:
+        """Return the exact part, the codes and the flags of an encoded chunk."""
+        if not _is_delta(update.data):
+            flags, data = _split_flags(update.data)
+            return *self._split_result(index, data), DEFAULT_FLAGS if flags is None else flags
+        chunk, seed = yield from self._decode_as_delta(index, update.data, base)
+        limit = compute_magnitude_limit(update.sample_count)
+        codes, _ = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
+        measured_flags = yield from _call_flag_kernel("encode_flags", runs, chunk, base)
+        return self._split_chunk(index, chunk)[1], codes, measured_flags
 
-    def _encode_as_delta(self, index: int, chunk: Buffer, base: Buffer, seed: int) -> Steps[bytes]:
-        encoded = yield from delta.create_encoding_steps(self._layout, index, chunk, base)
-        return _DELTA_MARKER + seed.to_bytes(_SEED_BYTES, "little") + encoded
+    def _join_merged(
+        self, index: int, exact: Buffer, runs: Quantization, differences: Buffer, flags: bytes | None, base: Buffer
+    ) -> bytes:
+        codes = self._kernels.quantize_differences(runs, differences, base, self._derive_seed(""))
+        encoded = _join_parts(exact, codes)
+        has_16_bit_runs = self._exact_layout.parts[index].has_16_bit_runs
+        if flags is None and not has_16_bit_runs:
+            return encoded
+        chunk = self.decode_merged(index, encoded, base)
+        if flags is not None:
+            corrected = _check_flags(run_steps(_call_flag_kernel("apply_flags", runs, flags, base, chunk)))
+            if corrected != chunk:
+                encoded, chunk = _join_parts(exact, codes, flags), corrected
+        return run_steps(self._replace_by_shorter_delta(index, encoded, chunk, base)) if has_16_bit_runs else encoded
+
+    def _replace_by_shorter_delta(
+        self, index: int, encoded: bytes, chunk: Buffer, base: Buffer, seed: int = 0
+    ) -> Steps[bytes]:
+        if len(base) >= 4 * _DELTA_SAMPLE_BYTES:
+            sample_size = yield from delta.measure_prefix(self._layout, index, chunk, base, _DELTA_SAMPLE_BYTES)
+            if sample_size * len(base) > _DELTA_SAMPLE_MARGIN * len(encoded) * _DELTA_SAMPLE_BYTES:
+                return encoded
+        data = yield from delta.create_encoding_steps(self._layout, index, chunk, base)
+        return min(encoded, _DELTA_MARKER + seed.to_bytes(_SEED_BYTES, "little") + data, key=len)
 
     def _decode_as_delta(self, index: int, encoded: Buffer, base: Buffer) -> Steps[tuple[Buffer, int]]:
         """Return the chunk and the seed."""
@@ -272,6 +284,16 @@ def _call_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
     return (yield name, arguments) if native.is_enabled() else getattr(quantization, name)(*arguments)
 
 
+def _call_flag_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
+    return (yield name, arguments) if native.is_enabled() else getattr(constraints, name)(*arguments)
+
+
+def _check_flags(result: ResultT | None) -> ResultT:
+    if result is None:
+        raise SchemaError("the flags of a chunk are malformed")
+    return result
+
+
 def _derive_seed(round_seed: bytes, member_name: str) -> int:
     return int.from_bytes(hashlib.sha256(round_seed + member_name.encode()).digest()[:_SEED_BYTES], "little")
 
@@ -280,21 +302,16 @@ def _is_delta(encoded: Buffer) -> bool:
     return encoded[: len(_DELTA_MARKER)] == _DELTA_MARKER
 
 
-def _prepend_flags(encoded_flags: bytes | None, encoded: bytes) -> bytes:
-    if encoded_flags is None:
-        return encoded
-    return b"".join([(_HAS_FLAGS + len(encoded_flags)).to_bytes(_LENGTH_BYTES, "little"), encoded_flags, encoded])
-
-
 def _split_flags(data: Buffer) -> tuple[Buffer | None, Buffer]:
-    """The inverse of `_prepend_flags`. A length beyond the end leaves an empty encoding, which is malformed."""
+    """Return the flags, if any, and the rest. A length beyond the end leaves an empty encoding, which is malformed."""
     view = memoryview(data)
     length = int.from_bytes(view[:_LENGTH_BYTES], "little") - _HAS_FLAGS
     return (None, data) if length < 0 else (view[_LENGTH_BYTES:][:length], view[_LENGTH_BYTES + length :])
 
 
-def _join_parts(exact: Buffer, quantized: Buffer) -> bytes:
-    return b"".join([len(exact).to_bytes(_LENGTH_BYTES, "little"), exact, quantized])
+def _join_parts(exact: Buffer, quantized: Buffer, flags: bytes | None = None) -> bytes:
+    prefix = [] if flags is None else [(_HAS_FLAGS + len(flags)).to_bytes(_LENGTH_BYTES, "little"), flags]
+    return b"".join([*prefix, len(exact).to_bytes(_LENGTH_BYTES, "little"), exact, quantized])
 
 
 def _divide_chunk(layout: ModelLayout, index: int) -> _ChunkParts:

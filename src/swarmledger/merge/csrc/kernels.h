@@ -74,6 +74,26 @@ size_t quantize(
 int sum_codes(double *sums, Quantization quantization, const Input *inputs, size_t input_count, const uint8_t *base);
 int apply_codes(uint8_t *output, Quantization quantization, Bytes encoded, const uint8_t *base);
 
+/* A bitmap in memory is followed by this many bytes of its own, so that every word of it can be loaded and stored. */
+enum { BITMAP_PADDING_BYTES = 8 };
+
+INLINE size_t get_bitmap_capacity(size_t size) { return size + 4 * BITMAP_PADDING_BYTES; }
+
+size_t encode_bitmap(uint8_t *restrict output, Bytes bitmap);
+int decode_bitmap(uint8_t *restrict bitmap, size_t size, Bytes encoded);
+
+/* The size of the `output` or `work_space` of the next three functions. */
+size_t get_flags_capacity(Quantization quantization);
+size_t encode_flags(uint8_t *output, Quantization quantization, const uint8_t *chunk, const uint8_t *base);
+int intersect_flags(
+    uint8_t *output, size_t *size, int *has_flags, Quantization quantization, const Input *inputs, size_t input_count,
+    const uint8_t *base
+);
+int apply_flags(uint8_t *chunk, uint8_t *work_space, Quantization quantization, Bytes encoded, const uint8_t *base);
+
+int average_sums(uint8_t *output, const Input *inputs, size_t input_count, size_t count, double divisor, double limit);
+void round_means(uint8_t *output, const Input *inputs, size_t input_count, double divisor, Bytes base, ElementType type);
+
 /* Buffers from Python have any alignment. */
 typedef double Float64 __attribute__((aligned(1), may_alias));
 typedef float Float32 __attribute__((aligned(1), may_alias));

@@ -144,6 +144,68 @@ static PyObject *call_sum_codes(PyObject *module, PyObject *arguments) {
     return finish_decoding(result, is_valid);
 }
 
+static int have_size(InputList list, size_t size) {
+    int is_equal = 1;
+    for (size_t i = 0; i < list.count; i++) is_equal &= list.inputs[i].encoded.size == size;
+    return is_equal;
+}
+
+static PyObject *call_average_sums(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *result = NULL;
+    InputList list = {0};
+    double divisor, limit;
+    int is_valid = 0;
+    if (!PyArg_ParseTuple(arguments, "O!dd", &PyTuple_Type, &tuple, &divisor, &limit)) return NULL;
+    if (parse_inputs(&list, tuple)) {
+        size_t size = list.count ? list.inputs[0].encoded.size : 0;
+        result = allocate_result(size % sizeof(double) == 0 && have_size(list, size), size);
+        Py_BEGIN_ALLOW_THREADS
+        if (result)
+            is_valid = average_sums(get_output(result), list.inputs, list.count, size / sizeof(double), divisor, limit);
+        Py_END_ALLOW_THREADS
+    }
+    release_inputs(&list);
+    return finish_decoding(result, is_valid);
+}
+
+static PyObject *call_round_means(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *result = NULL;
+    Py_buffer base;
+    InputList list = {0};
+    double divisor;
+    int type;
+    if (!PyArg_ParseTuple(arguments, "O!dy*i", &PyTuple_Type, &tuple, &divisor, &base, &type)) return NULL;
+    int is_valid = is_array_valid(&base, type) && type >= F32 && type <= F16;
+    if (parse_inputs(&list, tuple))
+        result = allocate_result(is_valid && have_size(list, base.len / get_width(type) * sizeof(double)), base.len);
+    Py_BEGIN_ALLOW_THREADS
+    if (result) round_means(get_output(result), list.inputs, list.count, divisor, get_bytes(&base), type);
+    Py_END_ALLOW_THREADS
+    release_inputs(&list), PyBuffer_Release(&base);
+    return result;
+}
+
+static PyObject *call_intersect_flags(PyObject *module, PyObject *arguments) {
+    PyObject *tuple, *result = NULL;
+    RunTable table;
+    Py_buffer base;
+    InputList list = {0};
+    size_t size = 0;
+    int is_valid = 0, has_flags = 0;
+    if (!PyArg_ParseTuple(arguments, "O&O!y*", parse_runs, &table, &PyTuple_Type, &tuple, &base)) return NULL;
+    Quantization quantization = table.quantization;
+    if (parse_inputs(&list, tuple))
+        result = allocate_result(table.end_offset <= (size_t)base.len, get_flags_capacity(quantization));
+    Py_BEGIN_ALLOW_THREADS
+    if (result)
+        is_valid = intersect_flags(get_output(result), &size, &has_flags, quantization, list.inputs, list.count, base.buf);
+    Py_END_ALLOW_THREADS
+    release_inputs(&list), PyBuffer_Release(&base);
+    if (!result || !is_valid) return finish_decoding(result, 0);
+    if (_PyBytes_Resize(&result, (Py_ssize_t)size) < 0) return NULL;
+    return Py_BuildValue("NO", result, has_flags ? Py_True : Py_False);
+}
+
 /* Copies `exact` to the bytes of `output` that are in no run. */
 static void fill_gaps(uint8_t *output, size_t size, Quantization quantization, const uint8_t *exact) {
     size_t offset = 0;
@@ -156,10 +218,13 @@ static void fill_gaps(uint8_t *output, size_t size, Quantization quantization, c
 }
 
 /* The kernels that every byte of a model passes through. `run_calls` runs many of them at once. */
-typedef enum { ENCODE_DELTA, DECODE_DELTA, QUANTIZE_UPDATE, APPLY_CODES, KERNEL_COUNT } Kernel;
-static const char *const KERNEL_NAMES[] = {"encode_delta", "decode_delta", "quantize_update", "apply_codes"};
+typedef enum { ENCODE_DELTA, DECODE_DELTA, QUANTIZE_UPDATE, APPLY_CODES, ENCODE_FLAGS, APPLY_FLAGS, KERNEL_COUNT } Kernel;
+static const char *const KERNEL_NAMES[] = {
+    "encode_delta", "decode_delta", "quantize_update", "apply_codes", "encode_flags", "apply_flags",
+};
 
-/* `input` is an encoder's chunk or a decoder's encoding. A kernel sets the last three fields. */
+/* `input` is an encoder's chunk or a decoder's encoding. `exact` is a decoder's exact part, or the chunk to correct.
+ * A kernel sets the last three fields. */
 typedef struct {
     Kernel kernel;
     Py_buffer input, base, exact;
@@ -201,6 +266,17 @@ static PyObject *prepare_call(Call *call, PyObject *pair) {
         if (!PyArg_ParseTuple(arguments, "O&y*y*y*", parse_runs, table, input, base, &call->exact)) return NULL;
         size_t size = (size_t)base->len;
         return allocate_result(table->end_offset <= size && table->byte_count + call->exact.len == size, size);
+    case ENCODE_FLAGS:
+        if (!PyArg_ParseTuple(arguments, "O&y*y*", parse_runs, table, input, base)) return NULL;
+        return allocate_result(
+            input->len == base->len && table->end_offset <= (size_t)base->len, get_flags_capacity(table->quantization)
+        );
+    case APPLY_FLAGS:
+        if (!PyArg_ParseTuple(arguments, "O&y*y*y*", parse_runs, table, input, base, &call->exact)) return NULL;
+        return allocate_result(
+            call->exact.len == base->len && table->end_offset <= (size_t)base->len,
+            base->len + get_flags_capacity(table->quantization)
+        );
     default:
         return PyErr_Format(PyExc_ValueError, "there is no kernel named %s", name);
     }
@@ -217,6 +293,11 @@ static void run_call(Call *call) {
     } else if (call->kernel == QUANTIZE_UPDATE) {
         call->size =
             quantize(output, quantization, input.data, 0, base.data, call->limit, call->seed, &call->squared_distance);
+    } else if (call->kernel == ENCODE_FLAGS) {
+        call->size = encode_flags(output, quantization, input.data, base.data), call->is_valid = 1;
+    } else if (call->kernel == APPLY_FLAGS) {
+        memcpy(output, call->exact.buf, call->size = base.size);
+        call->is_valid = apply_flags(output, output + base.size, quantization, input, base.data);
     } else {
         fill_gaps(output, base.size, quantization, call->exact.buf);
         call->is_valid = apply_codes(output, quantization, input, base.data);
@@ -226,8 +307,11 @@ static void run_call(Call *call) {
 static PyObject *take_result(Call *call) {
     PyObject *output = call->output;
     call->output = NULL;
-    if (call->kernel == DECODE_DELTA || call->kernel == APPLY_CODES) return finish_decoding(output, call->is_valid);
-    return finish_encoding(output, call->size, call->squared_distance);
+    if (call->kernel == ENCODE_DELTA || call->kernel == QUANTIZE_UPDATE)
+        return finish_encoding(output, call->size, call->squared_distance);
+    int has_work_space = call->kernel == ENCODE_FLAGS || call->kernel == APPLY_FLAGS;
+    if (has_work_space && _PyBytes_Resize(&output, (Py_ssize_t)call->size) < 0) return NULL;
+    return finish_decoding(output, call->is_valid);
 }
 
 /* Takes a tuple of (kernel name, arguments). Returns the list of their results. */
@@ -264,6 +348,9 @@ static PyMethodDef methods[] = {
     {"run_calls", call_run_calls, METH_VARARGS, NULL},
     {"sum_deltas", call_sum_deltas, METH_VARARGS, NULL},
     {"quantize_differences", call_quantize_differences, METH_VARARGS, NULL},
+    {"average_sums", call_average_sums, METH_VARARGS, NULL},
+    {"round_means", call_round_means, METH_VARARGS, NULL},
+    {"intersect_flags", call_intersect_flags, METH_VARARGS, NULL},
     {"sum_codes", call_sum_codes, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

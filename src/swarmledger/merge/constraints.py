@@ -5,25 +5,63 @@ if the block has no negative value. The second exists only with int2, because in
 0. It has a bit for each element, which is set if the element has the bits of the base. The flags of a merge are the
 AND of its updates' flags.
 
-Flags travel as the DEFLATE stream of their XOR with the default flags, which are those of a matrix with both signs
-that changes everywhere except in its zeros. The empty stream stands for the flags of the base.
+Flags travel as the `encode_bitmap` of their XOR with the default flags, which are those of a matrix with both signs that
+changes everywhere except in its zeros. The empty string stands for the flags of the base.
+
+csrc/constraints.c has the same three kernels, and gives the same bytes. They return None for malformed flags.
 """
 
 import functools
-import zlib
 from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmledger.merge import bitmap
+from swarmledger.merge.native import KernelInputs
 from swarmledger.merge.quantization import BLOCK_SIZE, Quantization, get_runs, view_runs
-from swarmledger.merge.schema import Buffer, SchemaError
+from swarmledger.merge.schema import Buffer
 
 Flags = NDArray[np.uint8]
+DEFAULT_FLAGS = bitmap.EMPTY
 
 
-class ChunkConstraints:
+def encode_flags(runs: Quantization, chunk: Buffer, base: Buffer, /) -> bytes:
+    constraints = _ChunkConstraints(runs, base)
+    return constraints.encode_flags(constraints.measure_flags(chunk))
+
+
+def intersect_flags(runs: Quantization, inputs: KernelInputs, base: Buffer, /) -> tuple[bytes, bool] | None:
+    """Return the AND of the flags of `inputs`, and whether it has any flag."""
+    constraints = _ChunkConstraints(runs, base)
+    flags = np.full_like(constraints.default_flags, 0xFF)
+    for encoded, _, scale in inputs:
+        if (input_flags := constraints.decode_flags(encoded)) is None:
+            return None
+        # A clipped update lies between its values and the base.
+        flags &= input_flags if scale is None else input_flags & constraints.base_flags
+    return constraints.encode_flags(flags), bool(flags.any())
+
+
+def apply_flags(runs: Quantization, encoded: Buffer, base: Buffer, chunk: Buffer, /) -> bytes | None:
+    """Return `chunk` with +0.0 for the negative values of flagged blocks, and the base's flagged elements."""
+    constraints = _ChunkConstraints(runs, base)
+    flags = constraints.decode_flags(encoded)
+    return None if flags is None else constraints.apply_flags(flags, chunk)
+
+
+def encode_run_flags(
+    runs: Quantization, non_negative_runs: list[bool], is_unchanged: NDArray[np.bool], base: Buffer
+) -> bytes | None:
+    """Return flags that mark whole runs as non-negative, or None if none is set. `is_unchanged` has all elements."""
+    if not any(non_negative_runs) and not (runs.code_bits == 2 and is_unchanged.any()):
+        return None
+    constraints = _ChunkConstraints(runs, base)
+    return constraints.encode_flags(constraints.create_run_flags(non_negative_runs, is_unchanged))
+
+
+class _ChunkConstraints:
     """The flags of the quantized `runs` of one chunk, whose previous bytes are `base`."""
 
     def __init__(self, runs: Quantization, base: Buffer) -> None:
@@ -39,7 +77,7 @@ class ChunkConstraints:
         return self.measure_flags(self._base)
 
     @functools.cached_property
-    def _default_flags(self) -> Flags:
+    def default_flags(self) -> Flags:
         return self._pack_flags([np.zeros(self._block_count, bool)], (bits << 1 == 0 for bits in self._base_bits))
 
     def measure_flags(self, chunk: Buffer) -> Flags:
@@ -54,29 +92,16 @@ class ChunkConstraints:
         return self._pack_flags(block_flags, [is_unchanged])
 
     def encode_flags(self, flags: Flags) -> bytes:
-        if np.array_equal(flags, self.base_flags):
-            return b""
-        return zlib.compress((flags ^ self._default_flags).tobytes(), 1, -zlib.MAX_WBITS)
+        changes = flags ^ self.default_flags
+        return b"" if changes.any() and np.array_equal(flags, self.base_flags) else bitmap.encode_bitmap(changes)
 
-    def encode_unless_default(self, flags: Flags) -> bytes | None:
-        return None if np.array_equal(flags, self._default_flags) else self.encode_flags(flags)
-
-    def decode_flags(self, encoded: Buffer | None) -> Flags:
-        if encoded is None:
-            return self._default_flags
+    def decode_flags(self, encoded: Buffer) -> Flags | None:
         if not encoded:
             return self.base_flags
-        expected_size = len(self._default_flags)
-        try:
-            data = zlib.decompressobj(-zlib.MAX_WBITS).decompress(encoded, expected_size + 1)
-        except zlib.error as error:
-            raise SchemaError(f"the flags of a chunk are malformed: {error}") from error
-        if len(data) != expected_size:
-            raise SchemaError(f"the flags of a chunk expand to {len(data)} bytes, expected {expected_size}")
-        return np.frombuffer(data, np.uint8) ^ self._default_flags
+        changes = bitmap.decode_bitmap(encoded, len(self.default_flags))
+        return None if changes is None else changes ^ self.default_flags
 
     def apply_flags(self, flags: Flags, chunk: Buffer) -> bytes:
-        """Return `chunk` with +0.0 for the negative values of flagged blocks, and the base's flagged elements."""
         result = bytearray(chunk)
         block_flags = np.unpackbits(flags, count=self._block_count).view(bool)
         element_flags = np.unpackbits(flags[-(-self._block_count // 8) :]).view(bool)
