@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from simulator.loop import VirtualLoop
+from swarmledger import tuning
 from swarmledger.runtime.threads import PendingJobs
 
 ResultT = TypeVar("ResultT")
@@ -35,6 +36,7 @@ class Hardware:
 class SimulatedRuntime:
     def __init__(self, loop: VirtualLoop, hardware: Hardware, generator: random.Random) -> None:
         self.random = random.Random(generator.getrandbits(64))
+        self.thread_count = tuning.COMPUTE_THREAD_COUNT_RANGE[0]
         self.blocking_jobs = PendingJobs()
         self._loop = loop
         self._hardware = hardware

@@ -215,8 +215,14 @@ KEPT_PLAN_COUNT = 4
 WORK_BATCH_BYTES = 4 * MIB
 # Below this size, handing work to a thread costs about as much as the work (journal/native-batches.md).
 INLINE_WORK_BYTES = 1 * MIB
-# Enough that a vote's fsync does not queue behind a model's.
-BLOCKING_THREAD_COUNT = 8
+# Three compute threads fill a link of 1 Gbit/s, and with a small model further ones only compete for the GIL. A large
+# model gets one per this many bytes, up to the count that keeps up with its SHA-256. See journal/large-models.md.
+COMPUTE_THREAD_COUNT_RANGE = 3, 8
+MODEL_BYTES_PER_THREAD = 64 * MIB
+# A site announces its update's distance after this many bytes, so that the merge can overlap the rest.
+EARLY_DISTANCE_BYTES = 16 * MIB
+# Beside the jobs of a merge. Enough that a vote's fsync does not queue behind a model's.
+BLOCKING_THREAD_COUNT = 5
 # For how many rounds a trainer can ask what became of its update.
 REMEMBERED_ROUND_COUNT = 1024
 

@@ -2,8 +2,10 @@ import asyncio
 import contextlib
 import threading
 
+import pytest
+
 from swarmledger import tuning
-from swarmledger.runtime.threads import COMPUTE_THREAD_COUNT, ThreadRuntime
+from swarmledger.runtime.threads import ThreadRuntime
 
 
 def test_only_jobs_without_file_data_run_on_the_event_loop():
@@ -13,12 +15,14 @@ def test_only_jobs_without_file_data_run_on_the_event_loop():
         assert thread_id != threading.get_ident()
 
 
-def test_compute_jobs_run_concurrently():
-    barrier = threading.Barrier(COMPUTE_THREAD_COUNT, timeout=30)
+@pytest.mark.parametrize(("core_count", "model_bytes", "thread_count"), [(32, 0, 3), (32, 2**31, 8), (4, 2**31, 3)])
+def test_compute_jobs_run_concurrently(core_count, model_bytes, thread_count, monkeypatch):
+    monkeypatch.setattr("os.cpu_count", lambda: core_count)
+    barrier = threading.Barrier(thread_count, timeout=30)
 
     async def run_jobs():
-        jobs = [runtime.run_compute(tuning.WORK_BATCH_BYTES, barrier.wait) for _ in range(COMPUTE_THREAD_COUNT)]
+        jobs = [runtime.run_compute(tuning.WORK_BATCH_BYTES, barrier.wait) for _ in range(thread_count)]
         return await asyncio.gather(*jobs)
 
-    with contextlib.closing(ThreadRuntime()) as runtime:
-        assert sorted(asyncio.run(run_jobs())) == list(range(COMPUTE_THREAD_COUNT))
+    with contextlib.closing(ThreadRuntime(model_bytes)) as runtime:
+        assert sorted(asyncio.run(run_jobs())) == list(range(thread_count))

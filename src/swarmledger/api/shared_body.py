@@ -12,13 +12,14 @@ from swarmledger import tuning
 from swarmledger.api.handover import Channel
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.blocks import Block, BlockSource, Jobs
-from swarmledger.runtime.threads import COMPUTE_THREAD_COUNT
 
 
 class SharedBody(BlockSource, AsyncIterator[Buffer]):
     """Its threads are its own, so that a trainer that hangs occupies none of the peer's."""
 
-    def __init__(self, channel: Channel, byte_count: int) -> None:
+    def __init__(self, channel: Channel, byte_count: int, compute_thread_count: int) -> None:
+        # One thread is always hashing. A small model's chunks take less time than passing the GIL among threads.
+        self.max_job_count = compute_thread_count + 1 if channel.slot_bytes > tuning.INLINE_WORK_BYTES else 1
         self._channel = channel
         self._byte_count = byte_count
         self._offset = 0
@@ -39,8 +40,7 @@ class SharedBody(BlockSource, AsyncIterator[Buffer]):
             pool.shutdown(wait=False)
             await result
 
-        # One thread is always hashing. A small model's chunks take less time than passing the GIL among threads.
-        for _ in range(COMPUTE_THREAD_COUNT + 1 if self._channel.slot_bytes > tuning.INLINE_WORK_BYTES else 1):
+        for _ in range(self.max_job_count):
             yield run_thread()
 
     def take_block(self) -> Block | None:

@@ -5,8 +5,8 @@ if the block has no negative value. The second exists only with int2, because in
 0. It has a bit for each element, which is set if the element has the bits of the base. The flags of a merge are the
 AND of its updates' flags.
 
-Flags travel as the `encode_bitmap` of their XOR with the default flags, which are those of a matrix with both signs that
-changes everywhere except in its zeros. The empty string stands for the flags of the base.
+Flags travel as the `encode_bitmap` of their XOR with the default flags, which are those of a matrix with both signs
+that changes everywhere except in its zeros. The empty string stands for the flags of the base.
 
 csrc/constraints.c has the same three kernels, and gives the same bytes. They return None for malformed flags.
 """

@@ -63,7 +63,7 @@ class Planner:
             self._draft, self._collector, self._table, detector, policy.update_bytes, has_address
         )
         self._mismatches = MismatchHandler(self._draft, self._table)
-        self._predictor = ListPredictor(self._draft, self._table)
+        self._predictor = ListPredictor(self._draft, self._table, self._collector)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
@@ -136,7 +136,7 @@ class Planner:
         if self.phase is Phase.COLLECTING and not is_frozen and self._collector.collect_updates():
             self._slow_members.review_seal()
         if self.phase is Phase.COLLECTING and self._state.is_training:
-            self._predictor.update_prediction(self._collector.selection, self._detector.tick_seconds)
+            self._predictor.update_prediction(self._detector.tick_seconds)
         self._report_stall()
         draft.propose_masked_list(self._build_masked_list())
         return self.plan

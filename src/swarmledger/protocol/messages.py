@@ -22,6 +22,7 @@ from swarmledger.ledger.entry import (
     UpdateHeader,
 )
 from swarmledger.ledger.masking_keys import MaskingKeyOffer
+from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
@@ -63,6 +64,8 @@ class Announcement(Record, frozen=True):
 
     update_id: bytes
     sample_count: int
+    min_matrix_distance: float = 0.0
+    """That of a large update's first part, once it is known."""
 
 
 class PredictedUpdate(Record, frozen=True):
@@ -72,6 +75,23 @@ class PredictedUpdate(Record, frozen=True):
     update_id: bytes
     sample_count: int
     distance: float
+
+    def create_header(self, members: MemberSet, round_number: int) -> UpdateHeader:
+        """Return an unsigned header with the only fields that a merge reads."""
+        return UpdateHeader(
+            signer=members.keys[self.member_index],
+            signature=b"",
+            round=round_number,
+            base_model_hash=b"",
+            update_hash=b"",
+            manifest_hash=b"",
+            sample_count=self.sample_count,
+            step_count=None,
+            metrics={},
+            base_model_metrics={},
+            distance=self.distance,
+            update_id=self.update_id,
+        )
 
 
 class TrainerState(enum.IntEnum):

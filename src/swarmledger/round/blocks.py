@@ -21,6 +21,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from swarmledger.errors import TransientError
+from swarmledger.merge import native
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import Buffer
 from swarmledger.runtime.pipeline import MAX_JOB_COUNT, OrderedConsumer
@@ -30,8 +31,8 @@ Block: TypeAlias = list[Buffer]
 """Consecutive parts of an update, which never change."""
 Jobs: TypeAlias = AsyncIterator[Coroutine[Any, Any, object]]
 
-# The encoding runs this far ahead of the SHA-256, which then has work while the other threads wait for a core.
-_MAX_UNHASHED_BLOCK_COUNT = 4
+# The encoding runs at least this far ahead of the SHA-256, which then has work while the other threads wait for a core.
+_MIN_UNHASHED_BLOCK_COUNT = 4
 
 
 class ChangedBlockError(TransientError):
@@ -40,6 +41,9 @@ class ChangedBlockError(TransientError):
 
 class BlockSource(abc.ABC):
     """The bytes of an update after its header, and the threads that may wait for them."""
+
+    max_job_count: int
+    """How many jobs may run or be queued at once."""
 
     @abc.abstractmethod
     def iterate_jobs(self, process_block: Callable[[], bool]) -> Jobs:
@@ -58,6 +62,7 @@ class StreamSource(BlockSource):
     """A body that the event loop reads. A job starts when its block has arrived, and so never waits for the trainer."""
 
     def __init__(self, body: AsyncIterator[Buffer], block_bytes: int, runtime: Runtime) -> None:
+        self.max_job_count = max(MAX_JOB_COUNT, 2 * runtime.thread_count)
         self._body = body
         self._block_bytes = block_bytes
         self._runtime = runtime
@@ -90,7 +95,7 @@ class BlockPipeline:
         self._first_parts: Block = [first_data] if first_data else []
         self._errors: list[Exception] = []
         consume_block = functools.partial(_hash_unchanged_block, body_hash, self._errors)
-        self._hasher = OrderedConsumer(consume_block, _MAX_UNHASHED_BLOCK_COUNT)
+        self._hasher = OrderedConsumer(consume_block, max(_MIN_UNHASHED_BLOCK_COUNT, source.max_job_count))
         self._splitter = splitter
         self._buffered_checksum = 0
         """That of the bytes that `splitter` holds of incomplete chunks."""
@@ -106,7 +111,7 @@ class BlockPipeline:
             async for job in jobs:
                 running.add(asyncio.create_task(job))
                 # Any job's end makes room, because the oldest one may be hashing for all.
-                if len(running) == MAX_JOB_COUNT:
+                if len(running) == self._source.max_job_count:
                     ended, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
                     await asyncio.gather(*ended)
                 if self._errors:
@@ -153,6 +158,8 @@ class BlockPipeline:
 
 def _compute_checksum(buffers: Iterable[Buffer]) -> int:
     """Return the XOR of all bytes. It detects any change within one byte, and is independent of their order."""
+    if native.HAS_BATCH_IO:
+        return native.batch.xor_buffers(tuple(buffers))
     checksums = (int(np.bitwise_xor.reduce(np.frombuffer(data, np.uint8))) for data in buffers)
     return functools.reduce(operator.xor, checksums, 0)
 

@@ -22,12 +22,11 @@ from swarmledger.round.differences import Difference
 from swarmledger.round.inputs import FetchSpec, Inputs
 from swarmledger.round.services import RoundServices
 from swarmledger.runtime.tasks import run_until_first
+from swarmledger.runtime.threads import count_merge_jobs
 from swarmledger.storage.models import CorruptModelError, StoredModel
 from swarmledger.transfer.chunks import ChunkSet, EncodedChunk, load_chunk_sets, verify_memory
 from swarmledger.transfer.scheduler import Priority
 
-# Every member waits for the last owner, so an owner with a backlog of inputs uses several cores.
-_MAX_JOB_COUNT = 3
 # On a busy machine each job waits for a core and for the event loop.
 _MIN_JOB_CHUNK_COUNT = 4
 
@@ -156,17 +155,20 @@ class Merge:
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
         check = StageCheck(self._health, is_merge=True, is_exhaustive=self.attempt > 0)
+        running_indices: set[int] = set()
+        start_lock = asyncio.Lock()
 
         def count_batch_chunks() -> int:
             """Return how many chunks' inputs a thread loads at once."""
-            next_indices = list(itertools.islice(output.find_missing(indices), 1))
+            next_indices = list_ready_indices()
             input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
             return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             if self._health.is_faulty:
                 return []
-            missing = itertools.islice(output.find_missing(indices), max_count)
+            unstarted = itertools.filterfalse(running_indices.__contains__, output.find_missing(indices))
+            missing = itertools.islice(unstarted, max_count)
             ready = list(itertools.takewhile(lambda index: all(index in chunks for chunks in inputs), missing))
             if self._max_distance == math.inf:
                 return ready
@@ -185,29 +187,35 @@ class Merge:
             results = check.compute_chunks(base, batch, compute_batch, max(indices[-1:], default=0), verify_inputs)
             output.store_chunks({index: result.chunk for index, result in results.items()})
 
+        def compute_batches(job_indices: list[int], batch_count: int) -> None:
+            for start in range(0, len(job_indices), batch_count):
+                compute_and_store(job_indices[start : start + batch_count])
+
         async def run_job(job_indices: list[int], batch_count: int) -> None:
-            def compute_batches() -> None:
-                for start in range(0, len(job_indices), batch_count):
-                    compute_and_store(job_indices[start : start + batch_count])
-
-            # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
-            await self._runtime.run_blocking(compute_batches)
-            output.changed.notify()
-
-        # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
-        output.changed.notify()
-        while await self._inputs.changed.wait_until(list_ready_indices):
-            batch_count = count_batch_chunks()
-            job_chunk_count = max(batch_count, _MIN_JOB_CHUNK_COUNT)
-            if not (ready := list_ready_indices(_MAX_JOB_COUNT * job_chunk_count)):
-                continue
-            jobs = [ready[start : start + job_chunk_count] for start in range(0, len(ready), job_chunk_count)]
             try:
-                await asyncio.gather(*(run_job(job_indices, batch_count) for job_indices in jobs))
+                # Use a blocking thread, because the compute threads may have a queue of this peer's gather.
+                await self._runtime.run_blocking(functools.partial(compute_batches, job_indices, batch_count))
             except CorruptModelError as error:
                 if error.model_hash in self._store.held:
                     self._store.verify_model(base.model_hash)
                 raise
+            running_indices.difference_update(job_indices)
+            output.changed.notify()
             self._inputs.changed.notify()
-            if indices is self.summed_chunks and output.has_chunks(indices):
+            if indices is self.summed_chunks and not running_indices and output.has_chunks(indices):
                 log_phase(self._state.round + 1, "reduced")
+
+        async def run_jobs() -> None:
+            while True:
+                # Only one task waits, because each arriving chunk evaluates the condition of every waiter.
+                async with start_lock:
+                    await self._inputs.changed.wait_until(list_ready_indices)
+                    batch_count = count_batch_chunks()
+                    job_indices = list_ready_indices(max(batch_count, _MIN_JOB_CHUNK_COUNT))
+                    running_indices.update(job_indices)
+                if job_indices:
+                    await run_job(job_indices, batch_count)
+
+        # Wake the readers of `output`, because a cancelled stage's job may have stored chunks without notifying them.
+        output.changed.notify()
+        await run_until_first(*(run_jobs() for _ in range(count_merge_jobs(self._runtime))))

@@ -37,7 +37,9 @@ class OwnUpdate:
 
     @property
     def announcement(self) -> Announcement | None:
-        return Announcement(self._submission.update_id, self._submission.sample_count) if self._submission else None
+        if (submission := self._submission) is None:
+            return None
+        return Announcement(submission.update_id, submission.sample_count, submission.min_matrix_distance)
 
     @property
     def is_streaming(self) -> bool:

@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from swarmledger import tuning
 from swarmledger.archive.download import Download
 from swarmledger.ledger.entry import Entry, UpdateHeader, compute_merge_id
 from swarmledger.ledger.signing import Key
@@ -150,7 +151,9 @@ class RoundSession:
                 self._seal_updates(directive.updates, assignment, math.inf)
             elif directive.predicted_updates not in ((), self._predicted_updates):
                 self._predicted_updates = directive.predicted_updates
-                headers = (_create_unsigned_header(self._state, item) for item in directive.predicted_updates)
+                headers = (
+                    item.create_header(self._state.members, self.round_number) for item in directive.predicted_updates
+                )
                 self._seal_updates(tuple(headers), assignment, directive.max_predicted_distance)
         self.own_update.withdraw_if_corrupt()
         self._scatter_updates({} if directive and directive.sealed_updates else announcements, assignment)
@@ -228,8 +231,9 @@ class RoundSession:
             self.gather.obtain_model(directive.model, directive.sealed_updates, is_catching_up=is_catching_up)
         elif self._reducer is not None and self._aggregation.can_gather:
             merge = self._reducer.merge
-            # While the merge waits for this site's submission, the gather must not take the processor from it.
-            if not (self.own_update.is_streaming and any(update.signer == self._key for update in merge.updates)):
+            # While the merge waits for this site's submission, the gather must not take the only cores from it.
+            is_submitting = self.own_update.is_streaming and any(update.signer == self._key for update in merge.updates)
+            if not is_submitting or self._services.context.runtime.thread_count > tuning.COMPUTE_THREAD_COUNT_RANGE[0]:
                 self.gather.start_merge(merge)
 
     def _prepare_buffers(self, assignment: Assignment) -> None:
@@ -260,21 +264,3 @@ class RoundSession:
         )
         sizes = self._aggregation.prepare_round(expected_sizes)
         self._prepare_job.start(self._services.workspace.prepare_round(sizes, self._difference_capacity))
-
-
-def _create_unsigned_header(state: StudyState, update: PredictedUpdate) -> UpdateHeader:
-    """Return a header with the only fields that a merge reads."""
-    return UpdateHeader(
-        signer=state.members.keys[update.member_index],
-        signature=b"",
-        round=state.round + 1,
-        base_model_hash=b"",
-        update_hash=b"",
-        manifest_hash=b"",
-        sample_count=update.sample_count,
-        step_count=None,
-        metrics={},
-        base_model_metrics={},
-        distance=update.distance,
-        update_id=update.update_id,
-    )

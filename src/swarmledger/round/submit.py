@@ -82,7 +82,10 @@ class Submission(abc.ABC):
         self.sample_count = sample_count
         self.scratch = scratch
         self.chunks = ChunkSet(scratch)
+        self.min_matrix_distance = 0.0
+        """Of a plain update: the first positive distance after `EARLY_DISTANCE_BYTES`. It changes only once."""
         self._member_name = member_name
+        self._on_change = services.context.on_change
         self._store = store
         self._health = services.kernel_health
         self._check = StageCheck(services.kernel_health)
@@ -115,11 +118,14 @@ class Submission(abc.ABC):
         pipeline = BlockPipeline(source, remainder, self._body_hash, ChunkSplitter(layout, runs), encode_chunks)
         try:
             with self._store.invalidate_on_corruption():
-                await pipeline.process_blocks(self.chunks.changed.notify)
+                await pipeline.process_blocks(self._report_progress)
         except ChangedBlockError as error:
             self._health.record_mismatch(str(error))
             raise MismatchError(str(error)) from error
         return self._create_header(request)
+
+    def _report_progress(self) -> None:
+        self.chunks.changed.notify()
 
     def _encode_chunks(self, chunks: dict[int, Buffer], base: StoredModel) -> None:
         """Several threads call this at once. The header's sums of the distances are exact, so order has no effect."""
@@ -193,6 +199,15 @@ class PlainSubmission(Submission):
     ) -> None:
         super().__init__(member_name, sample_count, scratch, services)
         self._codec = codec
+
+    def _report_progress(self) -> None:
+        """A smaller rest than `EARLY_DISTANCE_BYTES` is signed before a further status would reach the leader."""
+        super()._report_progress()
+        read_bytes = self.chunks.chunk_count * self._layout.chunk_size
+        is_early = tuning.EARLY_DISTANCE_BYTES <= read_bytes <= self._layout.data_size - tuning.EARLY_DISTANCE_BYTES
+        if is_early and not self.min_matrix_distance and 0 < self.chunks.matrix_distance < math.inf:
+            self.min_matrix_distance = self.chunks.matrix_distance
+            self._on_change()
 
     def _compute_checked_chunks(self, chunks: Mapping[int, Buffer], base: StoredModel) -> SubmittedChunks:
         def encode_chunks(bases: Mapping[int, Buffer]) -> SubmittedChunks:

@@ -17,8 +17,12 @@ from swarmledger import tuning
 
 ResultT = TypeVar("ResultT")
 
-# The event loop needs a core of its own. Beyond three threads, a link of 1 Gbit/s is the limit.
-COMPUTE_THREAD_COUNT = max(1, min((os.cpu_count() or 1) - 1, 3))
+
+def choose_thread_count(model_bytes: int) -> int:
+    """The event loop needs a core of its own."""
+    min_count, max_count = tuning.COMPUTE_THREAD_COUNT_RANGE
+    count = min(max(model_bytes // tuning.MODEL_BYTES_PER_THREAD, min_count), max_count)
+    return max(1, min((os.cpu_count() or 1) - 1, count))
 
 
 class PendingJobs:
@@ -39,6 +43,8 @@ class PendingJobs:
 
 class Runtime(Protocol):
     random: random.Random
+    thread_count: int
+    """How many jobs of `run_compute` run at once."""
     blocking_jobs: PendingJobs
     """The calls of `run_blocking`, and those of `run_compute` that use a worker thread."""
 
@@ -57,12 +63,18 @@ class Runtime(Protocol):
         """
 
 
+def count_merge_jobs(runtime: Runtime) -> int:
+    """Every member waits for the last owner, so an owner with a backlog of inputs uses several cores."""
+    return max(runtime.thread_count, tuning.COMPUTE_THREAD_COUNT_RANGE[0])
+
+
 class ThreadRuntime:
-    def __init__(self) -> None:
+    def __init__(self, model_bytes: int = 0) -> None:
         self.random = random.Random()
+        self.thread_count = choose_thread_count(model_bytes)
         self.blocking_jobs = PendingJobs()
-        self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT, "blocking")
-        self._compute_pool = ThreadPoolExecutor(COMPUTE_THREAD_COUNT, "compute")
+        self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT + count_merge_jobs(self), "blocking")
+        self._compute_pool = ThreadPoolExecutor(self.thread_count, "compute")
 
     def get_wall_time(self) -> float:
         return time.time()

@@ -118,7 +118,30 @@ static PyObject *call_write_ranges(PyObject *module, PyObject *arguments) {
     return transfer_ranges(arguments, WRITE, 0);
 }
 
+/* Takes a tuple of buffers. Returns the XOR of all their bytes. */
+static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
+    enum { LINE_BYTES = 64 };
+    PyObject *tuple, *result = NULL;
+    RangeList list = {0};
+    if (PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple) && parse_ranges(&list, tuple, "y*")) {
+        uint8_t line[LINE_BYTES] = {0}, checksum = 0;
+        Py_BEGIN_ALLOW_THREADS
+        for (Range *range = list.ranges; range < list.ranges + list.count; range++) {
+            const uint8_t *data = range->buffer.buf, *end = data + range->buffer.len;
+            for (; end - data >= LINE_BYTES; data += LINE_BYTES)
+                for (int i = 0; i < LINE_BYTES; i++) line[i] ^= data[i];
+            while (data < end) checksum ^= *data++;
+        }
+        Py_END_ALLOW_THREADS
+        for (int i = 0; i < LINE_BYTES; i++) checksum ^= line[i];
+        result = PyLong_FromLong(checksum);
+    }
+    release_ranges(&list);
+    return result;
+}
+
 static PyMethodDef methods[] = {
+    {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
     {NULL},
