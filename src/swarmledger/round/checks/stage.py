@@ -54,7 +54,8 @@ class StageCheck:
         self._is_merge = is_merge
         self._is_exhaustive = is_exhaustive
         self._chunk_numbers = itertools.count()
-        self._verified_kinds: set[object] = set()
+        self._first_indices: dict[object, int] = {}
+        """The sampled chunk of each kind. The stage cannot end without it, so concurrent jobs sample no other."""
 
     def compute_chunks(
         self,
@@ -99,7 +100,6 @@ class StageCheck:
             else:
                 if last_index in indices:
                     self._health.verify_study_kernels(is_merge_tested=self._is_merge)
-                self._verified_kinds.update(kinds[index] for index in sample)
                 return first
             self._health.record_mismatch(cause)
             sample = set(indices)
@@ -109,7 +109,7 @@ class StageCheck:
         if self._is_exhaustive or self._health.is_faulty:
             return set(kinds)
         sample = {index for index in kinds if (next(self._chunk_numbers) + offset) % SAMPLE_INTERVAL == 0}
-        sample.update({kind: index for index, kind in kinds.items() if kind not in self._verified_kinds}.values())
+        sample.update(index for index, kind in kinds.items() if self._first_indices.setdefault(kind, index) == index)
         return sample | (kinds.keys() & {last_index})
 
 
