@@ -59,6 +59,14 @@ class ComputeFaults:
             index = choose([*encodings])
             encodings[index] = copy_flipped(encodings[index][0]), encodings[index][1]
 
+        def flip_merged_chunk(
+            merged: dict[int, Any], codec: Codec, _: object, bases: dict[int, Buffer], *__: Any
+        ) -> None:
+            """A study with one group has no partial sum. A flip in its sums gives a valid encoding of other values."""
+            index = choose([*merged])
+            encoded, _ = codec.encode_chunks({index: bases[index]}, bases, 1, "")[index]
+            merged[index] = encoded, codec.decode_merged(index, encoded, bases[index])
+
         def flip_stored_chunk(_: object, chunks: ChunkSet, stored: dict[int, Any]) -> None:
             data = chunks.refer_to_chunks([choose([*stored])])[0].data
             if isinstance(data, FileChunk):
@@ -90,6 +98,13 @@ class ComputeFaults:
             after("difference", codec, "combine_sums", flip_result)
         for codec in (LosslessCodec, QuantizedCodec):
             self._replace_arguments("shared_sum", codec, "sum_inputs", _repeat_last_input)
+            self._replace_arguments("shared_sum", codec, "create_merging_steps", _repeat_last_input)
+        after("difference", Codec, "merge_chunks", flip_encoding)
+        after("partial_sum", Codec, "merge_chunks", flip_merged_chunk)
+        run_calls = native.kernels.run_calls
+        mock.patch.object(
+            native.kernels, "run_calls", lambda calls: run_calls(tuple(map(self._scale_merged_sums, calls)))
+        ).start()
         self._replace_arguments("shared_sum", RingCodec, "combine_sums", _increment_sample_count)
         self._replace_arguments("shared_encoding", Codec, "encode_chunks", _skip_first_chunk)
         self._replace_arguments("shared_encoding", RingCodec, "measure_chunks", _skip_first_chunk)
@@ -98,6 +113,14 @@ class ComputeFaults:
         after("sum_kernel", native.kernels, "decode_runs", _negate_differences)
         after("encoding_kernel", native.kernels, "encode_runs", _negate_codes)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
+
+    def _scale_merged_sums(self, call: tuple[str, tuple[Any, ...]]) -> tuple[str, tuple[Any, ...]]:
+        """A kernel that sums and combines has no sums to change, but a smaller divisor has the same effect."""
+        name, arguments = call
+        position = {"merge_deltas": 1, "merge_codes": 3}.get(name)
+        if position is None or not self._take_fault("sum_kernel"):
+            return call
+        return name, (*arguments[:position], arguments[position] / 1.25, *arguments[position + 1 :])
 
     def _flip_bit(self, data: Buffer) -> None:
         """Write through the address, as a faulty memory cell does, because `data` may be read-only."""
@@ -145,8 +168,8 @@ class ComputeFaults:
         mock.patch.object(owner, name, call_function).start()
 
 
-def _repeat_last_input(index: int, inputs: list[Any], base: Buffer) -> tuple[Any, ...]:
-    return index, [inputs[0]._replace(data=inputs[-1].data), *inputs[1:]], base
+def _repeat_last_input(index: int, inputs: list[Any], *arguments: Any) -> tuple[Any, ...]:
+    return index, [inputs[0]._replace(data=inputs[-1].data), *inputs[1:]], *arguments
 
 
 def _increment_sample_count(*arguments: Any) -> tuple[Any, ...]:
@@ -174,6 +197,10 @@ def _negate_codes(_: object, runs: Any) -> None:
 
 def _change_encodings(results: list[Any], calls: Any) -> None:
     for index, (name, _) in enumerate(calls):
+        if name == "merge_deltas" and results[index]:
+            middle = len(encoded := bytearray(results[index])) // 2
+            encoded[middle] ^= 0x10
+            results[index] = bytes(encoded)
         if name in ("encode_delta", "quantize_update") and (encoded := bytearray(results[index][0])):
             encoded[len(encoded) // 2] ^= 0x10
             results[index] = bytes(encoded), results[index][1]

@@ -12,7 +12,11 @@ def run_calls(calls: tuple[KernelCall, ...], /) -> list[Any]:
     encode_delta(data, base, element_type) -> (encoded or b"", squared_distance)
     decode_delta(encoded, base, element_type) -> chunk or None
     quantize_update and apply_codes, as in quantization.py
-    encode_flags and apply_flags, as in constraints.py
+    encode_flags and apply_flags, as in constraints.py. apply_codes takes flags to apply as a further argument.
+    merge_deltas(inputs, divisor, base, element_type) -> encoded or None
+    merge_codes(runs, inputs, flag_inputs, divisor, limit, base, exact, seed) -> (chunk, (codes, flags or None)) or None
+
+    The last two give the result of a codec's `sum_inputs` and `combine_sums`, whose sums then stay in the cache.
     """
 
 def sum_deltas(inputs: KernelInputs, base: Buffer, element_type: int, /) -> bytes | None: ...

@@ -107,6 +107,12 @@ class ModelLayout(ChunkLayout):
         self.parameter_count = sum(math.prod(spec.shape) for spec in self.tensors)
         self.chunk_size = _choose_chunk_size(self.data_size)
         self.chunk_count = -(-self.data_size // self.chunk_size)
+        self._has_index_tensors = any(map(is_index_tensor, self.tensors))
+        # Every stage asks for each chunk's segments several times, and all chunks inside one dtype have the same ones.
+        self._segment_starts = sorted(
+            {0, *(end // self.chunk_size + step for end in self._dtype_ends.values() for step in (0, 1))}
+        )
+        self._segments = [self._find_segments(index) for index in self._segment_starts if index < self.chunk_count]
 
     def get_chunk_range(self, index: int) -> tuple[int, int]:
         """Return (offset in the data section, byte count)."""
@@ -116,6 +122,11 @@ class ModelLayout(ChunkLayout):
         return offset, min(self.chunk_size, self.data_size - offset)
 
     def get_segments(self, index: int) -> list[Segment]:
+        if not 0 <= index < self.chunk_count:
+            return self._find_segments(index)
+        return self._segments[bisect_right(self._segment_starts, index) - 1]
+
+    def _find_segments(self, index: int) -> list[Segment]:
         chunk_offset, byte_count = self.get_chunk_range(index)
         segments = []
         begin = 0
@@ -131,7 +142,8 @@ class ModelLayout(ChunkLayout):
         return [(begin - begins[0][1]) // NUMPY_DTYPES["I64"].itemsize for spec, begin in begins if is_counter(spec)]
 
     def find_index_ranges(self, index: int) -> list[slice]:
-        return [slice(begin, end) for spec, begin, end in self.iterate_tensor_ranges(index) if is_index_tensor(spec)]
+        ranges = self.iterate_tensor_ranges(index) if self._has_index_tensors else ()
+        return [slice(begin, end) for spec, begin, end in ranges if is_index_tensor(spec)]
 
     def iterate_tensor_ranges(self, index: int) -> Iterator[tuple[TensorSpec, int, int]]:
         """Yield (tensor, begin, end) for each tensor with bytes in a chunk. Offsets are from the start of the chunk."""

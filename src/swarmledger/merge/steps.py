@@ -12,11 +12,19 @@ from swarmledger.merge import native
 ResultT = TypeVar("ResultT")
 
 KernelName: TypeAlias = Literal[
-    "encode_delta", "decode_delta", "quantize_update", "apply_codes", "encode_flags", "apply_flags"
+    "encode_delta",
+    "decode_delta",
+    "merge_deltas",
+    "quantize_update",
+    "apply_codes",
+    "merge_codes",
+    "encode_flags",
+    "apply_flags",
 ]
 KernelCall: TypeAlias = tuple[KernelName, tuple[object, ...]]
 """`_native.pyi` has the arguments and the result of each kernel."""
-Steps: TypeAlias = Generator[KernelCall, Any, ResultT]
+Steps: TypeAlias = Generator[KernelCall | list[KernelCall], Any, ResultT]
+"""The calls of a list run one after the other, while their chunk is in the cache, and give a list of results."""
 
 
 def run_batch(batch: Mapping[int, Steps[ResultT]]) -> dict[int, ResultT]:
@@ -24,13 +32,18 @@ def run_batch(batch: Mapping[int, Steps[ResultT]]) -> dict[int, ResultT]:
     results = {}
     kernel_results: dict[int, Any] = dict.fromkeys(batch)
     while kernel_results:
-        calls = {}
+        calls: list[KernelCall] = []
+        positions: dict[int, Any] = {}
         for index, kernel_result in kernel_results.items():
             try:
-                calls[index] = batch[index].send(kernel_result)
+                step = batch[index].send(kernel_result)
             except StopIteration as stop:
                 results[index] = stop.value
-        kernel_results = dict(zip(calls, native.kernels.run_calls(tuple(calls.values())) if calls else (), strict=True))
+            else:
+                positions[index] = slice(len(calls), len(calls) + len(step)) if isinstance(step, list) else len(calls)
+                calls += step if isinstance(step, list) else [step]
+        outputs = native.kernels.run_calls(tuple(calls)) if calls else []
+        kernel_results = {index: outputs[position] for index, position in positions.items()}
     return {index: results[index] for index in batch}
 
 

@@ -32,6 +32,12 @@ _MIN_JOB_CHUNK_COUNT = 4
 
 ComputeChunk = Callable[[int, list[Buffer], Buffer], EncodedChunk]
 """Takes a chunk index, that chunk of each input, and that chunk of the base model."""
+ComputeBatch = Callable[[Mapping[int, list[Buffer]], Mapping[int, Buffer]], Mapping[int, EncodedChunk]]
+"""The same for several chunk indices."""
+
+
+def apply_to_batch(compute: ComputeChunk) -> ComputeBatch:
+    return lambda inputs, bases: {index: compute(index, chunks, bases[index]) for index, chunks in inputs.items()}
 
 
 def estimate_sum_bytes(layout: ModelLayout) -> int:
@@ -131,8 +137,13 @@ class Merge:
             return self.summed_chunks
         return list(self.difference.chunks.find_missing(self.summed_chunks))
 
-    async def reduce_inputs(self, base: StoredModel, inputs: list[ChunkSet], arithmetic: Arithmetic) -> None:
-        """Sum the group's `inputs` and combine the sums. Run until cancelled, because the assignment may change."""
+    async def reduce_inputs(
+        self, base: StoredModel, inputs: list[ChunkSet], arithmetic: Arithmetic, merge_batch: ComputeBatch | None = None
+    ) -> None:
+        """Sum the group's `inputs` and combine the sums. Run until cancelled, because the assignment may change.
+
+        `merge_batch` does both at once, for a study with one group.
+        """
 
         def compute_partial_sum(index: int, chunks: Sequence[Buffer], base_chunk: Buffer) -> EncodedChunk:
             data = arithmetic.sum_inputs(index, chunks, base_chunk)
@@ -143,7 +154,8 @@ class Merge:
 
         run_stage = functools.partial(self.run_stage, base)
         if self._state.members.group_count == 1:
-            return await run_stage(self.summed_chunks, inputs, self.difference.chunks, compute_merged_chunk)
+            merge_batch = merge_batch or apply_to_batch(compute_merged_chunk)
+            return await self._run_batches(base, self.summed_chunks, inputs, self.difference.chunks, merge_batch)
         sums = {index: self._inputs.get_chunks(sum_id) for index, sum_id in self.sum_ids.items()}
         stages = [run_stage(self._combined_chunks, [*sums.values()], self.difference.chunks, arithmetic.combine_sums)]
         if inputs:
@@ -154,6 +166,11 @@ class Merge:
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
     ) -> None:
         """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
+        await self._run_batches(base, indices, inputs, output, apply_to_batch(compute))
+
+    async def _run_batches(
+        self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeBatch
+    ) -> None:
         check = StageCheck(self._health, is_merge=True, is_exhaustive=self.attempt > 0)
         running_indices: set[int] = set()
         start_lock = asyncio.Lock()
@@ -162,7 +179,7 @@ class Merge:
             """Return how many chunks' inputs a thread loads at once."""
             next_indices = list_ready_indices()
             input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
-            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + self._store.files.layout.chunk_size))
+            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + 2 * self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             if self._health.is_faulty:
@@ -175,11 +192,16 @@ class Merge:
             # The distances are read last, because a worker thread may store further chunks.
             return ready if ready and all(chunks.matrix_distance < self._max_distance for chunks in inputs) else []
 
-        def compute_batch(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[None]]:
-            """Each run reads the inputs that are in a file into a buffer of its own."""
+        def compute_batch(bases: Mapping[int, Buffer]) -> dict[int, ComputedChunk[Buffer]]:
+            """Each run reads the inputs that are in a file into a buffer of its own.
+
+            The digest of a merged chunk is that of its decoded bytes, so the runs also compare the encoded ones.
+            """
+            rows = zip(bases, *load_chunk_sets(inputs, [*bases]), strict=True)
+            results = compute({index: [chunk.data for chunk in chunks] for index, *chunks in rows}, bases)
             return {
-                index: ComputedChunk(compute(index, [chunk.data for chunk in chunks], bases[index]), None)
-                for index, *chunks in zip(bases, *load_chunk_sets(inputs, [*bases]), strict=True)
+                index: ComputedChunk(chunk, bytes(chunk.data) if chunk.encoding else b"")
+                for index, chunk in results.items()
             }
 
         def compute_and_store(batch: list[int]) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from swarmledger.merge.codecs import Codec, MergeInput
-from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.assignment import Assignment
 from swarmledger.round.inputs import FetchSpec, Inputs
@@ -60,13 +60,21 @@ class PlainReducer:
 
     async def reduce_chunks(self, base: StoredModel) -> None:
         updates = [self._inputs.get_chunks(update_id) for update_id in self._update_ids]
-        await self.merge.reduce_inputs(base, updates, self)
+        await self.merge.reduce_inputs(base, updates, self, self.merge_chunks)
 
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
-        pairs = zip(inputs, self.merge.group_updates, strict=True)
-        merge_inputs = [MergeInput(data, header.sample_count, header.distance) for data, header in pairs]
-        return self._codec.sum_inputs(index, merge_inputs, base)
+        return self._codec.sum_inputs(index, self._weigh_inputs(inputs), base)
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
         data = self._codec.combine_sums(index, sums, self.merge.sample_count, base, self.merge.keeps_indices)
         return EncodedChunk(data, hash_chunk(self._codec.decode_merged(index, data, base)), self._encoding)
+
+    def merge_chunks(self, inputs: Mapping[int, list[Buffer]], bases: Mapping[int, Buffer]) -> dict[int, EncodedChunk]:
+        weighted = {index: self._weigh_inputs(chunks) for index, chunks in inputs.items()}
+        merged = self._codec.merge_chunks(weighted, bases, self.merge.sample_count, self.merge.keeps_indices)
+        pairs = zip(merged.items(), hash_chunks([chunk for _, chunk in merged.values()]), strict=True)
+        return {index: EncodedChunk(data, digest, self._encoding) for (index, (data, _)), digest in pairs}
+
+    def _weigh_inputs(self, inputs: Sequence[Buffer]) -> list[MergeInput]:
+        pairs = zip(inputs, self.merge.group_updates, strict=True)
+        return [MergeInput(data, header.sample_count, header.distance) for data, header in pairs]

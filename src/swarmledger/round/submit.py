@@ -158,8 +158,9 @@ class Submission(abc.ABC):
         """Validate `chunks`, and return what to store of each, after it has passed `_check`."""
 
     def _compute_figures(self, index: int, chunk: Buffer, base: Buffer, squared_distance: float) -> ChunkFigures:
-        ranges = self._layout.find_index_ranges(index)
-        values, base_values = (b"".join(memoryview(data)[item] for item in ranges) for data in (chunk, base))
+        values = base_values = b""
+        if ranges := self._layout.find_index_ranges(index):
+            values, base_values = (b"".join(memoryview(data)[item] for item in ranges) for data in (chunk, base))
         return ChunkFigures(
             squared_distance,
             subtract_vector_distance(self._layout, index, chunk, base, squared_distance),

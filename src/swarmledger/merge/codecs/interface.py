@@ -27,6 +27,22 @@ class Codec(abc.ABC):
             }
         )
 
+    def merge_chunks(
+        self,
+        inputs: Mapping[int, Sequence[MergeInput]],
+        bases: Mapping[int, Buffer],
+        total_sample_count: int,
+        keeps_indices: bool = False,
+    ) -> dict[int, tuple[Buffer, Buffer]]:
+        """For a study with one group, return each chunk's result of `combine_sums` and its decoded bytes."""
+        create_steps = self.create_merging_steps
+        return run_batch(
+            {
+                index: create_steps(index, items, total_sample_count, bases[index], keeps_indices)
+                for index, items in inputs.items()
+            }
+        )
+
     def decode_merged(self, index: int, encoded: Buffer, base: Buffer) -> Buffer:
         """Return the model's chunk. There is no checksum: the caller verifies the result against the manifest."""
         return run_steps(self.create_decoding_steps(index, encoded, base))
@@ -36,6 +52,12 @@ class Codec(abc.ABC):
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
     ) -> Steps[tuple[Buffer, float]]:
         """Return the steps of `encode_chunks` for one chunk."""
+
+    @abc.abstractmethod
+    def create_merging_steps(
+        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
+    ) -> Steps[tuple[Buffer, Buffer]]:
+        """Return the steps of `merge_chunks` for one chunk."""
 
     @abc.abstractmethod
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:

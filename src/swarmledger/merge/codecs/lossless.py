@@ -36,11 +36,10 @@ class ExactArithmetic:
         return encoded or chunk, squared_distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
-        if (element_type := self._find_mean_type(index, base)) is None or not isinstance(self._rule, MeanRule):
+        if (element_type := self._find_mean_type(index, base)) is None:
             decoded = (item._replace(data=decode_delta(self._layout, index, item.data, base)) for item in inputs)
             return self._rule.reduce_group(self._layout, index, decoded, base)
-        weighted = tuple((item.data, item.sample_count, self._rule.compute_scale(item.distance)) for item in inputs)
-        sums = native.kernels.sum_deltas(weighted, base, element_type)
+        sums = native.kernels.sum_deltas(self._weigh_inputs(inputs), base, element_type)
         if sums is None:
             raise SchemaError(f"an update's delta of chunk {index} is malformed")
         return sums
@@ -62,8 +61,24 @@ class ExactArithmetic:
                 merged[byte_range] = memoryview(base)[byte_range]
         return encode_delta(self._layout, index, merged, base)
 
+    def create_merging_steps(
+        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
+    ) -> Steps[tuple[Buffer, Buffer]]:
+        encoded: Buffer | None = None
+        if (element_type := self._find_mean_type(index, base)) is not None:
+            encoded = yield "merge_deltas", (self._weigh_inputs(inputs), total_sample_count, base, element_type)
+        # After a malformed input, the separate operations raise the error.
+        if encoded is None:
+            sums = self.sum_inputs(index, inputs, base)
+            encoded = self.combine_sums(index, [sums], total_sample_count, base, keeps_indices)
+        return encoded, (yield from self.create_decoding_steps(index, encoded, base))
+
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         return delta.create_decoding_steps(self._layout, index, encoded, base)
+
+    def _weigh_inputs(self, inputs: Sequence[MergeInput]) -> native.KernelInputs:
+        assert isinstance(self._rule, MeanRule)
+        return tuple((item.data, item.sample_count, self._rule.compute_scale(item.distance)) for item in inputs)
 
     def _find_mean_type(self, index: int, base: Buffer) -> int | None:
         """The kernels of the mean do not record which float64 elements are changed."""

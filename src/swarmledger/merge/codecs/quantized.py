@@ -33,7 +33,7 @@ from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer, SchemaError
-from swarmledger.merge.steps import KernelName, Steps, run_batch, run_steps
+from swarmledger.merge.steps import Steps, run_steps
 from swarmledger.merge.validation import check_encoded_update, compute_magnitude_limit
 
 ResultT = TypeVar("ResultT")
@@ -80,8 +80,10 @@ class _ExactLayout(ChunkLayout):
 
     def extract_exact_part(self, index: int, chunk: Buffer) -> Buffer:
         self._layout.check_chunk_size(index, chunk)
-        parts, view = self.parts[index], memoryview(chunk)
-        return b"".join([view[part] for part in parts.exact_slices]) if parts.runs else chunk
+        parts = self.parts[index]
+        if not parts.exact_slices:
+            return b""
+        return b"".join([memoryview(chunk)[part] for part in parts.exact_slices]) if parts.runs else chunk
 
 
 # A codec lasts for one round, and a layout for the study.
@@ -93,9 +95,11 @@ def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, bas
     exact_layout = get_exact_layout(layout)
     if not exact_layout.parts[index].runs:
         return 0.0
+    if not exact_layout.parts[index].exact_slices:
+        return total
     exact, exact_base = (exact_layout.extract_exact_part(index, data) for data in (chunk, base))
-    remainder = total - compute_squared_distance(exact_layout, index, exact, exact_base) if exact else total
-    if not exact or remainder > 1e-6 * total:
+    remainder = total - compute_squared_distance(exact_layout, index, exact, exact_base)
+    if remainder > 1e-6 * total:
         return remainder
     # The subtraction cannot tell a small change of the matrices from none, which the contribution rule must.
     matrices = bytearray(chunk)
@@ -111,6 +115,7 @@ class QuantizedCodec(Codec):
         self._layout = layout
         self._rule = rule
         self._compression = compression
+        self._code_bits = CODE_BITS[compression]
         self._derive_seed = functools.cache(functools.partial(_derive_seed, seed))
         self._exact_layout = get_exact_layout(layout)
         self._exact_codec = ExactArithmetic(self._exact_layout, rule)
@@ -127,15 +132,14 @@ class QuantizedCodec(Codec):
         self, index: int, chunk: Buffer, base: Buffer, sample_count: int, member_name: str
     ) -> Steps[tuple[Buffer, float]]:
         runs, exact_base = self._split_chunk(index, base)
-        exact, codes, exact_distance, quantized_distance = self._split_chunk(index, chunk)[1], b"", 0.0, 0.0
+        exact, codes, flags = self._split_chunk(index, chunk)[1], b"", DEFAULT_FLAGS
+        exact_distance = quantized_distance = 0.0
         if exact_base:
             exact, exact_distance = yield from self._exact_codec.encode_chunk(index, exact, exact_base)
         seed = self._derive_seed(member_name)
         if runs:
-            limit = compute_magnitude_limit(sample_count)
-            codes, quantized_distance = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
+            (codes, quantized_distance), flags = yield from _encode_runs(runs, chunk, base, sample_count, seed)
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
-        flags = (yield from _call_flag_kernel("encode_flags", runs, chunk, base)) if runs else DEFAULT_FLAGS
         encoded = _join_parts(exact, codes, None if flags == DEFAULT_FLAGS else flags)
         if self._exact_layout.parts[index].has_16_bit_runs:
             encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base, seed)
@@ -146,15 +150,9 @@ class QuantizedCodec(Codec):
         if not runs:
             exact_inputs = [item._replace(data=self._split_result(index, item.data)[0]) for item in inputs]
             return _join_parts(self._exact_codec.sum_inputs(index, exact_inputs, exact_base), b"")
-        exact_inputs, quantized_inputs, flag_inputs = [], [], []
-        steps = {number: self._split_update(index, item, runs, base) for number, item in enumerate(inputs)}
-        for (exact, codes, flags), (_, sample_count, distance) in zip(run_batch(steps).values(), inputs, strict=True):
-            scale = self._rule.compute_scale(distance)
-            exact_inputs.append(MergeInput(exact, sample_count, distance))
-            quantized_inputs.append((codes, sample_count, scale))
-            flag_inputs.append((flags, sample_count, scale))
-        flags, _ = _check_flags(self._flag_kernels.intersect_flags(runs, tuple(flag_inputs), base))
-        sums = self._kernels.sum_codes(runs, tuple(quantized_inputs), base)
+        exact_inputs, quantized_inputs, flag_inputs = run_steps(self._split_updates(index, inputs, runs, base))
+        flags, _ = _check_flags(self._flag_kernels.intersect_flags(runs, flag_inputs, base))
+        sums = self._kernels.sum_codes(runs, quantized_inputs, base)
         if sums is None:
             raise SchemaError(f"an update's codes for chunk {index} are malformed")
         exact_sums = self._exact_codec.sum_inputs(index, exact_inputs, exact_base) if exact_base else b""
@@ -182,6 +180,34 @@ class QuantizedCodec(Codec):
         flags, has_flags = _check_flags(self._flag_kernels.intersect_flags(runs, flag_inputs, base))
         return self._join_merged(index, exact, runs, differences, flags if has_flags else None, base)
 
+    def create_merging_steps(
+        self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
+    ) -> Steps[tuple[Buffer, Buffer]]:
+        runs, exact_base = self._split_chunk(index, base)
+        exact = exact_values = exact_base
+        result = None
+        if runs and native.is_enabled():
+            exact_inputs, *kernel_inputs = yield from self._split_updates(index, inputs, runs, base)
+            if exact_base:
+                exact, exact_values = yield from self._exact_codec.create_merging_steps(
+                    index, exact_inputs, total_sample_count, exact_base, keeps_indices
+                )
+            arguments = total_sample_count, _MAX_MERGED_DIFFERENCE, base, exact_values, self._derive_seed("")
+            result = yield "merge_codes", (runs, *kernel_inputs, *arguments)
+        encoded: Buffer
+        # After a malformed input, the separate operations raise the error.
+        if result is None:
+            sums = self.sum_inputs(index, inputs, base)
+            encoded = self.combine_sums(index, [sums], total_sample_count, base, keeps_indices)
+        else:
+            chunk, (codes, flags) = result
+            encoded = _join_parts(exact, codes, flags)
+            if self._exact_layout.parts[index].has_16_bit_runs:
+                encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base)
+            if not _is_delta(encoded):
+                return encoded, chunk
+        return encoded, (yield from self.create_decoding_steps(index, encoded, base))
+
     def encode_merged(
         self,
         index: int,
@@ -208,30 +234,39 @@ class QuantizedCodec(Codec):
         exact, codes = self._split_result(index, encoded)
         if exact_base:
             exact = yield from self._exact_codec.create_decoding_steps(index, exact, exact_base)
-        chunk: Buffer | None = (yield from _call_kernel("apply_codes", runs, codes, base, exact)) if runs else exact
+        if not runs:
+            return exact
+        flag_arguments = () if encoded_flags is None else (convert_deflate_stream(encoded_flags, len(base)),)
+        chunk: Buffer | None
+        if native.is_enabled():
+            chunk = yield "apply_codes", (runs, codes, base, exact, *flag_arguments)
+        elif (chunk := quantization.apply_codes(runs, codes, base, exact)) and flag_arguments:
+            chunk = constraints.apply_flags(runs, *flag_arguments, base, chunk)
         if chunk is None:
-            raise SchemaError(f"the merged codes of chunk {index} are malformed")
-        if not runs or encoded_flags is None:
-            return chunk
-        encoded_flags = convert_deflate_stream(encoded_flags, len(base))
-        corrected: Buffer | None = yield from _call_flag_kernel("apply_flags", runs, encoded_flags, base, chunk)
-        return _check_flags(corrected)
+            raise SchemaError(f"the merged codes or the flags of a chunk are malformed, at the index {index}")
+        return chunk
 
     def estimate_encoded_fraction(self) -> float:
         return estimate_update_size(self._layout, self._compression) / self._layout.data_size
 
-    def _split_update(
-        self, index: int, update: MergeInput, runs: Quantization, base: Buffer
-    ) -> Steps[tuple[Buffer, Buffer, Buffer]]:
-        """Return the exact part, the codes and the flags of an encoded chunk."""
-        if not _is_delta(update.data):
-            flags, data = _split_flags(update.data)
-            return *self._split_result(index, data), DEFAULT_FLAGS if flags is None else flags
-        chunk, seed = yield from self._decode_as_delta(index, update.data, base)
-        limit = compute_magnitude_limit(update.sample_count)
-        codes, _ = yield from _call_kernel("quantize_update", runs, chunk, base, limit, seed)
-        measured_flags = yield from _call_flag_kernel("encode_flags", runs, chunk, base)
-        return self._split_chunk(index, chunk)[1], codes, measured_flags
+    def _split_updates(
+        self, index: int, inputs: Sequence[MergeInput], runs: Quantization, base: Buffer
+    ) -> Steps[tuple[list[MergeInput], native.KernelInputs, native.KernelInputs]]:
+        """Return the exact parts, the codes and the flags of the updates' encoded chunks."""
+        exact_inputs, quantized_inputs, flag_inputs = [], [], []
+        for data, sample_count, distance in inputs:
+            if _is_delta(data):
+                chunk, seed = yield from self._decode_as_delta(index, data, base)
+                exact = self._split_chunk(index, chunk)[1]
+                (codes, _), flags = yield from _encode_runs(runs, chunk, base, sample_count, seed)
+            else:
+                flags, data = _split_flags(data)
+                exact, codes = self._split_result(index, data)
+            scale = self._rule.compute_scale(distance)
+            exact_inputs.append(MergeInput(exact, sample_count, distance))
+            quantized_inputs.append((codes, sample_count, scale))
+            flag_inputs.append((DEFAULT_FLAGS if flags is None else flags, sample_count, scale))
+        return exact_inputs, tuple(quantized_inputs), tuple(flag_inputs)
 
     def _join_merged(
         self, index: int, exact: Buffer, runs: Quantization, differences: Buffer, flags: bytes | None, base: Buffer
@@ -243,7 +278,7 @@ class QuantizedCodec(Codec):
             return encoded
         chunk = self.decode_merged(index, encoded, base)
         if flags is not None:
-            corrected = _check_flags(run_steps(_call_flag_kernel("apply_flags", runs, flags, base, chunk)))
+            corrected = _check_flags(run_steps(_apply_flags(runs, flags, base, chunk)))
             if corrected != chunk:
                 encoded, chunk = _join_parts(exact, codes, flags), corrected
         return run_steps(self._replace_by_shorter_delta(index, encoded, chunk, base)) if has_16_bit_runs else encoded
@@ -267,7 +302,7 @@ class QuantizedCodec(Codec):
     def _split_chunk(self, index: int, chunk: Buffer) -> tuple[Quantization | None, Buffer]:
         """Return the chunk's quantized runs, if it has any, and its exact part."""
         exact, runs = self._exact_layout.extract_exact_part(index, chunk), self._exact_layout.parts[index].runs
-        return Quantization(runs, CODE_BITS[self._compression]) if runs else None, exact
+        return Quantization(runs, self._code_bits) if runs else None, exact
 
     def _split_result(self, index: int, data: Buffer) -> tuple[Buffer, Buffer]:
         """The inverse of `_join_parts`. A part is present exactly if the chunk has such tensors."""
@@ -279,13 +314,19 @@ class QuantizedCodec(Codec):
         return exact, quantized
 
 
-def _call_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
-    """Without the native module, call the NumPy function of the same name."""
-    return (yield name, arguments) if native.is_enabled() else getattr(quantization, name)(*arguments)
+def _encode_runs(runs: Quantization, chunk: Buffer, base: Buffer, sample_count: int, seed: int) -> Steps[Any]:
+    """Return the results of `quantize_update` and of `encode_flags`."""
+    arguments = runs, chunk, base, compute_magnitude_limit(sample_count), seed
+    if native.is_enabled():
+        return (yield [("quantize_update", arguments), ("encode_flags", arguments[:3])])
+    return quantization.quantize_update(*arguments), constraints.encode_flags(*arguments[:3])
 
 
-def _call_flag_kernel(name: KernelName, *arguments: object) -> Steps[Any]:
-    return (yield name, arguments) if native.is_enabled() else getattr(constraints, name)(*arguments)
+def _apply_flags(*arguments: Any) -> Steps[Buffer | None]:
+    chunk: Buffer | None = (
+        (yield "apply_flags", arguments) if native.is_enabled() else constraints.apply_flags(*arguments)
+    )
+    return chunk
 
 
 def _check_flags(result: ResultT | None) -> ResultT:

@@ -199,7 +199,7 @@ PyMODINIT_FUNC PyInit__batch(void) {
     int has_avx512 = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl");
     unsigned int eax, ebx, ecx, edx;
     int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
-    if (module && has_avx512 && PyModule_AddFunctions(module, digest_methods) < 0) Py_CLEAR(module);
+    if (module && __builtin_cpu_supports("avx2") && PyModule_AddFunctions(module, digest_methods) < 0) Py_CLEAR(module);
     if (module && has_avx512 && has_vaes && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
 #endif
     return module;

@@ -1,4 +1,4 @@
-/* Unkeyed BLAKE3 with AVX-512, which compresses 16 leaves or 16 parents at once, one in each vector lane.
+/* Unkeyed BLAKE3 with AVX-512 or AVX2, which compress 16 or 8 leaves or parents at once, one in each vector lane.
  *
  * It exists because the `blake3` package takes the GIL again after each buffer. See journal/critical-path.md.
  */
@@ -7,11 +7,10 @@
 #ifdef HAS_VECTOR_KERNELS
 #include <immintrin.h>
 
-#define AVX512 __attribute__((target("avx512f")))
-#define INLINE static inline __attribute__((always_inline)) AVX512
+#define INLINE static inline __attribute__((always_inline))
 #define UNROLL _Pragma("GCC unroll 16")
 
-enum { LANE_COUNT = 16, BLOCK_BYTES = 64, LEAF_BYTES = 1024, NODE_BYTES = 32, ROUND_COUNT = 7 };
+enum { BLOCK_BYTES = 64, LEAF_BYTES = 1024, NODE_BYTES = 32, ROUND_COUNT = 7 };
 enum { LEAF_START = 1, LEAF_END = 2, PARENT = 4, ROOT = 8 };
 
 static const uint32_t INITIAL_WORDS[8] = {
@@ -19,7 +18,7 @@ static const uint32_t INITIAL_WORDS[8] = {
 };
 static const int WORD_PERMUTATION[16] = {2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8};
 
-/* Up to LANE_COUNT adjacent inputs of `size` bytes each. The memory of each is padded to whole blocks. */
+/* Adjacent inputs of `size` bytes each. The memory of each is padded to whole blocks. */
 typedef struct {
     const uint8_t *data;
     size_t count, size;
@@ -27,80 +26,76 @@ typedef struct {
     uint32_t first_flags, last_flags;
 } Inputs;
 
+#define LANE_COUNT 16
+#define TARGET __attribute__((target("avx512f")))
+#define NAME(name) name##_avx512
+typedef uint32_t Words_avx512 __attribute__((vector_size(64)));
+
 /* Four perfect shuffles of the rows transpose a 16 x 16 matrix. */
-INLINE void transpose_words(__m512i *rows) {
+TARGET INLINE void transpose_words_avx512(Words_avx512 *rows) {
     const __m512i low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
     const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
     UNROLL for (int stage = 0; stage < 4; stage++) {
         __m512i shuffled[16];
         UNROLL for (int i = 0; i < 8; i++) {
-            shuffled[2 * i] = _mm512_permutex2var_epi32(rows[i], low, rows[i + 8]);
-            shuffled[2 * i + 1] = _mm512_permutex2var_epi32(rows[i], high, rows[i + 8]);
+            shuffled[2 * i] = _mm512_permutex2var_epi32((__m512i)rows[i], low, (__m512i)rows[i + 8]);
+            shuffled[2 * i + 1] = _mm512_permutex2var_epi32((__m512i)rows[i], high, (__m512i)rows[i + 8]);
         }
-        UNROLL for (int i = 0; i < 16; i++) rows[i] = shuffled[i];
+        UNROLL for (int i = 0; i < 16; i++) rows[i] = (Words_avx512)shuffled[i];
     }
 }
 
-/* Half of the function G, on the four columns (`slope` 0) or diagonals (1). `half` selects the words and rotations. */
-INLINE void mix_state(__m512i *state, const __m512i *words, int slope, int half) {
-    UNROLL for (int a = 0; a < 4; a++) {
-        int b = 4 + (a + slope) % 4, c = 8 + (a + 2 * slope) % 4, d = 12 + (a + 3 * slope) % 4;
-        state[a] = _mm512_add_epi32(_mm512_add_epi32(state[a], words[8 * slope + 2 * a + half]), state[b]);
-        state[d] = _mm512_xor_si512(state[d], state[a]);
-        state[d] = half ? _mm512_ror_epi32(state[d], 8) : _mm512_ror_epi32(state[d], 16);
-        state[c] = _mm512_add_epi32(state[c], state[d]);
-        state[b] = _mm512_xor_si512(state[b], state[c]);
-        state[b] = half ? _mm512_ror_epi32(state[b], 7) : _mm512_ror_epi32(state[b], 12);
+TARGET INLINE Words_avx512 rotate_words_avx512(Words_avx512 words, int count) {
+    return words >> count | words << (32 - count);
+}
+
+#include "digest_lanes.h"
+
+#define LANE_COUNT 8
+#define TARGET __attribute__((target("avx2")))
+#define NAME(name) name##_avx2
+typedef uint32_t Words_avx2 __attribute__((vector_size(32)));
+
+/* Interleaves words, then pairs of words, then halves. */
+TARGET INLINE void transpose_words_avx2(Words_avx2 *rows) {
+    __m256i pairs[8], fours[8];
+    UNROLL for (int i = 0; i < 8; i += 2) {
+        pairs[i] = _mm256_unpacklo_epi32((__m256i)rows[i], (__m256i)rows[i + 1]);
+        pairs[i + 1] = _mm256_unpackhi_epi32((__m256i)rows[i], (__m256i)rows[i + 1]);
+    }
+    UNROLL for (int i = 0; i < 8; i += 2) {
+        int first = i / 4 * 4 + i % 4 / 2;
+        fours[i] = _mm256_unpacklo_epi64(pairs[first], pairs[first + 2]);
+        fours[i + 1] = _mm256_unpackhi_epi64(pairs[first], pairs[first + 2]);
+    }
+    UNROLL for (int i = 0; i < 4; i++) {
+        rows[i] = (Words_avx2)_mm256_permute2x128_si256(fours[i], fours[i + 4], 0x20);
+        rows[i + 4] = (Words_avx2)_mm256_permute2x128_si256(fours[i], fours[i + 4], 0x31);
     }
 }
 
-INLINE void run_rounds(__m512i *state, __m512i *words) {
-    UNROLL for (int round = 0; round < ROUND_COUNT; round++) {
-        __m512i permuted[16];
-        UNROLL for (int step = 0; step < 4; step++) mix_state(state, words, step / 2, step % 2);
-        UNROLL for (int i = 0; i < 16; i++) permuted[i] = words[WORD_PERMUTATION[i]];
-        UNROLL for (int i = 0; i < 16; i++) words[i] = permuted[i];
-    }
+/* A rotation by whole bytes is one shuffle. */
+TARGET INLINE Words_avx2 rotate_words_avx2(Words_avx2 words, int count) {
+    if (count % 8) return words >> count | words << (32 - count);
+    Words_avx2 order = (Words_avx2){0, 4, 8, 12, 0, 4, 8, 12} * 0x01010101u + (count == 8 ? 0x00030201u : 0x01000302u);
+    return (Words_avx2)_mm256_shuffle_epi8((__m256i)words, (__m256i)order);
 }
 
-/* Writes each input's chaining value to `nodes`, after its last read of the inputs. */
-AVX512 static void compress_inputs(uint8_t *nodes, Inputs inputs) {
-    const __m512i lanes = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
-    __m512i state[16], words[16];
-    const uint8_t *starts[LANE_COUNT];
-    for (size_t i = 0; i < LANE_COUNT; i++) starts[i] = inputs.data + (i < inputs.count ? i : 0) * inputs.size;
-    __m512i counters = _mm512_mullo_epi32(lanes, _mm512_set1_epi32(inputs.counter_step));
-    counters = _mm512_add_epi32(counters, _mm512_set1_epi32(inputs.first_counter));
-    UNROLL for (int i = 0; i < 8; i++) state[i] = _mm512_set1_epi32(INITIAL_WORDS[i]);
-    for (size_t offset = 0; offset == 0 || offset < inputs.size; offset += BLOCK_BYTES) {
-        int is_last = offset + BLOCK_BYTES >= inputs.size;
-        UNROLL for (int i = 0; i < LANE_COUNT; i++) {
-            words[i] = _mm512_loadu_si512(starts[i] + offset);
-            __builtin_prefetch((const void *)((uintptr_t)inputs.data + LANE_COUNT * (LEAF_BYTES + offset) + 64 * i));
-        }
-        transpose_words(words);
-        UNROLL for (int i = 0; i < 4; i++) state[8 + i] = _mm512_set1_epi32(INITIAL_WORDS[i]);
-        state[12] = counters;
-        state[13] = _mm512_setzero_si512();
-        state[14] = _mm512_set1_epi32(is_last ? inputs.size - offset : BLOCK_BYTES);
-        state[15] = _mm512_set1_epi32((offset ? 0 : inputs.first_flags) | (is_last ? inputs.last_flags : 0));
-        run_rounds(state, words);
-        UNROLL for (int i = 0; i < 8; i++) state[i] = _mm512_xor_si512(state[i], state[8 + i]);
-    }
-    UNROLL for (int i = 0; i < 16; i++) words[i] = state[i % 8];
-    transpose_words(words);
-    UNROLL for (size_t i = 0; i < LANE_COUNT; i++)
-        if (i < inputs.count) _mm256_storeu_si256((__m256i *)(nodes + i * NODE_BYTES), _mm512_castsi512_si256(words[i]));
-}
+#include "digest_lanes.h"
 
-/* Compresses any number of inputs, LANE_COUNT at a time. */
+/* Compresses any number of inputs, one vector of them at a time. Tests define NO_AVX512 to check the other version. */
 static void compress_level(uint8_t *nodes, Inputs inputs) {
-    for (size_t index = 0; index < inputs.count; index += LANE_COUNT) {
+#ifdef NO_AVX512
+    size_t lane_count = 8;
+#else
+    size_t lane_count = __builtin_cpu_supports("avx512f") ? 16 : 8;
+#endif
+    for (size_t index = 0; index < inputs.count; index += lane_count) {
         Inputs group = inputs;
         group.data += index * inputs.size;
-        group.count = inputs.count - index < LANE_COUNT ? inputs.count - index : LANE_COUNT;
+        group.count = inputs.count - index < lane_count ? inputs.count - index : lane_count;
         group.first_counter += index * inputs.counter_step;
-        compress_inputs(nodes + index * NODE_BYTES, group);
+        (lane_count == 16 ? compress_inputs_avx512 : compress_inputs_avx2)(nodes + index * NODE_BYTES, group);
     }
 }
 

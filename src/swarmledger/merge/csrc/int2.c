@@ -104,8 +104,24 @@ INLINE void decode_values(double *restrict differences, const uint8_t *input, do
 #define DISPATCH_AVX512(function, block, ...) function(__VA_ARGS__, block)
 #endif
 
+/* Compares the bits in the elements' own width, which is several times faster than widening them. */
+INLINE int has_zero(const uint8_t *base, int count, ElementType type) {
+    uint16_t short_minimum = UINT16_MAX;
+    uint32_t minimum = UINT32_MAX;
+    for (int i = 0; i < count && type == F32; i++) {
+        uint32_t bits = ((const Uint32 *)base)[i] << 1;
+        minimum = bits < minimum ? bits : minimum;
+    }
+    for (int i = 0; i < count && (type == BF16 || type == F16); i++) {
+        uint16_t bits = (uint16_t)(((const Uint16 *)base)[i] << 1);
+        short_minimum = bits < short_minimum ? bits : short_minimum;
+    }
+    return type == F64 || !minimum || !short_minimum;
+}
+
 /* Returns whether the base has zeros, and none of them changes. */
 INLINE int are_zeros_kept(const double *differences, const uint8_t *base, int count, ElementType type) {
+    if (!has_zero(base, count, type)) return 0;
     int64_t zero_count = 0, kept_count = 0;
     for (int i = 0; i < count; i++) {
         int64_t is_zero = load_float(base, i, type) == 0;

@@ -5,7 +5,7 @@ enum { BLOCK_SIZE = 256 };
 
 /* Writes `count` means, from the element `start` of each input. */
 INLINE void divide_block(
-    Float64 *restrict means, const Input *inputs, size_t input_count, size_t start, int count, double divisor
+    Float64 *means, const Input *inputs, size_t input_count, size_t start, int count, double divisor
 ) {
     _Alignas(64) double sums[BLOCK_SIZE] = {0};
     for (const Input *input = inputs; input < inputs + input_count; input++)
@@ -13,7 +13,7 @@ INLINE void divide_block(
     for (int i = 0; i < count; i++) means[i] = sums[i] / divisor;
 }
 
-/* Writes `count` float64 means. Returns 0 if the magnitude of one exceeds `limit`, or is NaN. */
+/* Writes `count` float64 means, possibly over an input. Returns 0 if the magnitude of one exceeds `limit`, or is NaN. */
 MULTIVERSION int average_sums(
     uint8_t *output, const Input *inputs, size_t input_count, size_t count, double divisor, double limit
 ) {

@@ -107,10 +107,14 @@ def _merge_plain_updates(case: _Case) -> _Stages:
     }
     results = [update[index] for update in encoded.values() for index in bases]
     yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
+    inputs = {index: [MergeInput(item[index][0], count, 1) for count, item in encoded.items()] for index in bases}
+    total_count = sum(_SAMPLE_COUNTS)
     chunks = []
-    for index, base in bases.items():
-        sums = codec.sum_inputs(index, [MergeInput(item[index][0], count, 1) for count, item in encoded.items()], base)
-        chunks.append(codec.decode_merged(index, codec.combine_sums(index, [sums], sum(_SAMPLE_COUNTS), base), base))
+    for index, (data, chunk) in codec.merge_chunks(inputs, bases, total_count).items():
+        sums = codec.sum_inputs(index, inputs[index], bases[index])
+        # A study with one group merges in one operation, and any other in two.
+        is_equal = data == codec.combine_sums(index, [sums], total_count, bases[index])
+        chunks.append(chunk if is_equal and chunk == codec.decode_merged(index, data, bases[index]) else b"")
     yield chunks
 
 
@@ -149,8 +153,8 @@ _CASES = (
     _Case("int8", "clipped_mean", ("6843543de6e6aa9c", "6841e253f4a23e6f")),
     _Case("int4", "mean", ("54d542a16ff82f94", "e209c5be68d61b2a")),
     _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
-    _Case("int2", "mean", ("500bce27b92e5653", "b6646047ac584d82")),
-    _Case("int2", "clipped_mean", ("500bce27b92e5653", "ed628468740401a9")),
+    _Case("int2", "mean", ("716f1118cd9e4dcf", "b6646047ac584d82")),
+    _Case("int2", "clipped_mean", ("716f1118cd9e4dcf", "ed628468740401a9")),
     _Case("masked", "mean", ("024b579d38da0258", "3de15e4d3979863e"), 16),
     _Case("masked", "mean", ("a0a8fb07fd13ae21", "3de15e4d3979863e"), 24),
 )

@@ -30,6 +30,8 @@ DetailsT = TypeVar("DetailsT")
 _MAX_ATTEMPT_COUNT = 3
 # The NumPy kernels are several times slower. See journal/checked-merges.md.
 SAMPLE_INTERVAL = 256
+# They also hold the GIL, for 20 to 150 ms per chunk of a large model, whose sample therefore does not grow.
+_MAX_MODEL_SAMPLE_COUNT = 2
 
 
 class ComputedChunk(NamedTuple, Generic[DetailsT]):
@@ -44,7 +46,7 @@ ComputeChunks: TypeAlias = Callable[[Mapping[int, Buffer]], dict[int, ComputedCh
 
 
 class StageCheck:
-    """Thread-safe. The sample is the first chunk of each combination of dtypes, and one in `SAMPLE_INTERVAL`.
+    """Thread-safe. The sample is the first chunk of each combination of dtypes, and one in `SAMPLE_INTERVAL` or more.
 
     While the peer is faulty, or with `is_exhaustive`, it is every chunk.
     """
@@ -79,7 +81,7 @@ class StageCheck:
             )
             for index in indices
         }
-        sample = self._select_sample(kinds, base.model_hash[0], last_index)
+        sample = self._select_sample(kinds, base, last_index)
         for _ in range(_MAX_ATTEMPT_COUNT):
             bases = dict(zip(sorted(indices), base.read_unverified_chunks(sorted(indices)), strict=True))
             first, second = _run_computation(compute, bases), _run_computation(compute, bases)
@@ -105,10 +107,12 @@ class StageCheck:
             sample = set(indices)
         raise self._health.record_fault(cause)
 
-    def _select_sample(self, kinds: Mapping[int, object], offset: int, last_index: int) -> set[int]:
+    def _select_sample(self, kinds: Mapping[int, object], base: StoredModel, last_index: int) -> set[int]:
         if self._is_exhaustive or self._health.is_faulty:
             return set(kinds)
-        sample = {index for index in kinds if (next(self._chunk_numbers) + offset) % SAMPLE_INTERVAL == 0}
+        interval = max(SAMPLE_INTERVAL, base.content.layout.chunk_count // _MAX_MODEL_SAMPLE_COUNT)
+        offset = int.from_bytes(base.model_hash[:2], "little")
+        sample = {index for index in kinds if (next(self._chunk_numbers) + offset) % interval == 0}
         sample.update(index for index, kind in kinds.items() if self._first_indices.setdefault(kind, index) == index)
         return sample | (kinds.keys() & {last_index})
 
