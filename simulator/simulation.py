@@ -53,6 +53,8 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
         keep_best.SCORE_TIMEOUT_MERGES, keep_best.MAX_SCORE_TIMEOUT_MERGES = schedule.score_timeout_merges
     if schedule.scratch_memory_bytes is not None:
         tuning.SCRATCH_MEMORY_BYTES = schedule.scratch_memory_bytes
+    if schedule.seed % 2:
+        tuning.EARLY_DISTANCE_BYTES = 1
     if schedule.has_small_input_backups:
         tuning.MIN_INPUT_BACKUP_OWNER_COUNT = 2
     if schedule.checkpoint_round_count is not None:

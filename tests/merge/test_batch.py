@@ -1,5 +1,7 @@
 """The vector kernels of `_batch` against the libraries that they replace."""
 
+import functools
+import operator
 import random
 
 import pytest
@@ -18,6 +20,13 @@ def test_digests_equal_those_of_the_library_for_every_tree_shape():
     leaf_boundaries = [1024 * count + extra for count in (*range(3, 70), 511, 512, 1024) for extra in (-1, 0, 1)]
     chunks = [data[1 : 1 + size] for size in (*range(2100), *leaf_boundaries)]
     assert hash_chunks(chunks) == [hash_chunk(chunk) for chunk in chunks]
+
+
+def test_checksum_is_the_xor_of_all_bytes():
+    generator = random.Random(0)
+    for size in range(200):
+        buffers = generator.randbytes(size), generator.randbytes(1000)
+        assert native.batch.xor_buffers(buffers) == functools.reduce(operator.xor, b"".join(buffers))
 
 
 @pytest.mark.parametrize("lane_count", [0, 1, 3, 127, 2047, 2048, 2049, 43_692])

@@ -18,9 +18,10 @@ from swarmledger.ledger.settings import parse_settings, update_settings
 from swarmledger.merge import layout as layout_module
 from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, MergeInput, create_codec
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.quantization import CODE_BITS
 from swarmledger.merge.rules import RULE_NAMES
-from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError
+from swarmledger.merge.schema import FLOAT_DTYPES, NUMPY_DTYPES, SchemaError, TensorSpec
 from tests.merge.helpers import (
     FLOAT_NAMES,
     STATISTICS_TENSORS,
@@ -71,6 +72,12 @@ def run_round(
         ]
         merged.append(codec.combine_sums(index, partials, total_sample_count, base_chunk))
         data += codec.decode_merged(index, merged[-1], base_chunk)
+    if group_count == 1:
+        inputs = {
+            index: [MergeInput(chunks[index], *rest) for chunks, *rest in groups[0]] for index in range(len(merged))
+        }
+        results = codec.merge_chunks(inputs, dict(enumerate(base_chunks)), total_sample_count).values()
+        assert ([encoded for encoded, _ in results], b"".join(chunk for _, chunk in results)) == (merged, data)
     model, offset = {}, 0
     for spec in layout.tensors:
         model[spec.name] = np.frombuffer(data, base[spec.name].dtype, base[spec.name].size, offset).reshape(spec.shape)
@@ -357,3 +364,16 @@ def test_a_matrix_is_quantized_unless_its_name_ends_as_a_variance(name):
     entry, model, _ = run_round("int8", base, updates)
     assert get_bytes(model) != get_bytes(run_round("lossless", base, updates)[1])
     assert get_bytes(model) == get_bytes(merge_model(entry, base, updates))
+
+
+@requires_native
+@pytest.mark.parametrize(("step_scale", "is_delta"), [(0.001, True), (0.1, False)])
+def test_sample_of_a_large_chunk_selects_the_shorter_encoding(step_scale, is_delta):
+    generator = np.random.default_rng(0)
+    layout = ModelLayout([TensorSpec("w", "BF16", (2**14, 2**14))])
+    base = generator.standard_normal(layout.chunk_size // 2)
+    update = base + step_scale * generator.standard_normal(len(base))
+    base, update = (values.astype(NUMPY_DTYPES["BF16"]).tobytes() for values in (base, update))
+    encoded, _ = create_codec(layout, "int2", "mean", None, SEED).encode_chunks({0: update}, {0: base}, 1, "a")[0]
+    delta, _ = create_codec(layout, "lossless", "mean", None, SEED).encode_chunks({0: update}, {0: base}, 1, "a")[0]
+    assert encoded.endswith(delta) if is_delta else len(encoded) < len(delta)

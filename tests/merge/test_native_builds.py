@@ -46,3 +46,13 @@ def test_kernels_pass_under_sanitizers(test_name, flags, tmp_path):
     environment = os.environ | {"LD_PRELOAD": runtime_path, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     test_path = f"tests/merge/test_{test_name}.py"
     subprocess.run([sys.executable, "-c", RUN_TESTS, module_path, test_path], cwd=ROOT, env=environment, check=True)
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("gcc") or platform.machine() != "x86_64", reason="needs GCC on x86-64")
+def test_digests_pass_without_avx512(tmp_path):
+    module_path, sources = tmp_path / "_batch.so", ROOT / "src/swarmledger/merge/csrc"
+    command = ["gcc", "-shared", "-fPIC", "-O1", "-DNO_AVX512", f"-I{sysconfig.get_path('include')}"]
+    subprocess.run([*command, "batch.c", "digest.c", "keystream.c", "-o", module_path], cwd=sources, check=True)
+    script = RUN_TESTS.replace("_native", "_batch").replace("native.kernels", "native.batch")
+    subprocess.run([sys.executable, "-c", script, module_path, "tests/merge/test_batch.py"], cwd=ROOT, check=True)

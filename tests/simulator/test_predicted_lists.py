@@ -7,6 +7,7 @@ import safetensors.numpy
 
 from simulator.reference import train_model
 from simulator.trainer import Trainer, download_model
+from swarmledger import tuning
 from swarmledger.peer.submission import UpdateRequest, submit_update
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -104,11 +105,11 @@ def test_sum_with_too_few_contributors_is_not_merged_before_the_seal(max_group_s
     assert_scenario_passes(run_scenario, max_group_size=max_group_size, min_updates=3, **STUDY)
 
 
-async def stream_update_without_its_end(study, site, step):
+async def stream_update_without_its_end(study, site, step, is_trained=True):
     """Submit the base model, with `step` added to its matrix, and withhold the last byte."""
     state = study.checker.state
     base = safetensors.numpy.load(await download_model(site, site.peer, study.checker, state.round))
-    tensors = train_model(base, site.generator)
+    tensors = train_model(base, site.generator) if is_trained else {name: base[name].copy() for name in base}
     tensors["weights"] += step
 
     async def send_body():
@@ -152,3 +153,28 @@ def test_only_trained_update_is_not_merged_while_it_streams(max_group_size, monk
 
     monkeypatch.setattr(Trainer, "_train_update", lambda trainer, base_round, base_model_hash, base: (base, 500))
     assert_scenario_passes(run_scenario, max_group_size=max_group_size, min_updates=3, **STUDY)
+
+
+@each_group_count
+@pytest.mark.parametrize(
+    ("trained_count", "last_step", "is_merged"),
+    [(MEMBER_COUNT, 0.0, True), (3, 0.0, True), (2, 0.0, False), (MEMBER_COUNT, 1e5, False)],
+)
+def test_large_updates_are_merged_before_any_is_signed(
+    max_group_size, trained_count, last_step, is_merged, monkeypatch
+):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        for site in study.sites:
+            site.trainer_task.cancel()
+        await asyncio.sleep(5)
+        for index, site in enumerate(study.sites):
+            step = last_step if index == MEMBER_COUNT - 1 else 0.0
+            study.loop.start_task(site.process, stream_update_without_its_end(study, site, step, index < trained_count))
+        await asyncio.sleep(3)
+        assert all(site.peer.data.session.own_update.is_streaming for site in study.sites)
+        assert bool(count_peers_with_merged_chunks(study)) == is_merged
+
+    monkeypatch.setattr(tuning, "EARLY_DISTANCE_BYTES", 1)
+    settings = STUDY | {"parameter_count": 100_000, "min_updates": 3}
+    assert_scenario_passes(run_scenario, max_group_size=max_group_size, **settings)
