@@ -114,7 +114,7 @@ class ComputeFaults:
         after("encoding_kernel", native.kernels, "encode_runs", _negate_codes)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
 
-    def _scale_merged_sums(self, call: tuple[str, tuple[Any, ...]]) -> tuple[str, tuple[Any, ...]]:
+    def _scale_merged_sums(self, call: Any) -> Any:
         """A kernel that sums and combines has no sums to change, but a smaller divisor has the same effect."""
         name, arguments = call
         position = {"merge_deltas": 1, "merge_codes": 3}.get(name)

@@ -89,6 +89,25 @@ def test_export_explains_a_missing_model(cli, entries):
     assert [path.name for path in Path().iterdir()] == ["site"]
 
 
+@pytest.mark.parametrize("max_shard_gb", [1e-9, 1e-6, 5])
+def test_shards_have_the_tensors_of_the_exported_file(cli, entries, max_shard_gb):
+    cli.get_output("export", "site", "--output", "model")
+    cli.get_output("export", "site", "--output", "shards", "--max-shard-gb", max_shard_gb)
+    expected = safetensors.numpy.load_file("model")
+    weight_map = json.loads(Path("shards/model.safetensors.index.json").read_text())["weight_map"]
+    shards = {path.name: safetensors.numpy.load_file(path) for path in Path("shards").glob("*.safetensors")}
+    assert {name: shard_name for shard_name, tensors in shards.items() for name in tensors} == weight_map
+    assert {name: shards[shard_name][name].tolist() for name, shard_name in weight_map.items()} == {
+        name: array.tolist() for name, array in expected.items()
+    }
+    for tensors in shards.values():
+        sizes = [array.nbytes for array in tensors.values() if array.size]
+        assert len(sizes) == 1 or sum(sizes) <= max_shard_gb * 1e9
+    assert len(shards) == 1 if max_shard_gb == 5 else len(shards) > 1
+    assert cli.get_json("audit", "site", "--model", "shards", "--output", "bundle")["round"] == LAST_ROUND
+    assert "already exists" in cli.get_error("export", "site", "--output", "model", "--max-shard-gb", 1)
+
+
 def test_corrupt_model_is_never_exported_or_listed(cli, entries):
     model_hash = entries[-1]["model_hash"]
     with open(f"site/data/models/{model_hash}.safetensors", "r+b") as file:
@@ -97,6 +116,8 @@ def test_corrupt_model_is_never_exported_or_listed(cli, entries):
     Path("model").write_bytes(b"previous")
     assert "corrupt" in cli.get_error("export", "site", "--output", "model")
     assert Path("model").read_bytes() == b"previous"
+    assert "corrupt" in cli.get_error("export", "site", "--output", "shards", "--max-shard-gb", 1e-6)
+    assert sorted(path.name for path in Path().iterdir()) == ["model", "site"]
     assert model_hash in cli.get_error("verify", "site")
     result = cli.get_json("inspect", "site")
     assert result["corrupt_model_hashes"] == [model_hash]

@@ -1,15 +1,16 @@
 """`log`, `export` and `inspect`. They read the disk, so they need neither a running peer nor a network."""
 
+import contextlib
 import itertools
 import json
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 import click
 
-from swarmledger.cli.options import DIRECTORY, OUTPUT_FILE, ROUND_NUMBER, json_option, site_argument
+from swarmledger.cli.options import DIRECTORY, OUTPUT_FILE, ROUND_NUMBER, NumberRange, json_option, site_argument
 from swarmledger.cli.output import (
     print_fields,
     print_json,
@@ -25,6 +26,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.views import describe_best_round, describe_entry
 from swarmledger.site.directory import Site
 from swarmledger.site.reader import SiteReader
+from swarmledger.site.shards import open_shards
 from swarmledger.site.site_rounds import iterate_site_rounds
 from swarmledger.site.verification import ModelReport, verify_models
 from swarmledger.text import format_change, format_list
@@ -78,12 +80,18 @@ def log_command(
 @site_argument
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="Default: the newest round on this site's disk.")
 @click.option("--model-hash", help="Export the stored model with this SHA-256, even if the site lacks its entry.")
-@click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The safetensors file to write.")
+@click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="The file or new directory to write.")
+@click.option("--max-shard-gb", type=NumberRange(1e-9, 1e6), help="Write a directory of Hugging Face shards.")
 @json_option
 def export_command(
-    site_directory: Path, round_number: int | None, model_hash: str | None, output_path: Path, as_json: bool
+    site_directory: Path,
+    round_number: int | None,
+    model_hash: str | None,
+    output_path: Path,
+    max_shard_gb: float | None,
+    as_json: bool,
 ) -> None:
-    """Write a round's model to a file whose SHA-256 is the ledger's model hash."""
+    """Write a round's model to a file whose SHA-256 is the ledger's model hash, or to shards."""
     if round_number is not None and model_hash is not None:
         raise click.UsageError("pass either --round or --model-hash")
     site = Site(site_directory)
@@ -93,17 +101,22 @@ def export_command(
             reader.check_database()
             round_number = reader.committed_round
         print_fork_notice(reader)
-        with (
-            open_atomically(output_path, overwrite=True) as file,
-            show_progress("Exporting the model", reader.models.layout.file_size) as advance,
-        ):
+        layout = reader.models.layout
+        with contextlib.ExitStack() as stack:
+            write_block: Callable[[bytes], int] = (
+                stack.enter_context(open_atomically(output_path, overwrite=True)).write
+                if max_shard_gb is None
+                else stack.enter_context(open_shards(output_path, layout, round(max_shard_gb * 1e9)))
+            )
+            advance = stack.enter_context(show_progress("Exporting the model", layout.file_size))
             if round_number is None:
-                model = reader.open_stored_model(model_hash or "", lambda block: advance(file.write(block)))
+                model = reader.open_stored_model(model_hash or "", lambda block: advance(write_block(block)))
             else:
-                model = reader.open_round_model(round_number, lambda block: advance(file.write(block)))
+                model = reader.open_round_model(round_number, lambda block: advance(write_block(block)))
     result = {"round": round_number, "model_hash": model.model_hash.hex(), "output": str(output_path)}
     subject = "the model" if round_number is None else f"round {round_number}"
-    print_result(result, as_json, f"Wrote {subject} to {output_path}, SHA-256 {result['model_hash']}")
+    hash_name = "SHA-256" if max_shard_gb is None else "model hash"
+    print_result(result, as_json, f"Wrote {subject} to {output_path}, {hash_name} {result['model_hash']}")
 
 
 @click.command("inspect")

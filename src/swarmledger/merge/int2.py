@@ -139,7 +139,7 @@ def _encode_masks(blocks: Blocks, is_unchanged: NDArray[np.bool]) -> dict[int, l
     A range at either end of the block has no minimum length, because its row may continue in the next block.
     """
     is_unchanged = is_unchanged & (np.arange(BLOCK_SIZE) < blocks.counts[:, None])
-    keeps_zeros = blocks.is_base_zero.any(axis=1) & ~(blocks.is_base_zero & ~is_unchanged).any(axis=1)
+    keeps_zeros = np.asarray(blocks.is_base_zero.any(axis=1) & ~(blocks.is_base_zero & ~is_unchanged).any(axis=1))
     masks = {index: [_KEEPS_ZEROS] for index in np.flatnonzero(keeps_zeros).tolist()}
     edges = np.flatnonzero(np.diff(is_unchanged, prepend=False, append=False))
     (indices, starts), stops = np.divmod(edges[::2], BLOCK_SIZE + 1), edges[1::2] % (BLOCK_SIZE + 1)
