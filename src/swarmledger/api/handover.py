@@ -27,7 +27,7 @@ from swarmledger.errors import RequestError
 from swarmledger.files import SECRET_MODE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.peer.peer import Peer
-from swarmledger.storage.ranges import choose_batch_bytes
+from swarmledger.storage.ranges import allocate_buffer, choose_batch_bytes
 
 BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _MAX_CHANNEL_COUNT = 8
@@ -84,12 +84,13 @@ class Channel:
             message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
             sent_offset, byte_count, digest = channels.BLOCK_MESSAGE.unpack(message)
             if sent_offset == offset and 0 < byte_count <= min(self.slot_bytes, max_byte_count):
+                block = allocate_buffer(byte_count)
                 # NumPy copies without the GIL.
-                block = self._slots[self._slot_index, :byte_count].copy()
+                np.frombuffer(block, np.uint8)[:] = self._slots[self._slot_index, :byte_count]
                 self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
-                if channels.compute_digest(block.data) == digest:
-                    return block.data
+                if channels.compute_digest(block) == digest:
+                    return block
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:

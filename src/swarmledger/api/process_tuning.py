@@ -14,7 +14,7 @@ def tune_process(model_size: int) -> None:
     """Make glibc reuse freed buffers, which it would otherwise return to the kernel and fault in again."""
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
-        set_option(_M_TRIM_THRESHOLD, min(model_size // 4, 128 * 1024 * 1024) + 1024 * 1024)
+        set_option(_M_TRIM_THRESHOLD, min(model_size // 4, 256 * 1024 * 1024) + 1024 * 1024)
         set_option(_M_ARENA_MAX, 1)
     gc.set_threshold(_YOUNG_COLLECTION_THRESHOLD)
 

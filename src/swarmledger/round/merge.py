@@ -179,7 +179,7 @@ class Merge:
             """Return how many chunks' inputs a thread loads at once."""
             next_indices = list_ready_indices()
             input_bytes = sum(chunks.count_bytes(next_indices) for chunks in inputs)
-            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + 2 * self._store.files.layout.chunk_size))
+            return max(1, 4 * tuning.WORK_BATCH_BYTES // (input_bytes + 3 * self._store.files.layout.chunk_size))
 
         def list_ready_indices(max_count: int = 1) -> list[int]:
             if self._health.is_faulty:

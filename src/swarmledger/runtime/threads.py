@@ -65,7 +65,7 @@ class Runtime(Protocol):
 
 def count_merge_jobs(runtime: Runtime) -> int:
     """Every member waits for the last owner, so an owner with a backlog of inputs uses several cores."""
-    return max(runtime.thread_count, tuning.COMPUTE_THREAD_COUNT_RANGE[0])
+    return max(2 * runtime.thread_count // 3, tuning.COMPUTE_THREAD_COUNT_RANGE[0])
 
 
 class ThreadRuntime:

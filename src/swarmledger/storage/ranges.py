@@ -6,8 +6,6 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks, split_digests
@@ -33,14 +31,18 @@ def choose_batch_bytes(layout: ModelLayout) -> int:
     return max(1, byte_count // layout.chunk_size) * layout.chunk_size
 
 
+def allocate_buffer(byte_count: int) -> memoryview:
+    """Return a buffer with any contents. From 4 MiB on, NumPy's allocator calls madvise while it holds the GIL."""
+    return memoryview(native.batch.allocate_buffer(byte_count) if native.HAS_BATCH_IO else bytearray(byte_count))
+
+
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:
     """Read each (offset, byte count). A range that passes the end of the file is shorter."""
     digests = b""
     buffers: Sequence[Buffer]
     if native.HAS_BATCH_IO and isinstance(file, LocalFile):
         bounds = [0, *itertools.accumulate(byte_count for _, byte_count in ranges)]
-        # Unlike a bytearray, this buffer is not zeroed first.
-        block = np.empty(bounds[-1], np.uint8).data
+        block = allocate_buffer(bounds[-1])
         targets = tuple((block[bounds[index] : bounds[index + 1]], offset) for index, (offset, _) in enumerate(ranges))
         read = native.batch.read_and_hash if with_digests and native.HAS_BATCH_DIGESTS else native.batch.read_ranges
         byte_counts, digests = read(file.descriptor, targets)

@@ -140,7 +140,14 @@ static PyObject *call_xor_buffers(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+/* Takes a size. Returns a bytearray with arbitrary contents. */
+static PyObject *call_allocate_buffer(PyObject *module, PyObject *arguments) {
+    Py_ssize_t size;
+    return PyArg_ParseTuple(arguments, "n", &size) ? PyByteArray_FromStringAndSize(NULL, size) : NULL;
+}
+
 static PyMethodDef methods[] = {
+    {"allocate_buffer", call_allocate_buffer, METH_VARARGS, NULL},
     {"xor_buffers", call_xor_buffers, METH_VARARGS, NULL},
     {"read_ranges", call_read_ranges, METH_VARARGS, NULL},
     {"write_ranges", call_write_ranges, METH_VARARGS, NULL},
