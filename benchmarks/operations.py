@@ -1,14 +1,16 @@
 """Time a site's operations on a small cluster, for several model sizes. Prints one JSON object per size.
 
-The operations are `Client` download and submit, `export`, `verify`, a restart, and catch-up from an empty disk, each
-with the peak anonymous memory of the process that performs it. With --link-mbit, catch-up is compared with the time
-that one model takes on the site's link. Files are usually in the page cache.
+The operations are `Client` download and submit, `export`, `audit`, `verify`, a restart, and catch-up from an empty
+disk, each with the peak anonymous memory of the process that performs it. With --link-mbit, catch-up is compared with
+the time that one model takes on the site's link, and a second one is killed halfway and resumed. Files are usually in
+the page cache.
 """
 
 import argparse
 import contextlib
 import hashlib
 import multiprocessing
+import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -98,6 +100,27 @@ def measure_export(results: dict, cluster: LocalCluster) -> None:
     output_path.unlink()
 
 
+def measure_shards(results: dict, cluster: LocalCluster) -> None:
+    """`audit` fails unless the shards hold a committed model."""
+    directory, export_results = cluster.directory / "shards", {}
+    measure_command(export_results, cluster, "export", "--max-shard-gb", "0.5", "--output", directory)
+    measure_command(results, cluster, "audit", "--model", directory, "--output", cluster.directory / "bundle.json")
+    results["export_shards"] = export_results["export"]
+    shutil.rmtree(directory)
+
+
+def measure_resumed_catch_up(results: dict, cluster: LocalCluster, timeout_seconds: float) -> None:
+    cluster.inject_fault(0, "kill")
+    cluster.sites[0].wipe()
+    cluster.undo_fault(0, "kill")
+    cluster.wait_for_status([0], lambda status: 2 * status["bytes_received"] > cluster.model_size, timeout_seconds)
+    cluster.inject_fault(0, "kill")
+    measure_start(results, cluster, "resumed_catch_up", timeout_seconds)
+    results["resumed_catch_up"]["received_models"] = (
+        cluster.sites[0].get_status()["bytes_received"] / cluster.model_size
+    )
+
+
 def measure_start(results: dict, cluster: LocalCluster, name: str, timeout_seconds: float) -> None:
     """Time site 0 from the start of its process until it is ready and holds the newest model."""
 
@@ -118,12 +141,15 @@ def measure_size(options: argparse.Namespace, parameter_count: int) -> dict:
         cluster.start_peers(options.timeout_seconds)
         results = {"model_bytes": cluster.model_size} | measure_round(cluster, workload, options.timeout_seconds)
         measure_export(results, cluster)
+        measure_shards(results, cluster)
         measure_command(results, cluster, "verify")
         cluster.inject_fault(0, "kill")
         measure_start(results, cluster, "restart", options.timeout_seconds)
         cluster.inject_fault(0, "kill")
         cluster.sites[0].wipe()
         measure_start(results, cluster, "catch_up", options.timeout_seconds)
+        if options.link_mbit:
+            measure_resumed_catch_up(results, cluster, options.timeout_seconds)
         measure_export({}, cluster)
     if options.link_mbit:
         floor_seconds = 8e-6 * results["model_bytes"] / options.link_mbit
