@@ -108,13 +108,21 @@ def plant_stale_update_merged() -> None:
 def plant_chunk_from_old_list() -> None:
     """After a reseal, an owner reuses the first chunk that it merged from the previous update list."""
 
-    def reuse_first_chunk(combine_sums: Any, reducer: Any, index: int, *arguments: Any) -> Any:
+    def select_chunk(reducer: Any, index: int, chunk: Any) -> Any:
         cache = vars(reducer.merge._inputs).setdefault("merged_chunks", {})
-        chunk = combine_sums(reducer, index, *arguments)
         return cache.setdefault(index, chunk) if index in cache or not cache else chunk
+
+    def reuse_first_chunk(combine_sums: Any, reducer: Any, index: int, *arguments: Any) -> Any:
+        return select_chunk(reducer, index, combine_sums(reducer, index, *arguments))
 
     for reducer_class in (PlainReducer, MaskedReducer):
         _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
+
+    @_wrap_function(PlainReducer, "merge_chunks")
+    def reuse_first_batch_chunk(merge_chunks: Any, reducer: Any, *arguments: Any) -> Any:
+        return {
+            index: select_chunk(reducer, index, chunk) for index, chunk in merge_chunks(reducer, *arguments).items()
+        }
 
 
 def plant_needless_withholding() -> None:

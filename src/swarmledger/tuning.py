@@ -221,8 +221,8 @@ COMPUTE_THREAD_COUNT_RANGE = 3, 8
 MODEL_BYTES_PER_THREAD = 64 * MIB
 # A site announces its update's distance after this many bytes, so that the merge can overlap the rest.
 EARLY_DISTANCE_BYTES = 16 * MIB
-# Beside the jobs of a merge. Enough that a vote's fsync does not queue behind a model's.
-BLOCKING_THREAD_COUNT = 5
+# Enough that a vote's fsync does not queue behind a model's, or behind the five jobs of a large merge.
+BLOCKING_THREAD_COUNT = 10
 # For how many rounds a trainer can ask what became of its update.
 REMEMBERED_ROUND_COUNT = 1024
 

@@ -10,7 +10,7 @@ from swarmledger import tuning
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.reorder import ChunkSplitter
 from swarmledger.merge.schema import SchemaError, TensorSpec
-from swarmledger.round.blocks import BlockPipeline, StreamSource
+from swarmledger.round.blocks import BlockPipeline, ChangedBlockError, StreamSource, hash_block
 from swarmledger.runtime.threads import ThreadRuntime
 
 LAYOUT = ModelLayout([TensorSpec("weight", "U8", (2**20,))])
@@ -60,4 +60,14 @@ def test_invalid_chunk_ends_the_pipeline_before_the_end_of_the_body(runtime):
 def test_job_that_cannot_start_fails_the_pipeline(runtime):
     runtime.close()
     with pytest.raises(RuntimeError, match="shutdown"):
+        run_blocks(runtime, len)
+
+
+def test_block_that_changes_during_its_hash_is_detected(runtime, monkeypatch):
+    def change_and_hash(body_hash, block):
+        block[-1] = bytes([block[-1][0] ^ 1]) + block[-1][1:]
+        hash_block(body_hash, block)
+
+    monkeypatch.setattr("swarmledger.round.blocks.hash_block", change_and_hash)
+    with pytest.raises(ChangedBlockError):
         run_blocks(runtime, len)

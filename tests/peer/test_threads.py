@@ -24,5 +24,6 @@ def test_compute_jobs_run_concurrently(core_count, model_bytes, thread_count, mo
         jobs = [runtime.run_compute(tuning.WORK_BATCH_BYTES, barrier.wait) for _ in range(thread_count)]
         return await asyncio.gather(*jobs)
 
-    with contextlib.closing(ThreadRuntime(model_bytes)) as runtime:
+    with contextlib.closing(ThreadRuntime()) as runtime:
+        runtime.add_compute_threads(model_bytes)
         assert sorted(asyncio.run(run_jobs())) == list(range(thread_count))

@@ -72,7 +72,11 @@ def corrupt_sums(study, site, value):
             sums[-8:] = np.float64(value).tobytes()
         return sums
 
-    PlainReducer.sum_inputs = compute_wrong_sum
+    def merge_in_two_operations(reducer, inputs, bases):
+        sums = {index: reducer.sum_inputs(index, chunks, bases[index]) for index, chunks in inputs.items()}
+        return {index: reducer.combine_sums(index, [data], bases[index]) for index, data in sums.items()}
+
+    PlainReducer.sum_inputs, PlainReducer.merge_chunks = compute_wrong_sum, merge_in_two_operations
 
 
 @pytest.mark.parametrize("study_name", STUDIES)
@@ -141,18 +145,18 @@ def test_member_with_a_wrong_kernel_owns_no_chunks_until_it_passes_the_self_test
 
 def test_fault_that_begins_inside_a_merge_and_passes_the_self_test_repeats_the_merge():
     async def run_scenario(study):
-        site, sum_deltas, bases = study.sites[1], native.kernels.sum_deltas, []
+        site, run_calls, bases = study.sites[1], native.kernels.run_calls, []
 
-        def compute_wrong_sum(inputs, base, element_type):
-            sums = sum_deltas(inputs, base, element_type)
-            if study.get_current_site() is not site:
-                return sums
+        def change_divisor(call):
+            if call[0] != "merge_deltas" or study.get_current_site() is not site:
+                return call
+            inputs, divisor, base, element_type = call[1]
             if bytes(base) not in bases:
                 bases.append(bytes(base))
-            return sums if bases.index(bytes(base)) < 6 else (1.001 * np.frombuffer(sums)).tobytes()
+            return call if bases.index(bytes(base)) < 6 else (call[0], (inputs, divisor / 1.001, base, element_type))
 
         tuning.WORK_BATCH_BYTES = 1024
-        native.kernels.sum_deltas = compute_wrong_sum
+        native.kernels.run_calls = lambda calls: run_calls(tuple(map(change_divisor, calls)))
         await wait_for_more_rounds(study, 1)
         assert list_faulty_names(study) == {site.name} and not get_latest_entry(study).excluded
 

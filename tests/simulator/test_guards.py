@@ -111,11 +111,12 @@ async def check_updates_are_not_passed_on(study):
 async def check_released_input_keeps_its_bytes(study):
     """The event loop releases an input, and stores other chunks, while a worker thread merges that input."""
     await wait_for_more_rounds(study, 1)
-    sum_inputs = PlainReducer.sum_inputs
+    merge_chunks = PlainReducer.merge_chunks
     checked_indices = []
 
-    def release_and_sum(reducer, index, inputs, base):
+    def release_and_merge(reducer, batch, bases):
         if not checked_indices:
+            index, inputs = next(iter(batch.items()))
             expected_inputs = [bytes(data) for data in inputs]
             for update in reducer.merge.updates:
                 if update.update_id in reducer._inputs._fetched_ids:
@@ -124,9 +125,9 @@ async def check_released_input_keeps_its_bytes(study):
             reducer._inputs.get_chunks(b"other").store_chunks(dict.fromkeys(range(len(inputs)), other_chunk))
             check_guard([bytes(data) for data in inputs] == expected_inputs, "an input changed while it was merged")
             checked_indices.append(index)
-        return sum_inputs(reducer, index, inputs, base)
+        return merge_chunks(reducer, batch, bases)
 
-    PlainReducer.sum_inputs = release_and_sum
+    PlainReducer.merge_chunks = release_and_merge
     await wait_until(study, lambda: checked_indices, "a merge")
 
 

@@ -78,8 +78,8 @@ class Channel:
         with open(f"/proc/self/fd/{descriptor}", "rb", buffering=0) as file:
             self._send_descriptor(file.fileno())
 
-    def read_block(self, offset: int, max_byte_count: int) -> memoryview:
-        """Wait for the trainer's block at `offset`, and return a verified private copy of it. Call this in a thread."""
+    def read_block(self, offset: int, max_byte_count: int) -> tuple[memoryview, bytes]:
+        """Wait in a thread for the trainer's block at `offset`. Return a private copy of it, and its stated digest."""
         with contextlib.suppress(OSError, struct.error):
             message = self._stream.recv(channels.BLOCK_MESSAGE.size + 1)
             sent_offset, byte_count, digest = channels.BLOCK_MESSAGE.unpack(message)
@@ -89,8 +89,7 @@ class Channel:
                 np.frombuffer(block, np.uint8)[:] = self._slots[self._slot_index, :byte_count]
                 self._stream.send(channels.ACKNOWLEDGEMENT, socket.MSG_DONTWAIT)
                 self._slot_index = (self._slot_index + 1) % channels.SLOT_COUNT
-                if channels.compute_digest(block) == digest:
-                    return block
+                return block, digest
         raise RequestError("upload_interrupted", "the update in shared memory ended early, stalled or has a bad block")
 
     def _send_descriptor(self, descriptor: int) -> None:

@@ -109,6 +109,7 @@ class PeerHost:
             stack.push_async_callback(asyncio.to_thread, runtime.close)
             genesis, stored = await runtime.run_blocking(open_directory)
             peer = Peer(config, genesis, runtime, disk, self.dispatcher.create_network(hash_value(genesis)), stored)
+            runtime.add_compute_threads(peer.layout.data_size)
             self._max_model_bytes = max(self._max_model_bytes, peer.layout.data_size)
             tune_process(self._max_model_bytes)
             hosted = HostedPeer(peer, site, disk, disk.read_inodes())

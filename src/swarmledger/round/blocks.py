@@ -1,7 +1,8 @@
 """The pipeline that takes an update's bytes through worker threads, from an HTTP body or from shared memory.
 
-A job takes the next block and splits it into chunks, which is the only step under a lock. It then encodes the chunks,
-and hashes the queued blocks unless another thread is doing so. The SHA-256 is sequential, and limits the rate.
+A job takes the next block and splits it into chunks, which is the only step under a lock. It then verifies and encodes
+them, and hashes the queued blocks unless another thread is doing so. The lock and the SHA-256 are sequential, so each
+release of the GIL in them costs the whole update a wait for the GIL.
 
 A block's checksum is taken when the block is, and compared after its encoding and after its hash. So the encoded values
 are those that the SHA-256 describes.
@@ -54,6 +55,10 @@ class BlockSource(abc.ABC):
         """Return the next block, or None after the last one. One job at a time calls this."""
 
     @abc.abstractmethod
+    def verify_block(self, block: Block) -> None:
+        """Raise an error if a block of `take_block` is not what the trainer sent. Several jobs call this at once."""
+
+    @abc.abstractmethod
     def interrupt_jobs(self) -> None:
         """Wake a job that waits in `take_block`. Any thread may call this."""
 
@@ -76,6 +81,9 @@ class StreamSource(BlockSource):
     def take_block(self) -> Block:
         return self._blocks.popleft()
 
+    def verify_block(self, block: Block) -> None:
+        """An HTTP body has no digests."""
+
     def interrupt_jobs(self) -> None:
         """No job waits."""
 
@@ -94,11 +102,14 @@ class BlockPipeline:
         self._source = source
         self._first_parts: Block = [first_data] if first_data else []
         self._errors: list[Exception] = []
-        consume_block = functools.partial(_hash_unchanged_block, body_hash, self._errors)
+        self._hashed_blocks = collections.deque[tuple[Block, int]]()
+        """Each block whose checksum is still to be compared after its hash."""
+        consume_block = functools.partial(_hash_queued_block, body_hash, self._hashed_blocks)
         self._hasher = OrderedConsumer(consume_block, max(_MIN_UNHASHED_BLOCK_COUNT, source.max_job_count))
         self._splitter = splitter
         self._buffered_checksum = 0
         """That of the bytes that `splitter` holds of incomplete chunks."""
+        self._buffered_bytes = 0
         self._encode_chunks = encode_chunks
         self._lock = threading.Lock()
 
@@ -129,31 +140,52 @@ class BlockPipeline:
     def _process_block(self, report_progress: Callable[[], object]) -> bool:
         try:
             if (split := self._split_next_block()) is not None:
-                chunks, checksum = split
+                block, chunks, checksum = split
+                self._source.verify_block(block)
                 self._encode_chunks(chunks)
                 _verify_checksum(chunks.values(), checksum)
                 report_progress()
                 return True
         except Exception as error:
-            self._errors.append(error)
-            self._source.interrupt_jobs()
+            self._record_error(error)
         finally:
             self._hasher.consume_items()
+            self._verify_hashed_blocks()
         return False
 
-    def _split_next_block(self) -> tuple[dict[int, Buffer], int] | None:
+    def _verify_hashed_blocks(self) -> None:
+        try:
+            while True:
+                _verify_checksum(*self._hashed_blocks.popleft())
+        except IndexError:
+            pass
+        except ChangedBlockError as error:
+            self._record_error(error)
+
+    def _record_error(self, error: Exception) -> None:
+        self._errors.append(error)
+        self._source.interrupt_jobs()
+
+    def _split_next_block(self) -> tuple[Block, dict[int, Buffer], int] | None:
+        """Return the block of the source, the chunks that it completes, and their checksum."""
         with self._lock:
-            if self._errors or not (block := self._first_parts + (self._source.take_block() or [])):
+            if self._errors:
+                return None
+            source_block = self._source.take_block() or []
+            if not (block := self._first_parts + source_block):
                 return None
             self._first_parts = []
-            checksum = _compute_checksum(block)
+            chunk_checksum = checksum = _compute_checksum(block)
             self._hasher.add_item((block, checksum))
             chunks = dict(itertools.chain.from_iterable(map(self._splitter.feed, block)))
-            chunk_checksum = _compute_checksum(chunks.values())
+            buffered_bytes = self._buffered_bytes + sum(map(len, block)) - sum(map(len, chunks.values()))
+            if buffered_bytes or self._buffered_bytes:
+                chunk_checksum = _compute_checksum(chunks.values())
+            self._buffered_bytes = buffered_bytes
             self._buffered_checksum ^= checksum ^ chunk_checksum
-            if self._splitter.is_complete:
-                _verify_checksum((), self._buffered_checksum)
-            return chunks, chunk_checksum
+            if self._splitter.is_complete and self._buffered_checksum:
+                raise ChangedBlockError(f"the chunks that span blocks differ by the checksum {self._buffered_checksum}")
+            return source_block, chunks, chunk_checksum
 
 
 def _compute_checksum(buffers: Iterable[Buffer]) -> int:
@@ -169,13 +201,11 @@ def _verify_checksum(buffers: Iterable[Buffer], expected_checksum: int) -> None:
         raise ChangedBlockError(f"a block of the update has the checksum {checksum}, expected {expected_checksum}")
 
 
-def _hash_unchanged_block(body_hash: "hashlib._Hash", errors: list[Exception], item: tuple[Block, int]) -> None:
-    """Append to `errors` instead of raising, because other threads wait for the queue of blocks to drain."""
+def _hash_queued_block(
+    body_hash: "hashlib._Hash", hashed_blocks: collections.deque[tuple[Block, int]], item: tuple[Block, int]
+) -> None:
     hash_block(body_hash, item[0])
-    try:
-        _verify_checksum(*item)
-    except ChangedBlockError as error:
-        errors.append(error)
+    hashed_blocks.append(item)
 
 
 def hash_block(body_hash: "hashlib._Hash", block: Block) -> None:

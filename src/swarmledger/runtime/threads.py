@@ -69,11 +69,16 @@ def count_merge_jobs(runtime: Runtime) -> int:
 
 
 class ThreadRuntime:
-    def __init__(self, model_bytes: int = 0) -> None:
+    def __init__(self) -> None:
         self.random = random.Random()
-        self.thread_count = choose_thread_count(model_bytes)
+        self.thread_count = choose_thread_count(0)
         self.blocking_jobs = PendingJobs()
-        self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT + count_merge_jobs(self), "blocking")
+        self._blocking_pool = ThreadPoolExecutor(tuning.BLOCKING_THREAD_COUNT, "blocking")
+        self._compute_pool = ThreadPoolExecutor(self.thread_count, "compute")
+
+    def add_compute_threads(self, model_bytes: int) -> None:
+        """Call before the first `run_compute`, once the model's size is known."""
+        self.thread_count = choose_thread_count(model_bytes)
         self._compute_pool = ThreadPoolExecutor(self.thread_count, "compute")
 
     def get_wall_time(self) -> float:

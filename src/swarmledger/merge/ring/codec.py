@@ -21,7 +21,6 @@ from numpy.typing import NDArray
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
-from swarmledger.merge.constraints import find_negatives
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunks
