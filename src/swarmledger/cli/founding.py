@@ -42,6 +42,7 @@ from swarmledger.site.founding import (
 )
 from swarmledger.site.model_file import ModelDigest, ModelFile
 from swarmledger.site.reader import LOST_VOTE_ERROR, SiteReader
+from swarmledger.site.reused_keys import check_founder_record
 from swarmledger.site.study_file import read_consortium_settings, read_study_settings
 from swarmledger.site.successor import check_successor_settings, describe_missing_consent, list_setting_changes
 from swarmledger.storage.compression_advice import describe_advice, recommend_compression
@@ -167,6 +168,7 @@ def join_command(
     """Install a study's genesis in a site directory."""
     site, genesis = Site(site_directory), read_genesis(genesis_path)
     check_study_id(genesis, study_id, genesis_path)
+    check_founder_record(site, genesis)
     key = site.read_public_key()
     model = ModelFile(model_path) if model_path else None
     with show_progress("Storing the model", model.layout.data_size if model else 0) as advance:

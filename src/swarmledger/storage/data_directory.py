@@ -91,7 +91,7 @@ def check_directory_markers(disk: Disk, database: Database) -> tuple[bool, bool]
     The marker is read before the voter, so that a vote of a running peer does not look like a rollback.
     """
     owner, voter = database.read_value(_OWNER_NAME, tuple[bytes, Key]), read_voter(database)
-    disk.open_marker(_read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
+    disk.open_marker(read_stored_key(database) or b"", owner[0] if owner else b"", voter.incarnation if voter else b"")
     marker, voter = read_marker(disk), read_voter(database)
     if voter is None:
         return False, False
@@ -167,14 +167,14 @@ def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token:
         write_voter(disk, stored.database, confirm_disk(stored.voter, stored.history.state, key))
 
 
-def _read_stored_key(database: Database) -> Key | None:
+def read_stored_key(database: Database) -> Key | None:
     owner = database.read_value(_OWNER_NAME, tuple[bytes, Key])
     return owner[1] if owner else database.read_value(_INITIAL_KEY_NAME, Key)
 
 
 def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter: VoterState) -> bool:
     """`init` of an earlier release stored no key. Before its first start, a founder has the genesis's incarnation."""
-    if (stored_key := _read_stored_key(database)) is not None:
+    if (stored_key := read_stored_key(database)) is not None:
         return stored_key != key
     return any(member.key == key and member.incarnation != voter.incarnation for member in genesis.founders)
 
@@ -217,7 +217,7 @@ def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
             voter, cause = VoterState(b""), DistrustCause.EMPTY
         else:
             cause = check_marker(voter, read_marker(disk))
-            if _read_stored_key(database) is None and key not in history.state.members:
+            if read_stored_key(database) is None and key not in history.state.members:
                 # The key may have been restored. For a joiner, the admission of this incarnation ends the distrust.
                 voter = msgspec.structs.replace(voter, has_lost_state=True)
         if cause in (None, DistrustCause.UNCONFIRMED):

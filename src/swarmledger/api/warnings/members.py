@@ -36,6 +36,8 @@ def check_quorum(view: PeerView, unreachable: list[Key]) -> Iterator[Alert]:
     thin_seconds = -1.0 if view.thin_quorum_since is None else view.now - view.thin_quorum_since
     if view.has_lost_majority:
         lost_text = f" ({format_list(view.list_names(lost))}{scope})" if lost else ""
+        if view.state.round == 0:
+            lost_text += ", or has copied the keys of an earlier study, in which case repeat `init` and `genesis`"
         yield Alert(
             "lost_majority",
             f"a majority of the members of round {view.state.round + 1} has lost its state{lost_text}; if the members "
