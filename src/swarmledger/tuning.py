@@ -30,9 +30,6 @@ STALLED_DISK_DELAY_FACTOR = 4
 # A disk's delay is that of the slowest of this many probes, because one may end with other processes' long fsync.
 DISK_DELAY_PROBE_COUNT = 3
 
-# Bounds the processor time for approvals and evaluations to about 3% of a core, however many sites send them.
-GOSSIP_RECORDS_PER_SECOND = 200
-
 # Planning a round.
 
 # The grace period after a deadline, in round intervals. Short rounds get `MIN_GRACE_SECONDS`, up to the maximum.

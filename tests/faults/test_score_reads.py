@@ -115,8 +115,10 @@ def test_scores_are_unconfirmed_after_a_block_level_rollback_and_a_reboot(create
     peer.start()
     wait_until(peer.get_status)
     assert not peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"]
+    assert peer.request("GET", "/v1/dashboard")["may_lack_scores"]
     for member in cluster[1:]:
         run_command("confirm-disk", member.path)
         member.start()
     wait_until(lambda: peer.request("GET", "/v1/rounds/0/evaluations")["is_confirmed"])
+    assert not peer.request("GET", "/v1/dashboard")["may_lack_scores"]
     assert list_scores(peer) == [0.1]

@@ -9,6 +9,7 @@ from simulator.stalling_faults import inject_stalling_fault
 from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
 from swarmledger.ledger.entry import ExclusionReason
+from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.view import create_view
 from tests.simulator.scenarios import (
     assert_scenario_passes,
@@ -18,6 +19,7 @@ from tests.simulator.scenarios import (
     wait_for_next_leader,
     wait_until,
 )
+from tests.simulator.test_proposal_requests import propose_at_sites
 
 EARLY_SETTINGS = {"close_early": True, "round_interval_seconds": 30.0, "parameter_count": 12_000}
 TOPOLOGIES = [
@@ -123,6 +125,21 @@ def test_leader_of_a_long_collection_stays(member_count, settings):
         assert not any(list_subjects(site, "round_overdue") for site in study.sites)
 
     assert_scenario_passes(run_scenario, member_count, round_interval_seconds=100.0, **settings)
+
+
+@pytest.mark.parametrize("action", ["pause", "finish"])
+def test_leader_of_a_paused_or_finished_study_stays(action):
+    async def run_scenario(study):
+        await wait_for_more_rounds(study, 1)
+        await propose_at_sites(study, study.sites, SetLifecycle(action))
+        await wait_until(study, lambda: not study.checker.state.is_training, action)
+        await asyncio.sleep(10)
+        ballot = study.sites[0].peer.replica.election.directive.prepare.ballot
+        await asyncio.sleep(150)
+        assert study.sites[0].peer.replica.election.directive.prepare.ballot == ballot
+        assert not any(list_subjects(site, "round_overdue") for site in study.sites)
+
+    assert_scenario_passes(run_scenario, 3)
 
 
 def test_leader_of_a_round_without_updates_stays():

@@ -19,7 +19,7 @@ from swarmledger.ledger.scores import average_metrics
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.views import describe_entry
 from swarmledger.peer.approvals import list_proposals
-from swarmledger.peer.queries import has_left_study, has_own_records
+from swarmledger.peer.queries import has_left_study, has_own_records, is_log_confirmed
 from swarmledger.peer.view import PeerView
 from swarmledger.storage.database import Database
 from swarmledger.text import format_change
@@ -83,6 +83,7 @@ async def get_dashboard_data(request: web.Request) -> web.Response:
         "diagnostics": describe_diagnostics(view),
         "is_member": is_member,
         "may_lack_rounds": is_unconfirmed or not history.is_complete,
+        "may_lack_scores": not is_log_confirmed(peer),
         "open_round": _describe_open_round(view) if is_member and not state.is_finished else None,
         "absences": _list_absences(view),
         "proposals": _describe_proposals(view) if has_proposal_records else None,

@@ -15,7 +15,7 @@ export function createRankingOptions({ score_names: names, ranking }) {
   return ranking ? options : [createElement("option", { selected: "", disabled: "" }, "Choose a ranking"), ...options];
 }
 
-export function createBestRound({ best, ranking, scores, score_names: names, may_lack_rounds: mayLackRounds }) {
+export function createBestRound({ best, ranking, scores, score_names: names, may_lack_rounds: mayLackRounds, may_lack_scores: mayLackScores }) {
   if (!best && mayLackRounds) return createNote("Not known yet: this site may lack rounds.");
   if (!scores) return createNote("The peer is computing the scores.");
   if (!ranking && names.length) return createNote("Choose a metric above, and whether its highest or its lowest value is best.");
@@ -35,6 +35,7 @@ export function createBestRound({ best, ranking, scores, score_names: names, may
       best.members_without_score.length > 0 && ["Not scored by", createNameList(best.members_without_score)],
     ]),
     createNote("Models are compared on the sites that scored both, so the chart may show a better value for another round."),
+    mayLackScores ? createNote("This peer has not reached a majority since its start, so a score may be outdated.") : "",
   ];
 }
 
