@@ -11,7 +11,8 @@ from torch.optim import lr_scheduler, swa_utils  # noqa: E402
 
 from swarmledger.errors import SwarmLedgerError  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
-from swarmledger.torch.schedule import StudySchedule, save_configuration  # noqa: E402
+from swarmledger.torch.schedule import StudySchedule  # noqa: E402
+from swarmledger.torch.step_track import save_configuration  # noqa: E402
 from tests.differential import workload  # noqa: E402
 
 SCHEDULER_NAMES = sorted(set(workload.SCHEDULER_NAMES) - {"ReduceLROnPlateau"})

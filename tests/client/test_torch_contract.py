@@ -165,9 +165,22 @@ def test_restored_head_of_a_model_with_many_small_tensors_raises(start_training)
         callback.on_train_end()
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("first_step", [1, 3, 300])
+def test_repeated_change_of_one_unsampled_value_raises(start_training, first_step, dtype):
+    (model := create_model())[0].table = nn.Parameter(torch.zeros(33, 3, dtype=dtype).T)
+    peer, callback = start_training(model, steps_per_round=600)
+    with expect_violation(r"0\.table"):
+        for step in range(1, 600):
+            take_step(model)
+            callback.on_batch_end()
+            model[0].table.data[0, 1] += step >= first_step
+    assert step == {1: 2, 3: 5, 300: 513}[first_step] and peer.updates == {}
+
+
 def test_check_that_an_accelerator_defers_raises_before_the_update(start_training, monkeypatch):
-    peer, callback = start_training(model := create_model(), steps_per_round=2)
     monkeypatch.setattr(torch.Tensor, "is_cpu", False, raising=False)
+    peer, callback = start_training(model := create_model(), steps_per_round=2)
     model[0].bias.data += 1
     take_step(model)
     callback.on_batch_end()

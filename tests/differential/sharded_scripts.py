@@ -222,6 +222,27 @@ def train_with_transformers(run):
     trainer.train(resume_from_checkpoint=run.is_restarted)
 
 
+def create_language_model(path, **options):
+    configuration = transformers.LlamaConfig(
+        vocab_size=13, hidden_size=8, intermediate_size=11, num_hidden_layers=1, num_attention_heads=2
+    )
+    if not path.exists():
+        transformers.LlamaForCausalLM(configuration).save_pretrained(path)
+    return transformers.LlamaForCausalLM.from_pretrained(path, **options)
+
+
+def train_pretrained_model(path, output_directory, site_directory):
+    """Transformers shards this model while it loads it."""
+    sharding = transformers.distributed.DistributedConfig(fsdp_size=distributed.get_world_size())
+    model = create_language_model(path, distributed_config=sharding)
+    options = {"max_steps": STEP_COUNT, "save_strategy": "no", "disable_tqdm": True, "report_to": []}
+    arguments = transformers.TrainingArguments(output_directory, use_cpu=True, ddp_backend="gloo", **options)
+    callbacks = [swarmledger.transformers.SwarmCallback(site_directory, sample_count=16)] if site_directory else []
+    dataset = [dict.fromkeys(("input_ids", "labels"), torch.arange(4) + index % 9) for index in range(96)]
+    transformers.Trainer(model, arguments, train_dataset=dataset, callbacks=callbacks).train()
+    return gather_weights(model)
+
+
 def run_script(run):
     train_model = globals()[f"train_with_{run.case.get('framework', 'torch')}"]
     with register_optimizer_step_post_hook(run.end_step):

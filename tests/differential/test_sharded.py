@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -14,11 +15,14 @@ pytest.importorskip("torch.distributed.tensor", exc_type=ImportError)
 import safetensors.torch
 import tomlkit
 import torch
+import transformers
 from torch import distributed
 from torch.distributed.tensor import DTensor, Partial
 
+from harness.polling import wait_until
 from harness.processes import run_command
 from swarmledger import Client
+from swarmledger.client.task import Task
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import SwarmCallback, load_model, save_model
 from tests.differential import sharded_scripts
@@ -68,13 +72,12 @@ def start_ranks(workers, tmp_path):
 
 @pytest.fixture
 def found_study(create_cluster, tmp_path):
-    def found(site_count, local_tensors=(), prefix="", max_rounds=ROUND_COUNT):
+    def found(site_count, local_tensors=(), module=None, **changes):
         cluster = create_cluster(0, start=False)
-        module = torch.nn.ModuleDict({prefix: Network()}) if prefix else Network()
-        save_model(module, cluster.model_path, local_tensors)
+        save_model(module or Network(), cluster.model_path, local_tensors)
         settings = {"name": "study", "round_interval_seconds": 3600, "close_early": True, "compression": "lossless"}
-        settings |= {"max_rounds": max_rounds, "max_steps_per_round": STEPS_PER_ROUND, "min_updates": site_count}
-        cluster.study_path.write_text(tomlkit.dumps(settings))
+        settings |= {"max_rounds": ROUND_COUNT, "max_steps_per_round": STEPS_PER_ROUND, "min_updates": site_count}
+        cluster.study_path.write_text(tomlkit.dumps(settings | changes))
         paths = cluster.create_loopback_sites(cluster.directory, site_count, cluster.ports.reserve(2 * site_count))
         cluster.peers = [PeerProcess(path) for path in paths]
         cluster.start()
@@ -100,7 +103,8 @@ def select_tensors(weights, names):
 def test_sharded_script_trains_as_it_does_alone(start_ranks, found_study, tmp_path, case_name):
     rank_count, case = CASES[case_name]
     local_tensors = LOCAL_TENSORS if case.get("has_local_tensors") else ()
-    cluster = found_study(2, local_tensors, "network" if case.get("framework") == "lightning" else "")
+    module = torch.nn.ModuleDict({"network": Network()}) if case.get("framework") == "lightning" else None
+    cluster = found_study(2, local_tensors, module)
     client = Client(cluster[1].path)
 
     def submit_updates():
@@ -121,6 +125,15 @@ def test_sharded_script_trains_as_it_does_alone(start_ranks, found_study, tmp_pa
     for base, update, merged in zip(models, updates, models[1:], strict=False):
         means = {name: ((update[name].double() + (value * 1.125).double()) / 2).float() for name, value in base.items()}
         assert_equal(merged, means)
+
+
+@pytest.mark.skipif(not hasattr(transformers, "distributed"), reason="Transformers 4 has no DistributedConfig")
+def test_model_that_transformers_shards_at_its_load_trains_as_it_does_alone(start_ranks, found_study, tmp_path):
+    site_directory = found_study(1, module=sharded_scripts.create_language_model(tmp_path / "base"))[0].path
+    for directory in (site_directory, None):
+        weights = start_ranks(2, sharded_scripts.train_pretrained_model, tmp_path / "base", tmp_path, directory)()
+        assert_equal(weights, [read_model(site_directory, ROUND_COUNT)] * 2)
+    assert not weights[0]["lm_head.weight"].equal(read_model(site_directory, 0)["lm_head.weight"])
 
 
 def train_one_round(network, callback, optimizer):
@@ -200,6 +213,48 @@ def test_fault_in_one_shard_reaches_all_ranks_and_no_update(start_ranks, found_s
     client = Client(site_directory := found_study(1)[0].path)
     start_ranks(2, train_with_faulty_shard, site_directory)()
     assert client.get_status()["committed_round"] == 1 and client.get_outcome(2) is None
+
+
+def train_with_lost_update(site_directory):
+    """Return the weights of the update, and those of the merged model."""
+    network, callback, optimizer = start_callback(site_directory, {})
+    updates = []
+    optimizer.register_step_post_hook(lambda *arguments: updates.append(gather_weights(network)))
+    train_one_round(network, callback, optimizer)
+    callback.on_train_end()
+    return updates[-1], gather_weights(network)
+
+
+def test_ranks_send_their_shards_again_after_the_peer_has_lost_them(start_ranks, found_study):
+    cluster = found_study(2, max_rounds=1)
+    get_results = start_ranks(3, train_with_lost_update, cluster[0].path)
+    wait_until(lambda: Client(cluster[0].path).get_outcome(1), "the update", TIMEOUT_SECONDS)
+    cluster[0].kill()
+    cluster[0].start()
+    task = next(Client(cluster[1].path).iter_tasks())
+    task.submit(task.weights, 16)
+    update, merged = get_results()[0]
+    means = {
+        name: ((update[name].double() + value) / 2).float() for name, value in read_model(cluster[1].path, 0).items()
+    }
+    assert_equal(select_tensors(merged, means), means)
+
+
+def list_untrained_tensors(site_directory):
+    """Only the first rank's shard of `gate.bias` has elements, and only the last one's of `head.bias` a gradient."""
+    with mock.patch.object(Task, "submit", autospec=True, side_effect=Task.submit) as submit:
+        network, callback, optimizer = start_callback(site_directory, {}, dry_run=True, sync_frequency=1)
+        network()["loss"].backward()
+        network.gate.bias.grad.zero_()
+        network.head.bias.grad.to_local().fill_(distributed.get_rank())
+        optimizer.step()
+        callback.on_batch_end()
+    return [call.kwargs["untrained_tensors"] for call in submit.call_args_list]
+
+
+def test_tensor_is_untrained_only_if_no_shard_has_a_gradient(start_ranks, found_study):
+    site_directory = found_study(3, secure_aggregation=True)[0].path
+    assert start_ranks(2, list_untrained_tensors, site_directory)() == [[["gate.bias"]], []]
 
 
 def start_unsupported_modules(site_directory):

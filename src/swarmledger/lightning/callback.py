@@ -18,9 +18,10 @@ from swarmledger.torch.dtensors import get_class_names
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
 from swarmledger.torch.optimization import flatten_optimizers
+from swarmledger.torch.options import CallbackOptions
 from swarmledger.torch.overrides import override_members, skip_next_call, wrap_method
-from swarmledger.torch.schedule import is_step_scheduler, save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
+from swarmledger.torch.step_track import is_step_scheduler, save_configuration
 
 _REFUSED_STRATEGIES = {"FSDPStrategy", "XLAFSDPStrategy", "DeepSpeedStrategy"}
 _AVERAGING_PROBLEM = (
@@ -60,7 +61,7 @@ class SwarmCallback(_LightningCallback):  # type: ignore[misc]
         sample_count: int,
         train_until_finished: bool = True,
         schedule_length: int | None = None,
-        **options: Unpack[torch_callback.CallbackOptions],
+        **options: Unpack[CallbackOptions],
     ) -> None:
         self.swarm: torch_callback.SwarmCallback | None = None
         self._adapter = FrameworkAdapter(site_directory, sample_count, train_until_finished, schedule_length, options)

@@ -5,16 +5,14 @@ rank 0 talks to the peer, and every branch of the callback depends on a value th
 """
 
 import logging
-import math
 import os
 import signal
 import time
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass, field
+from contextlib import contextmanager, nullcontext
+from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypedDict
+from typing import Any
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler
@@ -22,12 +20,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmledger.client.task import Outcome, Task
 from swarmledger.client.update import Metrics, convert_count, convert_sample_count
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.continuity import ContinuityCheck
 from swarmledger.torch.evaluation import (
-    ModeGuard,
-    preserve_random_state,
-    select_finite_metrics,
-    use_evaluation_mode,
     use_mode,
 )
 from swarmledger.torch.local_files import find_state_directory
@@ -36,19 +29,17 @@ from swarmledger.torch.local_tensors import LocalTensorKeeper
 from swarmledger.torch.metric_schedule import RoundScore
 from swarmledger.torch.model_guard import ModelGuard
 from swarmledger.torch.optimization import (
-    ProximalTerm,
     has_state_before_revert,
-    record_revert,
     reset_averaged_models,
-    reset_optimizer_state,
-    reset_outdated_checkpoints,
-    unwrap_optimizers,
 )
-from swarmledger.torch.pacing import GapPredictor, predict_preparation
+from swarmledger.torch.optimizer_set import OptimizerSet
+from swarmledger.torch.options import FrameworkHooks, ModelHook
+from swarmledger.torch.pacing import RoundPacer
 from swarmledger.torch.ranks import RankGroup
 from swarmledger.torch.replica import Replica
 from swarmledger.torch.schedule_set import ScheduleSet, create_metric_error
 from swarmledger.torch.scopes import ScopeStack
+from swarmledger.torch.script_hooks import ScriptHooks
 from swarmledger.torch.selection import Patterns, TensorSelection
 from swarmledger.torch.session import RoundPlan, StudySession
 from swarmledger.torch.state import unwrap_model
@@ -58,42 +49,8 @@ from swarmledger.torch.untrained import GradientMonitor
 logger = logging.getLogger("swarmledger.torch")
 
 MAX_NON_FINITE_UPDATE_COUNT = 3
-# The time to evaluate and store the local weights varies, so the reserve for it depends on several rounds.
-_PREPARATION_HISTORY_LENGTH = 8
 # After SIGTERM, an unavailable peer may delay the last update by this long.
 _TERMINATION_SUBMIT_SECONDS = 5.0
-
-ModelHook = Callable[[Any, int], object]
-
-
-@dataclass
-class FrameworkHooks:
-    """How a framework's callback takes part in the synchronization. Each function runs on every rank."""
-
-    resumed_round: int | None = None
-    """The round of the checkpoint from which the Trainer has resumed."""
-    handle_revert: Callable[[list[range]], None] = lambda reverted_ranges: None
-    has_explicit_steps: bool = False
-    """Whether `on_batch_begin` precedes every step, so that no forward pass begins one."""
-    create_evaluation_scope: Callable[[], AbstractContextManager[None]] = nullcontext
-    create_schedule_scope: Callable[[], AbstractContextManager[None]] = nullcontext
-    collective_functions: dict[str, Callable[..., Any]] = field(default_factory=dict)
-    """The Trainer's methods that all ranks must call, for `call_on_all_ranks`."""
-
-
-class CallbackOptions(TypedDict, total=False):
-    """The optional arguments that the frameworks' callbacks pass on to `SwarmCallback`."""
-
-    evaluate_model: Callable[[Any], Metrics] | None
-    evaluation_sample_count: int | None
-    sync_frequency: int | None
-    local_tensors: Patterns
-    on_merged_model: ModelHook | None
-    on_revert: ModelHook | None
-    proximal_mu: float
-    dry_run: bool
-    preprocessing_fingerprint: str | None
-    allow_differing_ties: bool
 
 
 @dataclass
@@ -140,11 +97,7 @@ class SwarmCallback:
     ) -> None:
         if sync_frequency is not None and convert_count("sync_frequency", sync_frequency) < 1:
             raise ValueError(f"sync_frequency must be at least 1, got {sync_frequency}")
-        optimizers = [] if optimizer is None else optimizer if isinstance(optimizer, Sequence) else [optimizer]
-        if not 0 <= proximal_mu < math.inf:
-            raise ValueError(f"proximal_mu must be finite and at least 0, got {proximal_mu}")
-        if proximal_mu and not optimizers:
-            raise ValueError("proximal_mu needs the optimizer argument")
+        self._optimizers = OptimizerSet(optimizer, proximal_mu)
         self.should_stop = False
         self.is_terminated = False
         self.round: int | None = None
@@ -167,38 +120,25 @@ class SwarmCallback:
         self._local_tensors = local_tensors
         self._on_merged_model = on_merged_model
         self._on_revert = on_revert
-        self._optimizers = optimizers
-        self._proximal_mu = proximal_mu
-        self._load_hooks = ExitStack()
-        self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), proximal_mu) if proximal_mu else None
         self._dry_run = dry_run
         self._preprocessing_fingerprint = preprocessing_fingerprint
         self._allow_differing_ties = allow_differing_ties
         self._schedules = ScheduleSet()
-        self._metric_names: set[str] = set()
         self._training: _Training | None = None
-        self._step_limit: int | None = None
         self._round_fraction = 0.0
-        self._gaps = GapPredictor()
-        self._load_seconds = 0.0
-        self._preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
+        self._pacer = RoundPacer()
         self._uses_batch_hook = False
         self._non_finite_count = 0
-        self._is_evaluating = False
         self._is_closed = False
         self._has_ended = False
         self._loaded_round: int | None = None
-        self._revert_round = 0
-        """The last revert that the committed model descends from, or 0."""
         self._needs_model = False
         """Whether an exception has interrupted the wait for a model, its load, its evaluation or its hooks."""
         self._reported_metrics: dict[str, float] = {}
         self.termination = TerminationGuard()
-        self._modes = ModeGuard(self._model)
         self.scopes = ScopeStack()
         """The open blocks in which the module's shared tensors are not the training's."""
-        self._is_modified = False
-        """Whether `modify_model` has run since the last load of a model."""
+        self._is_secure = False
         self._gradients = GradientMonitor()
         self._session: StudySession | None = None  # Only rank 0 has one.
 
@@ -216,7 +156,7 @@ class SwarmCallback:
         if self.round is not None:
             if metric_names:
                 with self._stop_on_termination():
-                    self._schedules.set_scores(self._fetch_scores(), self._metric_names)
+                    self._schedules.set_scores(self._fetch_scores(), self._hooks.metric_names)
             self._set_progress(self._round_fraction)
 
     def on_train_begin(self) -> None:
@@ -230,7 +170,8 @@ class SwarmCallback:
         selection.allow_differing_ties, self._shards = self._allow_differing_ties, selection.shards
         state_directory = find_state_directory(self._site_directory)
         self._replica = Replica(self._model, selection, state_directory, self.framework.has_explicit_steps)
-        self._continuity = ContinuityCheck(self._model, self._optimizers)
+        self._hooks = ScriptHooks(self._model, self._replica, self.scopes)
+        self._optimizers.check_optimizers(self._model)
         self._schedules.refuse_unattached_schedulers()
         # The script may construct further schedulers from the study's settings.
         self._schedules.is_checked = False
@@ -242,10 +183,8 @@ class SwarmCallback:
             raise SystemExit(128 + signal.SIGTERM)
         if not self._is_closed:
             self.termination.watch_signal()
-            if self._revert_round:
-                # The script may load its checkpoint until its first step.
-                optimizers = self._continuity.optimizers
-                self._load_hooks.enter_context(reset_outdated_checkpoints(optimizers, self._revert_round))
+            # The script may load its checkpoint until its first step.
+            self._optimizers.watch_checkpoints()
 
     def on_batch_begin(self, batch: int | None = None) -> None:
         """Optional: begins a step before its forward pass, so that it may change shared tensors from here on."""
@@ -259,8 +198,10 @@ class SwarmCallback:
         self._synchronize_if_due()
 
     def on_epoch_end(self, epoch: int | None = None) -> None:
-        if self._step_limit is not None and not self._uses_batch_hook and not self._get_training().has_trained:
-            logger.warning("the limit of %d steps per round needs on_batch_end() after each step", self._step_limit)
+        if self._pacer.step_limit is not None and not self._uses_batch_hook and not self._get_training().has_trained:
+            logger.warning(
+                "the limit of %d steps per round needs on_batch_end() after each step", self._pacer.step_limit
+            )
         if self._uses_batch_hook:
             self.guard.end_epoch()
         else:
@@ -282,7 +223,7 @@ class SwarmCallback:
                     logger.warning("round %s gets no update: the script has restored an earlier model", self.round)
                 elif has_trained:
                     self._synchronize_model()
-                elif self._is_modified and not self._replica.has_committed_model():
+                elif self._hooks.is_modified and not self._replica.has_committed_model():
                     logger.warning("the changes of modify_model are discarded: round %s has no step", self.round)
                 if not self.should_stop:
                     self._stop_training()
@@ -304,10 +245,11 @@ class SwarmCallback:
         self._gradients.stop_round()
         if self._session is not None:
             self._session.close()
-        self._release_optimizers()
+        self._schedules.release()
+        self._optimizers.release()
         if self._training is not None:
             self.guard.release()
-            self._continuity.release()
+            self._optimizers.continuity.release()
             self._local_sync.keeper.release()
             self._replica.local_state.release()
             self._replica.release_layers()
@@ -330,11 +272,7 @@ class SwarmCallback:
 
         The block always gets the training's weights, also inside a validation or `use_committed_model`.
         """
-        if self._training is None or self._is_closed:
-            yield
-            return
-        self._is_modified = True
-        with self.scopes.suspend_scopes(), self.guard.allow_changes(), self._modes.allow_changes():
+        with nullcontext() if self._training is None or self._is_closed else self._hooks.modify_model():
             yield
 
     @contextmanager
@@ -345,7 +283,7 @@ class SwarmCallback:
         With a `block_name`, that raises. Inside `evaluate_model`, the module keeps the weights that are to be scored.
         """
         self._get_training()
-        if self._is_evaluating:
+        if self._hooks.is_evaluating:
             with self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors(block_name, False)):
                 yield
             return
@@ -371,21 +309,8 @@ class SwarmCallback:
 
     def replace_optimizers(self, optimizers: Sequence[torch.optim.Optimizer]) -> None:
         """For a framework that has rebuilt its optimizers during the training. It then attaches their schedulers."""
-        anchors = {} if self._proximal_term is None else self._proximal_term.anchors
-        self._release_optimizers()
-        self._optimizers = optimizers
-        self._continuity.replace_optimizers(optimizers)
-        if self._revert_round:
-            record_revert(self._continuity.optimizers, self._revert_round)
-        if self._proximal_term is not None:
-            self._proximal_term = ProximalTerm(unwrap_optimizers(optimizers), self._proximal_mu)
-            self._proximal_term.anchors = anchors
-
-    def _release_optimizers(self) -> None:
-        self._load_hooks.close()
         self._schedules.release()
-        if self._proximal_term is not None:
-            self._proximal_term.release()
+        self._optimizers.replace_optimizers(optimizers)
 
     def _create_session(self) -> None:
         options = self._dry_run, self._preprocessing_fingerprint, self._replica.receiver.receive_weights
@@ -429,7 +354,7 @@ class SwarmCallback:
                     self._replica.local_state.record_changes()
                 self._begin_round()
             return
-        self._gaps.record_gap(now - training.last_hook_time)
+        self._pacer.gaps.record_gap(now - training.last_hook_time)
         training.last_hook_time = now
         # An epoch hook that directly follows a synchronization has no training to submit.
         if training.step_count == 0 and self._uses_batch_hook:
@@ -437,25 +362,16 @@ class SwarmCallback:
         if not training.has_trained:
             self._replica.check_tensor_names()
             self._schedules.refuse_unattached_schedulers()
-            self._load_hooks.close()
+            self._optimizers.stop_watching_checkpoints()
         training.has_trained = True
-        self._continuity.check_step()
-        round_fraction = self._ranks.broadcast_number(self._compute_round_fraction(training))
-        if round_fraction < 1:
+        self._optimizers.continuity.check_step()
+        arguments = training.step_count, self._get_seconds_left(), training.available_seconds
+        if (round_fraction := self._ranks.broadcast_number(self._pacer.compute_round_fraction(*arguments))) < 1:
             self._set_progress(round_fraction)
+            self.guard.schedule_full_check()
         else:
             with self._stop_on_termination():
                 self._synchronize_model()
-
-    def _compute_round_fraction(self, training: _Training) -> float:
-        """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
-        seconds_left = self._get_seconds_left()
-        preparation_seconds = predict_preparation(self._preparation_seconds, training.available_seconds)
-        reserved_seconds = max(self._load_seconds, preparation_seconds)
-        if seconds_left <= self._gaps.predict_next_gap() + reserved_seconds:
-            return 1.0
-        step_fraction = 0.0 if self._step_limit is None else training.step_count / self._step_limit
-        return max(step_fraction, 1 - seconds_left / training.available_seconds)
 
     def _set_progress(self, round_fraction: float) -> None:
         assert self.round is not None
@@ -478,8 +394,8 @@ class SwarmCallback:
                 return
             self._non_finite_count = 0
             metrics = self._compute_metrics()
-            self._local_sync.store_update(self.round, self._continuity.update_optimizers)
-            self._preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
+            self._local_sync.store_update(self.round, self._optimizers.continuity.update_optimizers)
+            self._pacer.preparation_seconds.append(time.monotonic() - start_time - self._local_sync.disk_wait_seconds)
             self.last_outcome = self._submit_update(metrics)
         if self._dry_run:
             self.should_stop = True
@@ -501,7 +417,7 @@ class SwarmCallback:
             metrics=metrics,
             base_model_metrics=self._reported_metrics,
             evaluation_sample_count=self._evaluation_sample_count,
-            untrained_tensors=() if self._is_modified else sorted(untrained_names),
+            untrained_tensors=() if self._hooks.is_modified else sorted(untrained_names),
         )
 
         def submit_unless_terminated(session: StudySession) -> Outcome:
@@ -522,7 +438,7 @@ class SwarmCallback:
         is_retry, self._needs_model = self._needs_model, True
         with (
             use_mode(self._model, is_training=True),
-            self._continuity.watch_load(self._replica.list_shared_parameters()),
+            self._optimizers.continuity.watch_load(self._replica.list_shared_parameters()),
             self._replica.receive_model(),
         ):
             plan: RoundPlan = self._wait_for_peer(lambda session: session.wait_for_round(self._loaded_round, is_retry))
@@ -534,19 +450,18 @@ class SwarmCallback:
             self._load_model(restored_names)
         if plan.model_round == self._loaded_round:
             # `on_merged_model` does not run again, and a copy of the weights descends from this model already.
-            self._continuity.release()
+            self._optimizers.continuity.release()
         self.round, self.model_round, self.model_hash = plan.round, plan.model_round, plan.model_hash
+        self._is_secure = plan.is_secure
         self._start_training()
         if study and (plan.follows_revert or self._has_missed_revert(study)):
             with self._replica.hold_committed_state():
                 self._handle_revert([range(*rounds) for rounds in study["reverted_ranges"]])
             self._local_sync.adopt_changes()
-        if self._revert_round:
-            record_revert(self._continuity.update_optimizers(), self._revert_round)
+        self._optimizers.record_revert()
         with self._replica.hold_committed_state():
             self.base_model_metrics = self._compute_metrics()
-            # Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones.
-            self._load_seconds = time.monotonic() - start_time
+            self._pacer.load_seconds = time.monotonic() - start_time
             if self._evaluate_model is not None:
                 # It may have fitted the local tensors that it scored.
                 self._local_sync.adopt_changes()
@@ -567,30 +482,30 @@ class SwarmCallback:
         known_round = study["last_merged_round"]
         if self.framework.resumed_round is not None:
             known_round = min(known_round, self.framework.resumed_round)
-        return known_round < self._revert_round or self._ranks.run_on_rank_zero(
-            lambda: has_state_before_revert(self._continuity.optimizers, self._revert_round)
+        return known_round < self._optimizers.revert_round or self._ranks.run_on_rank_zero(
+            lambda: has_state_before_revert(self._optimizers.continuity.optimizers, self._optimizers.revert_round)
         )
 
     def _restore_local_tensors(self, study: dict[str, Any], plan: RoundPlan) -> set[str]:
         """Return the tensors that an earlier process has trained."""
         revert_rounds = [number for _, number in study["reverted_ranges"] if number <= plan.model_round]
-        self._revert_round, restored_names = max(revert_rounds, default=0), set()
+        self._optimizers.revert_round, restored_names = max(revert_rounds, default=0), set()
         if self._training is None:
             replica, termination = self._replica, self.termination
             keeper = LocalTensorKeeper(self._model, replica.selection, study, self._site_directory, self._dry_run)
             self._local_sync = LocalTensorSync(self._model, replica, keeper, lambda: termination.is_terminating)
             restored_names = keeper.start(replica.receiver.tensors)
-        if self._revert_round:
-            entry = self._wait_for_peer(lambda session: session.fetch_entry(self._revert_round))
+        if self._optimizers.revert_round:
+            entry = self._wait_for_peer(lambda session: session.fetch_entry(self._optimizers.revert_round))
             self._local_sync.keeper.follow_revert(entry["round"], entry["model_hash"], study["reverted_ranges"])
         return restored_names
 
     def _load_model(self, restored_names: set[str]) -> None:
-        if self._proximal_term is not None:
+        if self._optimizers.proximal_term is not None:
             # They are views of the committed copy, whose buffer could otherwise not be reused.
-            self._proximal_term.anchors = {}
+            self._optimizers.proximal_term.anchors = {}
         self._replica.load_committed_model(restored_names)
-        self._is_modified = False
+        self._hooks.is_modified = False
         if self._session is not None:
             self._local_sync.keeper.watch_untrained_layers(self._replica.local_state, self._replica.unfrozen_mean_names)
 
@@ -615,23 +530,23 @@ class SwarmCallback:
             self.should_stop = True
         else:
             self.config, self.max_rounds = plan.config, plan.max_rounds
-            self._step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
+            self._pacer.step_limit = min(filter(None, (self._sync_frequency, plan.max_steps)), default=None)
             self._schedules.set_limits(plan.max_rounds, plan.max_steps or self._sync_frequency)
-            self._gaps.begin_round(self._get_seconds_left())
-            self._schedules.set_scores(scores, self._metric_names)
+            self._pacer.gaps.begin_round(self._get_seconds_left())
+            self._schedules.set_scores(scores, self._hooks.metric_names)
             self._set_progress(0.0)
-            if self._proximal_term is not None:
-                self._proximal_term.anchors = self._replica.get_proximal_anchors()
+            if self._optimizers.proximal_term is not None:
+                self._optimizers.proximal_term.anchors = self._replica.get_proximal_anchors()
         # A round is trained again after an interrupted wait, or if the peer has lost the update.
         if plan.model_round not in (0, self._loaded_round):
-            self._run_script_hook("on_merged_model", self._on_merged_model, plan.model_round)
+            self._hooks.run_hook("on_merged_model", self._on_merged_model, plan.model_round)
             self._schedules.record_hook_rates()
 
     def _handle_revert(self, reverted_ranges: list[range]) -> None:
         round_number = self.model_round
         self.framework.handle_revert(reverted_ranges)
-        reset_optimizer_state(self._continuity.update_optimizers())
-        self._run_script_hook("on_revert", self._on_revert, round_number)
+        self._optimizers.reset_state()
+        self._hooks.run_hook("on_revert", self._on_revert, round_number)
         if self._on_revert is None:
             reset_averaged_models(self._model)
             logger.warning(
@@ -640,28 +555,8 @@ class SwarmCallback:
                 round_number,
             )
 
-    def _run_script_hook(self, hook_name: str, hook: ModelHook | None, round_number: int) -> None:
-        if hook is None:
-            return
-
-        def run_hook() -> bool:
-            with (
-                preserve_random_state(self._model),
-                self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors(hook_name, True)),
-                self._modes.preserve_modes(hook_name),
-            ):
-                hook(self._model, round_number)
-            return self._is_modified
-
-        if self._shards.is_sharded:
-            # A forward pass or a checkpoint needs every rank.
-            run_hook()
-        elif self._ranks.run_on_rank_zero(run_hook):
-            with self.modify_model():
-                self._replica.broadcast_shared_tensors(self._ranks)
-
     def _start_training(self) -> None:
-        if self._session and self._session.task and self._session.task.is_secure:
+        if self._is_secure:
             self._gradients.start_round(self._replica.get_shared_parameters())
         self._training = _Training(time.monotonic(), self._get_seconds_left())
 
@@ -677,25 +572,11 @@ class SwarmCallback:
         self._replica.restore_committed_state()
         self.guard.record_committed_model()
         self._start_training()
-        reset_optimizer_state(self._continuity.update_optimizers())
+        self._optimizers.reset_state()
         problem = f"tensor {tensor_name!r} has a non-finite value in round {self.round}"
         if self._non_finite_count >= MAX_NON_FINITE_UPDATE_COUNT:
             raise SwarmLedgerError(f"{problem}: {self._non_finite_count} consecutive updates were non-finite")
         logger.warning("%s; reloaded the committed model", problem)
 
     def _compute_metrics(self) -> dict[str, float]:
-        if self._evaluate_model is None:
-            return {}
-        self._is_evaluating = True
-        try:
-            with (
-                self.scopes.enter_scope(lambda: self._replica.preserve_shared_tensors("evaluate_model", False)),
-                self.framework.create_evaluation_scope(),
-                use_evaluation_mode(self._model),
-            ):
-                metrics = self._evaluate_model(self._model)
-        finally:
-            self._is_evaluating = False
-        finite_metrics, names = self._ranks.run_on_rank_zero(lambda: (select_finite_metrics(metrics), set(metrics)))
-        self._metric_names |= names
-        return finite_metrics
+        return self._hooks.compute_metrics(self._evaluate_model, self.framework.create_evaluation_scope)

@@ -9,12 +9,13 @@ from typing import Any
 
 from swarmledger.client.update import convert_count
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.callback import CallbackOptions, SwarmCallback
+from swarmledger.torch.callback import SwarmCallback
 from swarmledger.torch.metric_schedule import is_metric_scheduler
+from swarmledger.torch.options import CallbackOptions
 from swarmledger.torch.overrides import override_members, skip_repeated_calls
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.schedule import get_schedule_length, is_step_scheduler
 from swarmledger.torch.session import fetch_study_limits
+from swarmledger.torch.step_track import get_schedule_length, is_step_scheduler
 from swarmledger.torch.termination import TerminationGuard, WaitInterrupted
 
 logger = logging.getLogger("swarmledger.torch")

@@ -35,6 +35,8 @@ _MAX_DEFERRED_CHECK_COUNT = 32
 _SMALL_TENSOR_ELEMENT_COUNT = 2**14
 _SMALL_TENSOR_SAMPLE_COUNT = 16
 _MAX_SMALL_TENSOR_STRIDE = 32
+# Two passes over the model take up to about a tenth of a step's time.
+MAX_FULL_CHECK_INTERVAL = 256
 _REMEDY = (
     "put it inside `with callback.modify_model():` if it is meant for the study, or list the tensors in local_tensors"
 )
@@ -54,6 +56,8 @@ class ModelGuard:
         self._gradient_hooks = ExitStack()
         self._checksums: list[Checksum] = []
         """The recorded checksum, and that after later forward passes, whose writes a script may undo."""
+        self._full_checksum: Checksum | None = None
+        self._step_count = 0
         self._deferred_checks: list[tuple[Checksum, list[Checksum], bool]] = []
         self._step_names: frozenset[str] | None = None
         """The tensors that steps compare. None stands for all, until the round's training has changed a parameter."""
@@ -95,9 +99,8 @@ class ModelGuard:
         if self._block_depth or self._is_released:
             return
         if not self._is_in_step:
-            self._deferred_checks.append((self._compute_checksum(), self._checksums, ignores_buffers))
-            is_on_cpu = all(sample.is_cpu for sample in self._checksums[0].samples)
-            if is_on_cpu or len(self._deferred_checks) >= _MAX_DEFERRED_CHECK_COUNT:
+            self._defer_check(ignores_buffers)
+            if self._checksums[0].is_on_cpu or len(self._deferred_checks) >= _MAX_DEFERRED_CHECK_COUNT:
                 self._run_deferred_checks()
             self._is_in_step = True
             self._watcher.disable_hooks()
@@ -116,6 +119,15 @@ class ModelGuard:
         ):
             self._step_names = _select_step_names(self._tensors.export_tensors(), trained_names)
 
+    def schedule_full_check(self) -> None:
+        """Call after a step that another follows. A change of a few values, as by a clamp, can miss every sample.
+
+        It is usually repeated in each step, so all values are compared after steps 1, 2, 4 and so on, up to a limit.
+        """
+        self._step_count += 1
+        if self._step_count.bit_count() == 1 or self._step_count % MAX_FULL_CHECK_INTERVAL == 0:
+            self._full_checksum = None if self._is_released else self._tensors.compute_full_checksum()
+
     def end_epoch(self) -> None:
         """End a step of leftover batches. Forward passes without a gradient were a validation, and no step."""
         if not self._has_gradient:
@@ -128,7 +140,7 @@ class ModelGuard:
         """Raise if a shared tensor has changed since the last step ended, or between any two earlier steps."""
         if not self._is_released:
             self._tensors.export_tensors()
-            self._deferred_checks.append((self._compute_checksum(), self._checksums, self._is_in_step))
+            self._defer_check(ignores_buffers=self._is_in_step)
             self._run_deferred_checks()
 
     def list_changed_names(self) -> set[str]:
@@ -147,7 +159,7 @@ class ModelGuard:
         try:
             yield
         finally:
-            self._checksums = [self._compute_checksum()]
+            self._checksums, self._full_checksum = [self._compute_checksum()], None
             if not was_in_step:
                 self._is_in_step = self._has_gradient = False
                 self._update_watcher()
@@ -230,6 +242,7 @@ class ModelGuard:
             self.begin_step(has_gradient=not self._has_gradient_hooks)
         else:
             self._forward_count += 1
+            self._full_checksum = None
             self._is_forward_exempt = not self.list_changed_names()
 
     def _exit_forward(self) -> None:
@@ -239,8 +252,14 @@ class ModelGuard:
     def _compute_checksum(self) -> Checksum:
         return self._tensors.compute_checksum(None if self._block_depth else self._recorded_names)
 
+    def _defer_check(self, ignores_buffers: bool) -> None:
+        self._deferred_checks.append((self._compute_checksum(), self._checksums, ignores_buffers))
+        if (checksum := self._full_checksum) is not None and not self._block_depth:
+            self._full_checksum = None
+            self._deferred_checks.append((self._tensors.compute_full_checksum(), [checksum], ignores_buffers))
+
     def _record_checksum(self) -> None:
-        self._recorded_names = self._step_names
+        self._recorded_names, self._full_checksum = self._step_names, None
         self._checksums = [self._compute_checksum()]
         self._is_in_step = self._has_gradient = False
         self._update_watcher()

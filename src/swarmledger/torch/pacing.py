@@ -19,6 +19,8 @@ _IRREGULAR_PAUSE_MEMORY_ROUNDS = 20
 # Above half of a round, reserving an irregular pause discards more training than the occasional missed deadline.
 _MAX_IRREGULAR_ROUND_FRACTION = 0.5
 _PREPARATION_MARGIN = 1.5
+# The time to evaluate and store the local weights varies, so the reserve for it depends on several rounds.
+_PREPARATION_HISTORY_LENGTH = 8
 
 
 @dataclass
@@ -79,6 +81,26 @@ class GapPredictor:
             if earlier_pause is not None and _are_similar(pause.seconds, earlier_pause.seconds):
                 predecessors += [pause, earlier_pause]
         return predecessors
+
+
+class RoundPacer:
+    """Decides when an update is due."""
+
+    def __init__(self) -> None:
+        self.gaps = GapPredictor()
+        self.step_limit: int | None = None
+        self.load_seconds = 0.0
+        """Exporting and evaluating the local weights costs about as much as loading and evaluating the merged ones."""
+        self.preparation_seconds: deque[float] = deque(maxlen=_PREPARATION_HISTORY_LENGTH)
+
+    def compute_round_fraction(self, step_count: int, seconds_left: float, available_seconds: float) -> float:
+        """Return the used fraction of the round's time or steps, whichever is larger. At 1 the update is due."""
+        reserved_seconds = max(self.load_seconds, predict_preparation(self.preparation_seconds, available_seconds))
+        if seconds_left <= self.gaps.predict_next_gap() + reserved_seconds:
+            return 1.0
+        return max(
+            0.0 if self.step_limit is None else step_count / self.step_limit, 1 - seconds_left / available_seconds
+        )
 
 
 def predict_preparation(durations: Collection[float], round_seconds: float) -> float:

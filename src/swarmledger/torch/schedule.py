@@ -5,104 +5,45 @@ import itertools
 import logging
 import math
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from functools import partial
 from typing import Any
 
 from torch.optim.lr_scheduler import (
-    CosineAnnealingLR,
     LRScheduler,
-    OneCycleLR,
-    PolynomialLR,
-    ReduceLROnPlateau,
-    SequentialLR,
 )
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch.metric_schedule import (
     MetricTrack,
-    check_unattached_schedulers,
-    create_unattached_error,
-    find_unattached_schedulers,
     is_metric_scheduler,
-    record_initial_rates,
 )
 from swarmledger.torch.optimization import flatten_optimizers
-from swarmledger.torch.overrides import override_members, wrap_method
+from swarmledger.torch.overrides import override_members
+from swarmledger.torch.parameter_groups import (
+    AWAITS_SCORE_KEY,
+    LOADED_RATE_KEY,
+    ORIGIN_KEY,
+    REDUCED_KEY,
+    SCHEDULED_KEY,
+    SCRIPT_RATE_KEY,
+    TimedScores,
+    assign_script_rates_to_scores,
+    discard_undone_rates,
+    record_loaded_rate,
+    set_rate,
+)
 from swarmledger.torch.scheduler_counters import (
-    INITIAL_VALUES_ATTRIBUTE,
-    SchedulerCounters,
     get_position,
     list_scheduler_parts,
-    list_wrapped_schedulers,
 )
+from swarmledger.torch.scheduler_watcher import SchedulerWatcher
+from swarmledger.torch.step_track import StepTrack, is_step_scheduler
 
 logger = logging.getLogger("swarmledger.torch")
 
-# The product of a progress and a length may be rounded to just below an integer.
-_POSITION_TOLERANCE = 1e-6
-# Each position costs one `step()` call of 10 to 30 microseconds.
-_MAX_SCHEDULE_LENGTH = 10**7
-# Without `max_rounds`, a scheduler's own length spans this many steps, since it may follow from the site's size.
-_OWN_LENGTH_STEP_COUNT = 1000
-# The position, rate and index with which a parameter group was added. As a key of the group, it is in each checkpoint.
-_ORIGIN_KEY = "swarmledger_origin"
-# For a rate that the script has set: the number of scores before it, the last of them, and the group's former origin.
-_SCRIPT_RATE_KEY = "swarmledger_script_rate"
-# Whether that rate was set in the open round, whose score must then count among those before it.
-_AWAITS_SCORE_KEY = "swarmledger_awaits_score"
-# Marks a group that was not added, and has an origin only for a checkpoint's plateau reductions.
-_REDUCED_KEY = "swarmledger_is_reduced"
-# Marks the groups of a checkpoint that has followed a `StudySchedule`.
-_SCHEDULED_KEY = "swarmledger_is_scheduled"
-# The rate of a checkpoint that has not followed a `StudySchedule`, until the next `advance`.
-_LOADED_RATE_KEY = "swarmledger_loaded_rate"
-# The position that a Trainer's checkpoint has loaded into a scheduler, until it is attached.
-_LOADED_POSITION_ATTRIBUTE = "_swarmledger_loaded_position"
 # The attributes of PyTorch's schedulers with one item per group, which a script may extend for an added group.
 _GROUP_LIST_NAMES = ("base_lrs", "lr_lambdas", "max_lrs", "base_momentums", "max_momentums")
-
-
-def is_step_scheduler(scheduler: object) -> bool:
-    """Return whether the learning rate depends on the number of `step()` calls, and not on a metric."""
-    return isinstance(scheduler, LRScheduler) and not isinstance(scheduler, ReduceLROnPlateau)
-
-
-def get_schedule_length(scheduler: LRScheduler) -> int | None:
-    """Return the number of steps that `OneCycleLR`, `CosineAnnealingLR` or `PolynomialLR` was configured for."""
-    if isinstance(scheduler, PolynomialLR):
-        return int(scheduler.total_iters)
-    if isinstance(scheduler, CosineAnnealingLR):
-        return scheduler.T_max
-    return scheduler.total_steps if isinstance(scheduler, OneCycleLR) else None
-
-
-def save_configuration(scheduler: Any) -> Callable[[], None]:
-    """Return a function that undoes what a checkpoint loads into `scheduler`, such as the length of another study."""
-    if is_metric_scheduler(scheduler):
-        record_initial_rates(scheduler)
-    elif not is_step_scheduler(scheduler):
-        return lambda: None
-    state = scheduler.state_dict()
-    settings = [
-        {key: value for key, value in group.items() if key.endswith(("_lr", "_momentum"))}
-        for group in scheduler.optimizer.param_groups
-    ]
-
-    def restore_configuration() -> None:
-        # A fine-tuning callback may have added groups, whose settings only the checkpoint has.
-        if len(settings) == len(scheduler.optimizer.param_groups):
-            for part in list_scheduler_parts(scheduler):
-                vars(part).pop(INITIAL_VALUES_ATTRIBUTE, None)
-            if is_step_scheduler(scheduler):
-                vars(scheduler)[_LOADED_POSITION_ATTRIBUTE] = get_position(scheduler)
-            scheduler.load_state_dict(state)
-            for group, values in zip(scheduler.optimizer.param_groups, settings, strict=True):
-                _record_loaded_rate(group)
-                group.update(values)
-
-    return restore_configuration
 
 
 class StudySchedule:
@@ -116,25 +57,21 @@ class StudySchedule:
     def __init__(self, scheduler: LRScheduler, total_steps: float | None, metric_names: Sequence[str] = ()) -> None:
         self.optimizer: Any = getattr(scheduler, "optimizer", None)
         self.metric_tracks: list[MetricTrack] = []
-        self._tracks: list[_Track] = []
-        self._scores: Sequence[tuple[float, Mapping[str, float]]] = []
+        self._tracks: list[StepTrack] = []
+        self._scores: TimedScores = []
         self._counted_score_count = 0
         self._last_metrics: dict[str, float] | None = None
         self._last_rates: list[float] = []
         self._needs_replay = False
         self._last_arguments: tuple[float | None, float] | None = None
         self._round_end = 0.0
-        self._scheduled_rates: list[float] = []
-        self._needs_search = False
-        self._searched_round_end: float | None = None
-        self._watched_schedulers: list[object] = []
         self._replaced_groups: list[dict[str, Any]] = []
         self._has_end: bool | None = None
         """Whether the positions are those of a study with `max_rounds`. None if they are not known."""
         self._is_holding = False
-        self._is_updating = False
         self._group_count = 0
         self._overrides = ExitStack()
+        self.watcher = SchedulerWatcher(self.optimizer, self._list_attached_schedulers, self._overrides)
         self.add_scheduler(scheduler, total_steps, metric_names)
         for optimizer in flatten_optimizers([self.optimizer]):
             # A wrapper, such as Accelerate's, may skip `Optimizer.__init__`, and then has no hooks.
@@ -155,7 +92,7 @@ class StudySchedule:
         if metric_names:
             self.metric_tracks.append(MetricTrack(scheduler, metric_names))
         else:
-            self._tracks.append(_Track(scheduler, total_steps))
+            self._tracks.append(StepTrack(scheduler, total_steps))
         load_state_dict = type(scheduler).load_state_dict
 
         def load_and_replay(*arguments: object, **options: object) -> None:
@@ -169,37 +106,10 @@ class StudySchedule:
         self._overrides.enter_context(override_members(scheduler, **members))
         self._has_end = None
 
-    def refuse_unattached_schedulers(self) -> None:
-        """A step scheduler raises only once it changes a rate, because the script may have finished with it."""
-        self._watch_schedulers(check_unattached_schedulers(self.optimizer, self._list_known_schedulers()))
-
-    def _watch_new_schedulers(self, round_end: float) -> None:
-        """A rate that the schedule has not set may stem from a new scheduler. Search at most once per round.
-
-        The search follows one step later, because Lightning's callback attaches a new scheduler before the next batch.
-        """
-        if self._needs_search:
-            self._needs_search, self._searched_round_end = False, round_end
-            self._watch_schedulers(find_unattached_schedulers(self.optimizer, self._list_known_schedulers()))
-        elif self._scheduled_rates and round_end != self._searched_round_end:
-            self._needs_search = self._get_rates() != self._scheduled_rates
-
-    def _watch_schedulers(self, schedulers: Sequence[object]) -> None:
-        @contextmanager
-        def check_step(scheduler: object) -> Iterator[None]:
-            rates = self._get_rates()
-            yield
-            if self._get_rates() != rates and not self._is_updating:
-                raise create_unattached_error(scheduler)
-
-        self._watched_schedulers += schedulers
-        for scheduler in schedulers:
-            self._overrides.enter_context(wrap_method(scheduler, "step", partial(check_step, scheduler)))
-
-    def _list_known_schedulers(self) -> list[object]:
+    def _list_attached_schedulers(self) -> list[object]:
         parts = [part for track in self._list_all_tracks() for part in list_scheduler_parts(track.scheduler)]
         metric_schedulers = [track.scheduler for track in self.metric_tracks]
-        return [*filter(is_step_scheduler, parts), *metric_schedulers, *self._watched_schedulers]
+        return [*filter(is_step_scheduler, parts), *metric_schedulers]
 
     def record_hook_rates(self) -> None:
         """A rate that `on_merged_model` has set belongs to the committed round, and not to the open one."""
@@ -209,7 +119,7 @@ class StudySchedule:
     def release(self) -> None:
         self._overrides.close()
 
-    def set_scores(self, scores: Sequence[tuple[float, Mapping[str, float]]]) -> None:
+    def set_scores(self, scores: TimedScores) -> None:
         """Give the metric schedulers all scores so far, each with the `progress` or `step_count` of its commit."""
         if self.metric_tracks:
             self._needs_replay |= scores[: len(self._scores)] != self._scores
@@ -221,12 +131,12 @@ class StudySchedule:
         `round_end` is the `progress` at the end of the open round, or without an end, its `step_count`.
         """
         self._refuse_rates_without_position()
-        self._watch_new_schedulers(round_end)
+        self.watcher.watch_new_schedulers(round_end)
         self._round_end = round_end
         self._advance_past_checkpoint(has_end=progress is not None)
         self._update_rates(progress, step_count)
         for group in self._get_groups():
-            group.pop(_LOADED_RATE_KEY, None)
+            group.pop(LOADED_RATE_KEY, None)
         for track in self._tracks:
             track.loaded_position = 0
 
@@ -235,10 +145,10 @@ class StudySchedule:
         if not self._tracks or any(track.loaded_position for track in self._tracks):
             return
         for index, group in enumerate(self._get_groups()):
-            has_unknown_origin = group.get(_LOADED_RATE_KEY) not in (None, group.get("initial_lr"))
+            has_unknown_origin = group.get(LOADED_RATE_KEY) not in (None, group.get("initial_lr"))
             if has_unknown_origin and (self.metric_tracks or self._is_added_group(index)):
                 raise SwarmLedgerError(
-                    f"parameter group {index} has a loaded learning rate of {group[_LOADED_RATE_KEY]:g} without its "
+                    f"parameter group {index} has a loaded learning rate of {group[LOADED_RATE_KEY]:g} without its "
                     "position in the schedule; load the scheduler's state_dict from the same checkpoint, or set that "
                     "group's 'lr' and 'initial_lr' in the checkpoint to its rate at the start of the schedule"
                 )
@@ -246,12 +156,12 @@ class StudySchedule:
     def _is_added_group(self, index: int) -> bool:
         """A plateau scheduler gives `initial_lr` to an added group too, which then has no origin."""
         parts = [part for track in self._tracks for part in list_scheduler_parts(track.scheduler)]
-        has_origin = bool(self._tracks) and _ORIGIN_KEY in self._get_groups()[index]
+        has_origin = bool(self._tracks) and ORIGIN_KEY in self._get_groups()[index]
         return has_origin or any(index >= len(part.base_lrs) for part in parts if hasattr(part, "base_lrs"))
 
     def _advance_past_checkpoint(self, has_end: bool) -> None:
         """A restart repeats the open round, but a checkpoint's rates can only be compared at its own position."""
-        if any(_LOADED_RATE_KEY in group for group in self._get_groups()) and any(
+        if any(LOADED_RATE_KEY in group for group in self._get_groups()) and any(
             0 < track.loaded_position <= track.compute_position(self._round_end, has_end) for track in self._tracks
         ):
             self._update_rates(self._round_end if has_end else None, self._round_end)
@@ -260,7 +170,7 @@ class StudySchedule:
         has_end, self._last_arguments = progress is not None, (progress, step_count)
         targets = self._compute_positions(step_count if progress is None else progress, has_end)
         self._record_added_groups()
-        self._is_updating = True
+        self.watcher.is_updating = True
         with warnings.catch_warnings():
             # A site that joins late catches up before its first optimizer step.
             warnings.filterwarnings("ignore", r"Detected call of `lr_scheduler\.step")
@@ -271,38 +181,21 @@ class StudySchedule:
                 for track, *positions in zip(self._tracks, targets, next_targets, strict=True)
             )
             if is_ahead or has_end != self._has_end or self._needs_replay:
-                self._discard_undone_rates()
+                discard_undone_rates(self._get_groups(), self._scores)
                 self._restart_schedulers()
                 self._has_end, self._needs_replay = has_end, False
             self._count_new_scores(has_end)
-            self._assign_script_rates_to_scores()
+            assign_script_rates_to_scores(self._get_groups(), self._scores)
             self._step_schedulers(targets, has_end)
-        self._is_updating = False
+        self.watcher.is_updating = False
         if all(self._is_holding and track.position < track.loaded_position for track in self._tracks):
             self._keep_loaded_reductions()
         for group in self._get_groups():
-            group[_SCHEDULED_KEY] = True
+            group[SCHEDULED_KEY] = True
         for track in self._list_all_tracks():
             track.counters.record_initial_values()
-        self._scheduled_rates = self._get_rates()
-        self._last_rates = [] if self._tracks else list(self._scheduled_rates)
-
-    def _discard_undone_rates(self) -> None:
-        """A rate that the script has set in a reverted round may contain the reductions of reverted rounds."""
-        for index, group in enumerate(self._get_groups()):
-            score_count, metrics, former_origin = group.get(_SCRIPT_RATE_KEY, (0, None, None))
-            if score_count and (score_count > len(self._scores) or self._scores[score_count - 1][1] != metrics):
-                logger.warning("a revert has undone the learning rates that the script has set in group %d", index)
-                del group[_SCRIPT_RATE_KEY], group[_ORIGIN_KEY]
-                group.update({} if former_origin is None else {_ORIGIN_KEY: former_origin})
-
-    def _assign_script_rates_to_scores(self) -> None:
-        for group in self._get_groups():
-            if group.get(_AWAITS_SCORE_KEY) and _SCRIPT_RATE_KEY in group:
-                score_count, _, former_origin = group[_SCRIPT_RATE_KEY]
-                if score_count < len(self._scores):
-                    group[_SCRIPT_RATE_KEY] = (score_count + 1, dict(self._scores[score_count][1]), former_origin)
-                    group[_AWAITS_SCORE_KEY] = False
+        self.watcher.scheduled_rates = self._get_rates()
+        self._last_rates = [] if self._tracks else self._get_rates()
 
     def _keep_loaded_reductions(self) -> None:
         """Call at the checkpoint's position.
@@ -310,7 +203,7 @@ class StudySchedule:
         The replay may lack the scores for which a plateau scheduler has reduced a rate, and an added group's origin.
         """
         for index, group in enumerate(self._get_groups()):
-            if (rate := group.pop(_LOADED_RATE_KEY, None)) is None or math.isclose(rate, group["lr"]):
+            if (rate := group.pop(LOADED_RATE_KEY, None)) is None or math.isclose(rate, group["lr"]):
                 continue
             if self._is_added_group(index) or (self.metric_tracks and rate < float(group["lr"])):
                 logger.warning(
@@ -320,8 +213,8 @@ class StudySchedule:
                     rate,
                     group["lr"],
                 )
-                group.setdefault(_REDUCED_KEY, _ORIGIN_KEY not in group)
-                group[_ORIGIN_KEY] = (self._get_total_position(), rate, index)
+                group.setdefault(REDUCED_KEY, ORIGIN_KEY not in group)
+                group[ORIGIN_KEY] = (self._get_total_position(), rate, index)
                 self._restore_added_rates()
 
     def _compute_positions(self, study_time: float, has_end: bool) -> list[int]:
@@ -371,7 +264,7 @@ class StudySchedule:
         for metric_track in self.metric_tracks:
             metric_track.restart_scheduler()
         for group in self._get_groups():
-            _set_rate(group, group.get("initial_lr", group["lr"]))
+            set_rate(group, group.get("initial_lr", group["lr"]))
         with self._hide_later_groups(0):
             for track in self._tracks:
                 track.restart_scheduler()
@@ -382,7 +275,7 @@ class StudySchedule:
     def _get_total_position(self) -> int:
         return sum(track.position for track in self._list_all_tracks())
 
-    def _list_all_tracks(self) -> "list[_Track | MetricTrack]":
+    def _list_all_tracks(self) -> list[StepTrack | MetricTrack]:
         return [*self._tracks, *self.metric_tracks]
 
     def _prepare_checkpoint(self, optimizer: object) -> None:
@@ -397,10 +290,8 @@ class StudySchedule:
     def _finish_load(self, optimizer: object) -> None:
         """The checkpoint may be from before the study, and lack the rates from which a replay starts."""
         for group, replaced_group in zip(self._get_groups(), self._replaced_groups, strict=False):
-            _record_loaded_rate(group)
-            keys = (
-                {"initial_lr"} if _ORIGIN_KEY in group else {"initial_lr", _ORIGIN_KEY, _SCRIPT_RATE_KEY, _REDUCED_KEY}
-            )
+            record_loaded_rate(group)
+            keys = {"initial_lr"} if ORIGIN_KEY in group else {"initial_lr", ORIGIN_KEY, SCRIPT_RATE_KEY, REDUCED_KEY}
             for key in replaced_group.keys() & keys:
                 group.setdefault(key, replaced_group[key])
         self._last_rates = []
@@ -420,17 +311,17 @@ class StudySchedule:
         position = self._get_total_position() if has_started else 0
         for index, group in enumerate(groups):
             # The options of an added group may have been copied into another one.
-            if _ORIGIN_KEY in group and group[_ORIGIN_KEY][2] != index:
-                del group[_ORIGIN_KEY]
-                group.pop(_SCRIPT_RATE_KEY, None)
+            if ORIGIN_KEY in group and group[ORIGIN_KEY][2] != index:
+                del group[ORIGIN_KEY]
+                group.pop(SCRIPT_RATE_KEY, None)
             if "initial_lr" not in group or (has_started and index >= self._group_count):
-                group.setdefault(_ORIGIN_KEY, (position, float(group["lr"]), index))
+                group.setdefault(ORIGIN_KEY, (position, float(group["lr"]), index))
             if has_started and index < len(self._last_rates) and float(group["lr"]) != self._last_rates[index]:
                 self._last_rates[index] = float(group["lr"])
-                former_origin = group[_SCRIPT_RATE_KEY][2] if _SCRIPT_RATE_KEY in group else group.get(_ORIGIN_KEY)
-                group[_SCRIPT_RATE_KEY] = (self._counted_score_count, self._last_metrics, former_origin)
-                group[_AWAITS_SCORE_KEY] = is_in_round
-                group[_ORIGIN_KEY] = (position, self._last_rates[index], index)
+                former_origin = group[SCRIPT_RATE_KEY][2] if SCRIPT_RATE_KEY in group else group.get(ORIGIN_KEY)
+                group[SCRIPT_RATE_KEY] = (self._counted_score_count, self._last_metrics, former_origin)
+                group[AWAITS_SCORE_KEY] = is_in_round
+                group[ORIGIN_KEY] = (position, self._last_rates[index], index)
         self._group_count = len(groups)
 
     @contextmanager
@@ -440,7 +331,7 @@ class StudySchedule:
         indexes = [
             index
             for index, group in enumerate(groups)
-            if group.get(_ORIGIN_KEY, (0,))[0] > position and not group.get(_REDUCED_KEY)
+            if group.get(ORIGIN_KEY, (0,))[0] > position and not group.get(REDUCED_KEY)
         ]
         try:
             if indexes:
@@ -459,8 +350,8 @@ class StudySchedule:
     def _restore_added_rates(self) -> None:
         """Undo the replayed steps that precede the addition of a group."""
         for group in self._get_groups():
-            if _ORIGIN_KEY in group and self._get_total_position() <= group[_ORIGIN_KEY][0]:
-                _set_rate(group, group[_ORIGIN_KEY][1])
+            if ORIGIN_KEY in group and self._get_total_position() <= group[ORIGIN_KEY][0]:
+                set_rate(group, group[ORIGIN_KEY][1])
                 self._publish_rates()
 
     def _publish_rates(self) -> None:
@@ -471,94 +362,6 @@ class StudySchedule:
     def _hold_rates(self, rates: list[float]) -> None:
         self._is_holding = True
         for group, rate in zip(self._get_groups(), rates, strict=True):
-            _set_rate(group, rate)
+            set_rate(group, rate)
         self._publish_rates()
         logger.warning("the study has no max_rounds, so the learning rate stays at %g and does not decay", rates[0])
-
-
-class _Track:
-    """One scheduler, and the number of steps that it has made."""
-
-    def __init__(self, scheduler: LRScheduler, total_steps: float | None) -> None:
-        name = type(scheduler).__name__
-        if not is_step_scheduler(scheduler):
-            raise SwarmLedgerError(f"{name} does not follow a step count; step it yourself instead of attaching it")
-        self._has_own_length = total_steps is None
-        total_steps = get_schedule_length(scheduler) if total_steps is None else total_steps
-        if total_steps is None or not 0 < total_steps < math.inf:
-            raise SwarmLedgerError(f"pass total_steps, the number of step() calls in the whole schedule of {name}")
-        if total_steps > _MAX_SCHEDULE_LENGTH:
-            raise SwarmLedgerError(
-                f"the schedule of {name} has {total_steps:,.0f} steps, and the limit is {_MAX_SCHEDULE_LENGTH:,}; "
-                "the study ends the training, so the script's limit only needs to give the schedule's length"
-            )
-        self.scheduler = scheduler
-        self.position = 0
-        self._scheduler_class = type(scheduler)
-        self._total_steps = total_steps
-        self.counters = SchedulerCounters(scheduler)
-        self.loaded_position: int = vars(scheduler).pop(_LOADED_POSITION_ATTRIBUTE, get_position(scheduler))
-        """The position of the last loaded checkpoint, until the next `advance`."""
-        for group, rate in zip(scheduler.optimizer.param_groups, getattr(scheduler, "_last_lr", ()), strict=False):
-            # The script has loaded the optimizer from the same checkpoint.
-            if self.loaded_position > 0 and group["lr"] == rate:
-                _record_loaded_rate(group)
-        groups = scheduler.optimizer.param_groups
-        rates = zip(groups, getattr(scheduler, "_last_lr", ()), strict=False)
-        # The script has loaded the optimizer, and not the scheduler.
-        if not self.loaded_position and any(group["lr"] != rate for group, rate in rates):
-            for group in groups:
-                _record_loaded_rate(group)
-
-    def get_scale(self, has_end: bool) -> float:
-        """Return the scheduler's steps in the whole study, or without an end, in one step of the study."""
-        if has_end:
-            return self._total_steps
-        return self._total_steps / _OWN_LENGTH_STEP_COUNT if self._has_own_length else 1.0
-
-    def compute_position(self, study_time: float, has_end: bool) -> int:
-        return min(int(study_time * self.get_scale(has_end) + _POSITION_TOLERANCE), math.ceil(self._total_steps) - 1)
-
-    def step_scheduler(self) -> None:
-        self._scheduler_class.step(self.scheduler)
-        self.position += 1
-
-    def restart_scheduler(self) -> None:
-        self.counters.restore_initial_values()
-        with override_members(self.scheduler, step=self._scheduler_class.step), self.counters.refuse_unknown_counters():
-            _reset_position(self.scheduler, sets_rate=True)
-        self.counters.restore_initial_values()
-        self.position = 0
-
-
-def _reset_position(scheduler: Any, sets_rate: bool, wrappers: Sequence[object] = ()) -> None:
-    """Repeat what the constructor does. `SequentialLR` starts with the rate of its first scheduler alone."""
-    is_sequential = isinstance(scheduler, SequentialLR)
-    children = getattr(scheduler, "_schedulers", [])
-    for index, child in enumerate(children):
-        _reset_position(child, sets_rate and (index == 0 or not is_sequential), [*wrappers, scheduler])
-    if is_sequential:
-        scheduler.last_epoch = 0 if sets_rate else -1
-    elif not children:
-        for part in list_wrapped_schedulers(scheduler):
-            if is_step_scheduler(part) and part not in (*wrappers, scheduler):
-                _reset_position(part, sets_rate, [*wrappers, scheduler])
-        scheduler.last_epoch = -1
-        if hasattr(scheduler, "T_0"):
-            scheduler.T_i, scheduler.T_cur = scheduler.T_0, 0
-        if sets_rate:
-            scheduler._initial_step()
-    scheduler._last_lr = [float(group["lr"]) for group in scheduler.optimizer.param_groups]
-
-
-def _record_loaded_rate(group: dict[str, Any]) -> None:
-    if _SCHEDULED_KEY not in group and _ORIGIN_KEY not in group:
-        group[_LOADED_RATE_KEY] = float(group["lr"])
-
-
-def _set_rate(group: dict[str, Any], rate: Any) -> None:
-    """A compiled or captured optimizer step refers to the tensor that holds its rate."""
-    if hasattr(group["lr"], "fill_"):
-        group["lr"].fill_(rate)
-    else:
-        group["lr"] = rate

@@ -34,7 +34,7 @@ class ScheduleSet:
         """Search the process, unless that has happened since `is_checked` was cleared."""
         if self._schedules and not self.is_checked:
             for schedule in self._schedules:
-                schedule.refuse_unattached_schedulers()
+                schedule.watcher.refuse_unattached_schedulers()
             self.is_checked = True
 
     def list_metric_tracks(self) -> list[MetricTrack]:

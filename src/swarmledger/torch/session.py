@@ -31,6 +31,7 @@ class RoundPlan:
     config: dict[str, Any] = field(default_factory=dict)
     max_rounds: int | None = None
     max_steps: int | None = None
+    is_secure: bool = False
 
 
 def fetch_study_limits(site_directory: str | os.PathLike[str] | None) -> tuple[int | None, int | None]:
@@ -97,7 +98,14 @@ class StudySession:
         plan = RoundPlan(self.model_round, model_hash, follows_revert=any(map(self._is_revert, new_rounds)))
         if task is None:
             return plan
-        return replace(plan, round=task.round, config=task.config, max_rounds=task.max_rounds, max_steps=task.max_steps)
+        return replace(
+            plan,
+            round=task.round,
+            config=task.config,
+            max_rounds=task.max_rounds,
+            max_steps=task.max_steps,
+            is_secure=task.is_secure,
+        )
 
     def fetch_site_history(self) -> dict[str, Any]:
         """Return `GET /v1/tensor-catalog`, once the peer knows all rounds up to the model that it has served."""

@@ -1,48 +1,59 @@
 """Access to this rank's part of a module's shared tensors: export, load and checksum."""
 
+import ctypes
 import operator
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.dtensors import get_local_tensor, is_dtensor
 from swarmledger.torch.loading import load_tensors
-from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, normalize_name
+from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, map_tensors, normalize_name, view_bytes
 
 _SAMPLE_LENGTH = 16
-# `torch.cat` copies a contiguous sample several times faster, which matters only beside the step of a small tensor.
+# A contiguous sample is several times faster to copy, which matters only beside the step of a small tensor.
 _MIN_STRIDED_ELEMENT_COUNT = 2**16
+_INTEGER_DTYPES = {8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.uint8}
 
 _Locations = dict[str, tuple[Any, str]]
 """For each name, its layer's `_parameters` or `_buffers` and its key there. A script may assign a new tensor."""
 
 
 class Checksum(NamedTuple):
-    """Sampled elements of each tensor, on the tensors' devices."""
+    """Sampled elements of each tensor, or the sum of its bytes. Those of an accelerator's tensors stay on it."""
 
     layout: Sequence[Sequence[tuple[str, int]]]
-    """For each of `samples`, the name and the element count of each tensor in it."""
-    samples: list[torch.Tensor]
+    """For each of `samples`, the name and the byte count of each tensor in it."""
+    samples: Sequence[bytes | torch.Tensor]
+
+    @property
+    def is_on_cpu(self) -> bool:
+        return all(type(sample) is bytes for sample in self.samples)
 
     def list_changed_names(self, previous: "Checksum") -> set[str]:
         """Compares the tensors that both checksums cover, and waits for the devices."""
-        if self.layout is previous.layout and all(map(torch.equal, self.samples, previous.samples)):
+        if self.layout is previous.layout and self._read_samples() == previous._read_samples():
             return set()
         previous_values = previous.map_names_to_bytes()
         return {name for name, value in self.map_names_to_bytes().items() if previous_values.get(name, value) != value}
 
     def map_names_to_bytes(self) -> dict[str, bytes]:
         values = {}
-        for lengths, sample in zip(self.layout, self.samples, strict=True):
-            content, offset = sample.cpu().view(torch.uint8).numpy().tobytes(), 0
-            for name, length in lengths:
-                values[name] = content[offset : offset + length * sample.itemsize]
-                offset += length * sample.itemsize
+        for byte_counts, content in zip(self.layout, self._read_samples(), strict=True):
+            offset = 0
+            for name, byte_count in byte_counts:
+                values[name] = content[offset : offset + byte_count]
+                offset += byte_count
         return values
+
+    def _read_samples(self) -> list[bytes]:
+        return [item if isinstance(item, bytes) else view_bytes(item.cpu()).numpy().tobytes() for item in self.samples]
 
 
 class ModuleTensors:
@@ -81,6 +92,15 @@ class ModuleTensors:
             self.export_tensors()
             return self._get_sampler(names).compute_checksum()
 
+    def compute_full_checksum(self) -> Checksum:
+        """Covers every element, in one pass over the tensors. It does not wait for a device."""
+        tensors = {name: registry[key] for name, (registry, key) in self._locations.items()}
+        groups: dict[torch.device, Tensors] = defaultdict(dict)
+        for name, value in map_tensors(lambda name: _sum_bytes(tensors[name]), tensors).items():
+            groups[value.device][name] = value
+        samples = [torch.stack(list(sums.values())) for sums in groups.values()]
+        return Checksum([[(name, samples[0].itemsize) for name in sums] for sums in groups.values()], samples)
+
     def _get_sampler(self, names: frozenset[str] | None) -> "_Sampler":
         if names is None:
             return self._sampler
@@ -114,7 +134,7 @@ class _ShardLocation(NamedTuple):
 
 
 class _Sampler:
-    """Keeps views of the sampled elements, so that a checksum takes one `torch.cat` per device and dtype."""
+    """Keeps views of the sampled elements, so that a checksum takes one call for the CPU, and one per other dtype."""
 
     def __init__(self, locations: _Locations) -> None:
         self._names = list(locations)
@@ -124,29 +144,54 @@ class _Sampler:
         self._views: dict[tuple[str, int], torch.Tensor] = {}
         """By name and address. A view keeps its storage allocated, so that no other tensor can get that address."""
         self._view_groups: list[list[torch.Tensor]] = []
+        self._arrays: list[NDArray[np.uint8]] = []
+        """The bytes of the views on the CPU. They are valid only while the addresses are unchanged."""
         self._layout: list[list[tuple[str, int]]] = []
 
     def compute_checksum(self) -> Checksum:
         addresses = list(map(torch.Tensor.data_ptr, map(operator.getitem, self._registries, self._keys)))
         if addresses != self._addresses:
             self._create_views(addresses)
-        # Autocast would convert or refuse some dtypes.
-        with torch._C._DisableAutocast():
-            return Checksum(self._layout, list(map(torch.cat, self._view_groups)))
+        samples: list[bytes | torch.Tensor] = [b"".join(map(np.ndarray.tobytes, self._arrays))]
+        if self._view_groups:
+            # Autocast would convert or refuse some dtypes.
+            with torch._C._DisableAutocast():
+                samples += map(torch.cat, self._view_groups)
+        return Checksum(self._layout, samples)
 
     def _create_views(self, addresses: list[int]) -> None:
         previous_views, self._views, self._addresses = self._views, {}, addresses
-        groups: dict[object, Tensors] = defaultdict(dict)
+        groups: dict[object, Tensors] = defaultdict(dict, [("cpu", {})])
         for name, address, registry, key in zip(self._names, addresses, self._registries, self._keys, strict=True):
             if (view := previous_views.get((name, address))) is None:
                 view = _create_sample_view(registry[key])
             self._views[name, address] = view
             if view.numel():
-                groups[view.device, view.dtype, view.is_contiguous()][name] = view
-        self._view_groups = [list(views.values()) for views in groups.values()]
-        layout = [[(name, view.numel()) for name, view in views.items()] for views in groups.values()]
+                is_plain = view.is_cpu and type(view) is torch.Tensor
+                groups["cpu" if is_plain else (view.device, view.dtype, view.is_contiguous())][name] = view
+        layout = [[(name, view.nbytes) for name, view in views.items()] for views in groups.values()]
         if layout != self._layout:
             self._layout = layout
+        self._arrays = list(map(_view_as_array, groups.pop("cpu").values()))
+        self._view_groups = [list(views.values()) for views in groups.values()]
+
+
+def _view_as_array(view: torch.Tensor) -> NDArray[np.uint8]:
+    """`Tensor.numpy` would forbid the script to resize the tensor."""
+    stride = view.stride(0) * view.itemsize
+    memory: Any = (ctypes.c_char * ((len(view) - 1) * stride + view.itemsize)).from_address(view.data_ptr())
+    return np.ndarray(len(view), f"V{view.itemsize}", memory, strides=(stride,))
+
+
+def _sum_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """The sum wraps around. A wider result than the elements' would need a converted copy of the tensor."""
+    values = view_bytes(_order_by_stride(tensor).contiguous())
+    size = next(size for size in _INTEGER_DTYPES if (len(values) | int(values.storage_offset())) % size == 0)
+    return values.view(_INTEGER_DTYPES[size]).sum(dtype=_INTEGER_DTYPES[size]).long()
+
+
+def _order_by_stride(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.detach().permute(sorted(range(tensor.ndim), key=tensor.stride, reverse=True))
 
 
 def _identify_locations(locations: _Locations) -> list[tuple[str, int]]:
@@ -154,7 +199,7 @@ def _identify_locations(locations: _Locations) -> list[tuple[str, int]]:
 
 
 def _create_sample_view(tensor: torch.Tensor) -> torch.Tensor:
-    values = tensor.detach().permute(sorted(range(tensor.ndim), key=tensor.stride, reverse=True))
+    values = _order_by_stride(tensor)
     while values.ndim > 1 and not values.is_contiguous():
         values = values[0]
     values = values.view(-1)

@@ -19,6 +19,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.torch import callback as torch_callback
 from swarmledger.torch.frameworks import FrameworkAdapter
 from swarmledger.torch.metric_schedule import is_metric_scheduler
+from swarmledger.torch.options import CallbackOptions
 from swarmledger.torch.overrides import (
     override_members,
     replace_class,
@@ -26,8 +27,8 @@ from swarmledger.torch.overrides import (
     wrap_method,
 )
 from swarmledger.torch.reverts import is_reverted, select_best_key
-from swarmledger.torch.schedule import save_configuration
 from swarmledger.torch.state import SHARDING_REMEDY
+from swarmledger.torch.step_track import save_configuration
 from swarmledger.transformers.events import EventDispatcher, hide_evaluation
 
 _UNLIMITED_STEP_COUNT = 10**9
@@ -58,7 +59,7 @@ class SwarmCallback(TrainerCallback):  # type: ignore[misc]
         train_until_finished: bool = True,
         schedule_length: int | None = None,
         metric_callbacks: Sequence[TrainerCallback] | None = None,
-        **options: Unpack[torch_callback.CallbackOptions],
+        **options: Unpack[CallbackOptions],
     ) -> None:
         self._adapter = FrameworkAdapter(site_directory, sample_count, train_until_finished, schedule_length, options)
         self._metric_callbacks = metric_callbacks
