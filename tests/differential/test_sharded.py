@@ -99,6 +99,16 @@ def select_tensors(weights, names):
     return {name: weights[name] for name in names}
 
 
+def submit_scaled_model(task):
+    task.submit({name: array * array.dtype.type(1.125) for name, array in task.weights.items()}, 16)
+
+
+def assert_is_mean(merged, update, base):
+    """The other update is that of `submit_scaled_model`."""
+    means = {name: ((update[name].double() + (value * 1.125).double()) / 2).float() for name, value in base.items()}
+    assert_equal(select_tensors(merged, base), means)
+
+
 @pytest.mark.parametrize("case_name", CASES)
 def test_sharded_script_trains_as_it_does_alone(start_ranks, found_study, tmp_path, case_name):
     rank_count, case = CASES[case_name]
@@ -109,7 +119,7 @@ def test_sharded_script_trains_as_it_does_alone(start_ranks, found_study, tmp_pa
 
     def submit_updates():
         for task in client.iter_tasks():
-            task.submit({name: array * array.dtype.type(1.125) for name, array in task.weights.items()}, 16)
+            submit_scaled_model(task)
 
     with ThreadPoolExecutor(1) as executor, client:
         executor.submit(submit_updates)
@@ -123,8 +133,7 @@ def test_sharded_script_trains_as_it_does_alone(start_ranks, found_study, tmp_pa
         assert_equal([select_tensors(weights, models[0]) for weights in run.hook_weights.values()], models[1:])
     updates = runs[0].trained_weights[STEPS_PER_ROUND - 1 :: STEPS_PER_ROUND]
     for base, update, merged in zip(models, updates, models[1:], strict=False):
-        means = {name: ((update[name].double() + (value * 1.125).double()) / 2).float() for name, value in base.items()}
-        assert_equal(merged, means)
+        assert_is_mean(merged, update, base)
 
 
 @pytest.mark.skipif(not hasattr(transformers, "distributed"), reason="Transformers 4 has no DistributedConfig")
@@ -232,12 +241,9 @@ def test_ranks_send_their_shards_again_after_the_peer_has_lost_them(start_ranks,
     cluster[0].kill()
     cluster[0].start()
     task = next(Client(cluster[1].path).iter_tasks())
-    task.submit(task.weights, 16)
+    submit_scaled_model(task)
     update, merged = get_results()[0]
-    means = {
-        name: ((update[name].double() + value) / 2).float() for name, value in read_model(cluster[1].path, 0).items()
-    }
-    assert_equal(select_tensors(merged, means), means)
+    assert_is_mean(merged, update, read_model(cluster[1].path, 0))
 
 
 def list_untrained_tensors(site_directory):

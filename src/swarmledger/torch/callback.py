@@ -388,8 +388,7 @@ class SwarmCallback:
         assert self.round is not None
         start_time = time.monotonic()
         with use_mode(self._model, is_training=True):
-            self._ranks.run_on_all_ranks(self._verify_model_state)
-            if tensor_names := set(self._shards.run_on_owners(self._replica.find_non_finite_tensor)) - {None}:
+            if tensor_names := set(self._ranks.run_on_all_ranks(self._replica.check_update)) - {None}:
                 self._recover_from_non_finite_update(min(map(str, tensor_names)))
                 return
             self._non_finite_count = 0
@@ -402,10 +401,6 @@ class SwarmCallback:
             self.guard.release()
         else:
             self._begin_round()
-
-    def _verify_model_state(self) -> None:
-        self.guard.verify_model_state()
-        self._replica.check_tensor_names()
 
     def _submit_update(self, metrics: Metrics) -> Outcome:
         untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))

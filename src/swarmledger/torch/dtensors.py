@@ -24,7 +24,7 @@ def get_class_names(value: object) -> frozenset[str]:
 
 
 def is_dtensor(value: object) -> bool:
-    return "DTensor" in get_class_names(value)
+    return type(value) is not torch.Tensor and "DTensor" in get_class_names(value)
 
 
 def get_local_tensor(value: Any) -> Any:

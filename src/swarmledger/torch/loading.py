@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import operator
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
@@ -26,7 +27,7 @@ _LOAD_METHOD = "_load_from_state_dict"
 _STATE_METHODS = frozenset({_LOAD_METHOD, "_save_to_state_dict", "load_state_dict", "state_dict"})
 # The overrides of the normalization layers only convert files of early PyTorch versions.
 _PLAIN_METHOD_MODULES = {f"torch.nn.modules.{name}" for name in ("module", "batchnorm", "instancenorm")}
-_STATE_HOOKS = (
+_get_state_hooks = operator.attrgetter(
     "_state_dict_pre_hooks",
     "_state_dict_hooks",
     "_load_state_dict_pre_hooks",
@@ -61,8 +62,8 @@ def _has_default_state(layer: torch.nn.Module) -> bool:
     layer_type: type = type(layer)
     if not _has_default_methods(layer_type) or not _STATE_METHODS.isdisjoint(vars(layer)):
         return False
-    hooks = (hook for name in _STATE_HOOKS for hook in getattr(layer, name).values())
-    return all(str(getattr(hook, "__module__", "")).startswith("torch.distributed.") for hook in hooks)
+    hooks = [hook for registry in _get_state_hooks(layer) for hook in registry.values()]
+    return not hooks or all(str(getattr(hook, "__module__", "")).startswith("torch.distributed.") for hook in hooks)
 
 
 @functools.lru_cache(maxsize=1024)

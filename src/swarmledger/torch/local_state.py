@@ -63,6 +63,8 @@ class LocalState:
     ) -> None:
         self._module = module
         self._shared_names = set(shared_names)
+        self.is_empty = False
+        """Set it if the module can have no local tensor. Each use would otherwise read its `state_dict`."""
         self.snapshot: Tensors = {}
         self.trained_names = set(trained_names)
         """The tensors that have changed, in this process or an earlier one."""
@@ -213,7 +215,8 @@ class LocalState:
         return changes
 
     def _get_local_state(self) -> dict[str, Any]:
-        state, quantized_names = get_state(self._module), self._quantized_names - self.trainable_names
+        state = {} if self.is_empty else get_state(self._module)
+        quantized_names = self._quantized_names - self.trainable_names
         return {name: state[name] for name in state.keys() - self._shared_names - quantized_names}
 
     def _hash_unstorable_tensors(self) -> dict[str, list[str]]:
@@ -239,7 +242,7 @@ class LocalState:
 
     def _record_trainable_parameters(self) -> set[str]:
         """Return the names of all parameters."""
-        parameters = self._module.named_parameters(remove_duplicate=False)
+        parameters = () if self.is_empty else self._module.named_parameters(remove_duplicate=False)
         flags = {normalize_name(name): parameter.requires_grad for name, parameter in parameters}
         self.trainable_names |= {name for name, flag in flags.items() if flag} - self._shared_names
         return set(flags)

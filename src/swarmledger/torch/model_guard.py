@@ -7,6 +7,7 @@ journal/callback-contract.md.
 import logging
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import chain
 
 import torch
 
@@ -19,6 +20,7 @@ from swarmledger.torch.state import (
     Tensors,
     are_identical,
     copy_to_cpu,
+    get_state,
     map_modules_by_prefix,
     map_parameters_to_state_names,
     map_tensors,
@@ -33,7 +35,7 @@ _MAX_GRADIENT_HOOK_COUNT = 4
 _MAX_DEFERRED_CHECK_COUNT = 32
 # Sampling a tensor takes about 1 microsecond, which is up to 5% of the step's time for one below this size.
 _SMALL_TENSOR_ELEMENT_COUNT = 2**14
-_SMALL_TENSOR_SAMPLE_COUNT = 16
+_SMALL_TENSOR_SAMPLE_COUNT = 8
 _MAX_SMALL_TENSOR_STRIDE = 32
 # Two passes over the model take up to about a tenth of a step's time.
 MAX_FULL_CHECK_INTERVAL = 256
@@ -64,6 +66,7 @@ class ModelGuard:
         self._recorded_names: frozenset[str] | None = None
         self._violating_names: set[str] = set()
         self._parameter_names: set[str] = set()
+        self._element_counts: dict[str, int] = {}
         self._foldable_names: set[str] = set()
         """Frozen weights into which a layer's own `train` may fold an adapter, with a rounding error."""
         self._model_digests: set[int] = set()
@@ -117,7 +120,7 @@ class ModelGuard:
         if self._step_names is None and (
             trained_names := self._checksums[0].list_changed_names(previous_checksum) & self._parameter_names
         ):
-            self._step_names = _select_step_names(self._tensors.export_tensors(), trained_names)
+            self._step_names = _select_step_names(self._element_counts, trained_names)
 
     def schedule_full_check(self) -> None:
         """Call after a step that another follows. A change of a few values, as by a clamp, can miss every sample.
@@ -136,10 +139,11 @@ class ModelGuard:
             self.verify_model_state()
         self.end_step()
 
-    def verify_model_state(self) -> None:
+    def verify_model_state(self, are_tensors_located: bool = False) -> None:
         """Raise if a shared tensor has changed since the last step ended, or between any two earlier steps."""
         if not self._is_released:
-            self._tensors.export_tensors()
+            if not are_tensors_located:
+                self._tensors.locate_tensors()
             self._defer_check(ignores_buffers=self._is_in_step)
             self._run_deferred_checks()
 
@@ -213,8 +217,9 @@ class ModelGuard:
 
     def _classify_parameters(self) -> None:
         """A script may freeze or unfreeze parameters at any time, so this runs once per round."""
-        shared_names, layers = self._tensors.export_tensors().keys(), list(self._module.modules())
-        state_names = map_parameters_to_state_names(self._module)
+        state, layers = get_state(self._module), list(self._module.modules())
+        self._element_counts = {name: value.numel() for name, value in self._tensors.locate_tensors(state).items()}
+        shared_names, state_names = self._element_counts.keys(), map_parameters_to_state_names(self._module, state)
         named_parameters = self._module.named_parameters(remove_duplicate=False)
         parameters = {name: value for value, name in state_names.items()}
         parameters |= {normalize_name(name): value for name, value in named_parameters}
@@ -293,7 +298,7 @@ class ModelGuard:
         return hash(frozenset(item for item in samples.items() if item[0] in self._parameter_names))
 
     def _select_differing_tensors(self, tensors: Tensors) -> Tensors:
-        current_tensors = self._tensors.export_tensors()
+        current_tensors = self._tensors.locate_tensors()
         results = map_tensors(lambda name: are_identical(current_tensors[name], tensors[name]), current_tensors)
         return {name: value for name, value in current_tensors.items() if not results[name]}
 
@@ -308,10 +313,10 @@ class ModelGuard:
             )
 
 
-def _select_step_names(tensors: Tensors, trained_names: set[str]) -> frozenset[str]:
+def _select_step_names(element_counts: dict[str, int], trained_names: set[str]) -> frozenset[str]:
     """Return all large tensors and evenly spaced small ones. A restored checkpoint changes the trained ones."""
-    names = {name for name, value in tensors.items() if value.numel() >= _SMALL_TENSOR_ELEMENT_COUNT}
-    for group in (trained_names - names, tensors.keys() - trained_names - names):
+    names = {name for name, count in element_counts.items() if count >= _SMALL_TENSOR_ELEMENT_COUNT}
+    for group in (trained_names - names, element_counts.keys() - trained_names - names):
         stride = min(len(group) // _SMALL_TENSOR_SAMPLE_COUNT, _MAX_SMALL_TENSOR_STRIDE) or 1
         names.update(sorted(group)[::stride])
     return frozenset(names)
@@ -319,7 +324,8 @@ def _select_step_names(tensors: Tensors, trained_names: set[str]) -> frozenset[s
 
 def _has_tensors(layer: torch.nn.Module) -> bool:
     """A layer without tensors, such as an augmentation, may run before a step or in a data loader's worker."""
-    return next(layer.parameters(), None) is not None or next(layer.buffers(), None) is not None
+    has_own_parameter = any(value is not None for value in layer._parameters.values())
+    return has_own_parameter or next(chain(layer.parameters(), layer.buffers()), None) is not None
 
 
 def _get_integer_attributes(layer: torch.nn.Module) -> dict[str, int]:

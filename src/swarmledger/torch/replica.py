@@ -111,6 +111,7 @@ class Replica:
             self.guard = ModelGuard(self._module, self._shared_tensors, self._has_explicit_steps)
             self.guard.record_committed_model()
             self.local_state = LocalState(self._module, match.values, restored_names, self._state_directory)
+            self.local_state.is_empty = self._declared_names <= match.values.keys()
             self.selection.shards.sources |= {
                 version: partial(self.local_state.get_version, version) for version in get_args(Version)
             }
@@ -206,10 +207,11 @@ class Replica:
                 tensors |= copy_to_cpu({name: current_tensors[name] for name in names})
             return replace_values(self._module.state_dict(), tensors)
 
-    def check_tensor_names(self) -> None:
+    def check_tensor_names(self, state: Tensors | None = None) -> None:
         """Raise if the module has lost a tensor of the study, or has gained one since `on_train_begin`."""
-        self._shared_tensors.export_tensors()
-        if names := self._list_new_names():
+        state = get_state(self._module) if state is None else state
+        self._shared_tensors.locate_tensors(state)
+        if names := state.keys() - self._declared_names:
             raise SwarmLedgerError(
                 f"the tensors {format_list(sorted(names))} were created after on_train_begin, so they can be neither "
                 "shared nor restored at a restart. Create them before the training starts, and either include them in "
@@ -238,8 +240,14 @@ class Replica:
             tensors = {name: value.cpu().contiguous() for name, value in self._shared_tensors.export_tensors().items()}
             self._shared_tensors.load_tensors(ranks.broadcast_tensors(tensors))
 
-    def find_non_finite_tensor(self) -> str | None:
-        state = self._shared_tensors.export_tensors()
+    def check_update(self) -> str | None:
+        """Raise if the script has broken the contract. Return the name of a tensor with a non-finite value."""
+        state = get_state(self._module)
+        self.check_tensor_names(state)
+        self.guard.verify_model_state(are_tensors_located=True)
+        if self.selection.shards.ranks.rank and not self.selection.shards.is_sharded:
+            return None
+        state = self._shared_tensors.export_tensors(state)
         results = map_tensors(lambda name: is_finite(state[name]), state)
         names = [name for name in self._match.shared_names.values() if not results[name]]
         self.local_state.compare_disk_copies()
@@ -284,7 +292,7 @@ class Replica:
         local_names, layers = self.selection.matched_names, set()
         local_parameter_names = local_names & self.selection.parameter_names
         self.unfrozen_mean_names = set()
-        for path, layer in self._module.named_modules():
+        for path, layer in self._module.named_modules() if local_names else ():
             prefix = normalize_name(f"{path}.")
             if f"{prefix}running_mean" not in local_names:
                 continue

@@ -1,6 +1,7 @@
 """A module's `state_dict`, under names without the prefixes that wrappers add, and comparisons of its tensors."""
 
 import cmath
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, TypeVar
@@ -26,7 +27,8 @@ _MAX_HASH_THREAD_COUNT = 4
 # Below this size, passing the GIL to another thread takes longer than the work.
 _MIN_THREADED_BYTES = 512 * 1024
 _COMPILE_ATTRIBUTE = "_orig_mod"
-_IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, "_checkpoint_wrapped_module")
+_CHECKPOINT_ATTRIBUTE = "_checkpoint_wrapped_module"
+_IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, _CHECKPOINT_ATTRIBUTE)
 # Classes are matched by name, so that their packages need not be installed.
 _WRAPPED_ATTRIBUTE_BY_CLASS = {
     "DataParallel": "module",
@@ -48,7 +50,7 @@ def unwrap_model(model: torch.nn.Module) -> torch.nn.Module:
 
 def normalize_name(key: str) -> str:
     """Remove the path components that `torch.compile` and `checkpoint_wrapper` add for a submodule."""
-    if not any(map(key.__contains__, _IGNORED_NAME_COMPONENTS)):
+    if _COMPILE_ATTRIBUTE not in key and _CHECKPOINT_ATTRIBUTE not in key:
         return key
     return ".".join(part for part in key.split(".") if part not in _IGNORED_NAME_COMPONENTS)
 
@@ -60,18 +62,25 @@ def remove_wrapper_components(name: str) -> str:
 
 def get_state(module: torch.nn.Module) -> dict[str, Any]:
     """Return the `state_dict` of an unwrapped module, with this rank's shards. Its tensors are the module's memory."""
-    for path, layer in module.named_modules():
+    layers = list(module.modules())
+    members = [*layers, *(value for layer in layers for value in layer._parameters.values())]
+    class_names = frozenset[str]().union(*map(get_class_names, {type(value): value for value in members}.values()))
+    if class_names & (_REFUSED_SHARDING_CLASSES | {"UninitializedParameter"}) or "deepspeed" in sys.modules:
+        _check_members(module)
+    for layer in layers if "FSDPModule" in class_names else ():
         if "FSDPModule" in get_class_names(layer):
             # After a forward pass without a backward pass, the layer may hold gathered copies of its parameters.
             layer.reshard()
-        for key, value in [("", layer), *layer._parameters.items()]:
-            # Their `state_dict` is a collective operation, which could block.
-            if not _REFUSED_SHARDING_CLASSES.isdisjoint(get_class_names(value)) or (key and hasattr(value, "ds_id")):
-                raise SwarmLedgerError(f"{f'{path}.{key}'.strip('.') or 'the model'} is sharded: {SHARDING_REMEDY}")
-            if "UninitializedParameter" in get_class_names(value):
-                name = describe_tensor(f"{path}.{key}".strip("."))
-                raise SwarmLedgerError(f"{name} of a lazy module has no shape; run one forward pass first")
     return {normalize_name(key): get_local_tensor(value) for key, value in module.state_dict().items()}
+
+
+def _check_members(module: torch.nn.Module) -> None:
+    for name, value in (*module.named_modules(), *module.named_parameters()):
+        # Their `state_dict` is a collective operation, which could block.
+        if get_class_names(value) & _REFUSED_SHARDING_CLASSES or hasattr(value, "ds_id"):
+            raise SwarmLedgerError(f"{name or 'the model'} is sharded: {SHARDING_REMEDY}")
+        if isinstance(value, torch.nn.UninitializedParameter):
+            raise SwarmLedgerError(f"{describe_tensor(name)} of a lazy module has no shape; run one forward pass first")
 
 
 def map_tensors(function: Callable[[str], Result], tensors: Mapping[str, torch.Tensor]) -> dict[str, Result]:
@@ -144,9 +153,11 @@ def sample_tensor(tensor: torch.Tensor) -> torch.Tensor:
     return (values.real if values.is_complex() else values).float()
 
 
-def map_parameters_to_state_names(module: torch.nn.Module) -> dict[torch.nn.Parameter, str]:
+def map_parameters_to_state_names(
+    module: torch.nn.Module, state: Mapping[str, Any] | None = None
+) -> dict[torch.nn.Parameter, str]:
     """Return a name in `get_state` for each parameter that has one. A wrapper may give it another name there."""
-    state = get_state(module)
+    state = get_state(module) if state is None else state
     names = {_get_storage_key(value): name for name, value in state.items() if is_dense_tensor(value)}
     values = {parameter: get_local_tensor(parameter) for parameter in module.parameters()}
     keys = {key: _get_storage_key(value) for key, value in values.items() if is_dense_tensor(value) and key.numel()}

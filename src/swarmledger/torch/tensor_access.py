@@ -63,19 +63,23 @@ class ModuleTensors:
         self._locations: _Locations = {}
         self._sampler = self._partial_sampler = _Sampler({})
         self._partial_names: frozenset[str] | None = None
-        self.export_tensors()
+        self.locate_tensors()
 
-    def export_tensors(self) -> Tensors:
-        """The result shares memory with the module."""
-        state = get_state(self._module)
+    def export_tensors(self, state: Tensors | None = None) -> Tensors:
+        """The result shares memory with the module. `state` is a current result of `get_state`."""
+        state = get_state(self._module) if state is None else state
         if missing_names := self._shared_names - state.keys():
             raise SwarmLedgerError(
                 f"{describe_tensor(min(missing_names))} has left the module's state_dict during the training, as after "
                 "torch.nn.utils.prune or a parametrization. A study's tensors are fixed: make such a change before "
                 "save_model writes the initial model and at every site, or apply it to the final model"
             )
-        tensors = {name: state[name] for name in self._shared_names}
-        locations = self._locate_tensors(tensors)
+        return {name: state[name] for name in self._shared_names}
+
+    def locate_tensors(self, state: Tensors | None = None) -> Tensors:
+        """Like `export_tensors`, and later checksums follow the layers that the script has replaced."""
+        tensors = self.export_tensors(state)
+        locations = self._find_locations(tensors)
         if _identify_locations(locations) != _identify_locations(self._locations):
             self._locations, self._sampler, self._partial_names = locations, _Sampler(locations), None
         return tensors
@@ -89,7 +93,7 @@ class ModuleTensors:
             return self._get_sampler(names).compute_checksum()
         except (KeyError, TypeError):
             # A tensor has left its layer. The export names it, or finds it again.
-            self.export_tensors()
+            self.locate_tensors()
             return self._get_sampler(names).compute_checksum()
 
     def compute_full_checksum(self) -> Checksum:
@@ -109,7 +113,7 @@ class ModuleTensors:
             self._partial_sampler = _Sampler({name: item for name, item in self._locations.items() if name in names})
         return self._partial_sampler
 
-    def _locate_tensors(self, tensors: Tensors) -> _Locations:
+    def _find_locations(self, tensors: Tensors) -> _Locations:
         """A hook of `state_dict` may rename a tensor, but keeps its address."""
         names_by_address = {value.data_ptr(): name for name, value in tensors.items() if value.numel()}
         locations: _Locations = {}
