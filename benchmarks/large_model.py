@@ -2,7 +2,8 @@
 
 All sites run on loopback and submit at the same instant. Each site's module must have the ledger's hash after every
 round, and a sample of its values must be the weighted mean of the updates, within the encoding's noise. Prints one JSON
-object per interface. Memory and disk space are peaks in model sizes, and a trainer's excludes its module.
+object per interface. Memory and disk space are peaks in model sizes, and a trainer's is rank 0's,
+without its module.
 """
 
 import argparse
@@ -51,9 +52,19 @@ def read_disk_bytes(site: Site) -> int:
 
 
 def run_trainer(
-    interface: str, index: int, directory: Path, options: argparse.Namespace, barrier: Barrier, pipe: Connection
+    interface: str,
+    process_index: int,
+    sites: list[Path],
+    options: argparse.Namespace,
+    barrier: Barrier,
+    pipe: Connection,
 ) -> None:
+    index, rank = divmod(process_index, options.ranks)
+    directory = sites[index]
     torch.set_num_threads(options.threads)
+    if options.ranks > 1:
+        store = torch.distributed.FileStore(str(directory.with_suffix(".store")), options.ranks)
+        torch.distributed.init_process_group("gloo", store=store, rank=rank, world_size=options.ranks)
     import_interface(interface)
     site = TimedSite(index, directory, options, barrier)
     site.record.module_bytes = read_memory_bytes(os.getpid())
@@ -81,11 +92,12 @@ def check_models(records: list[SiteRecord], entries: list[dict], options: argpar
     """Return the largest error of a round's step, beyond the rounding of the dtype."""
     if any(record.model_hashes != [entry["model_hash"] for entry in entries] for record in records):
         raise HarnessError("a trainer's module differs from the ledger's model")
+    records = records[:: options.ranks]
     sample_counts, errors = [record.sample_count for record in records], []
     for index, entry in enumerate(entries[1:]):
         if len(entry["updates"]) != len(records):
             raise HarnessError(f"round {entry['round']} merged {len(entry['updates'])} of {len(records)} updates")
-        base, merged = records[0].models[index : index + 2]
+        base, merged = np.float64(records[0].models[index : index + 2])
         expected = np.average([record.updates[index] for record in records], axis=0, weights=sample_counts)
         rounding_error = torch.finfo(getattr(torch, options.dtype)).eps / 2 * np.linalg.norm(expected)
         errors.append(max(0, np.linalg.norm(merged - expected) - rounding_error) / np.linalg.norm(expected - base))
@@ -99,14 +111,16 @@ def measure_interface(
 ) -> dict:
     sites, model_bytes = create_sites(directory, options)
     context = multiprocessing.get_context("spawn")
-    barrier, trainers, pipes = context.Barrier(len(sites)), [], []
+    barrier, trainers, pipes = context.Barrier(len(sites) * options.ranks), [], []
     for site in sites:
         site.start(wait=False)
         stack.callback(site.kill)
-    for index, site in enumerate(sites):
+    for site in sites:
         site.wait_for_api()
+    for index in range(barrier.parties):
         pipe, child_pipe = context.Pipe(duplex=False)
-        trainer = context.Process(target=run_trainer, args=(interface, index, site.path, options, barrier, child_pipe))
+        arguments = interface, index, [site.path for site in sites], options, barrier, child_pipe
+        trainer = context.Process(target=run_trainer, args=arguments)
         trainer.start()
         stack.callback(trainer.join)
         stack.callback(trainer.kill)
@@ -157,6 +171,7 @@ def parse_options() -> argparse.Namespace:
     add("--encoding", choices=_MAX_STEP_ERRORS, default="int2")
     add("--interfaces", choices=TRAINERS, nargs="+", default=["callback"])
     add("--sites", type=parse_positive_integer, default=4)
+    add("--ranks", type=parse_positive_integer, default=1, help="shard each site's model with FSDP2; only for callback")
     add("--rounds", type=parse_positive_integer, default=3, help="the median omits the first")
     add("--threads", type=parse_positive_integer, default=4, help="PyTorch's threads in each trainer")
     add("--step-scale", type=parse_positive_float, default=0.03, help="a step's size relative to the weights")
@@ -164,7 +179,10 @@ def parse_options() -> argparse.Namespace:
     add("--timeout-seconds", type=parse_positive_float, default=900)
     add("--base-port", type=int, default=7000)
     add("--directory", type=Path, help="parent of the temporary site directories; default: the system's")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.ranks > 1 and options.interfaces != ["callback"]:
+        parser.error("--ranks needs --interfaces callback")
+    return options
 
 
 if __name__ == "__main__":

@@ -7,17 +7,21 @@ import math
 import os
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
 import torch
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 
 from swarmledger import Client
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.update import encode_weights
+from swarmledger.merge.layout import ModelLayout
+from swarmledger.merge.schema import TensorSpec
 from swarmledger.torch import SwarmCallback
 from swarmledger.torch.state import convert_to_array, convert_to_tensor
 
@@ -42,22 +46,44 @@ class NoiseModel(torch.nn.Module):
 
     def __init__(self, options: argparse.Namespace) -> None:
         super().__init__()
+        mesh = init_device_mesh("cpu", (options.ranks,)) if torch.distributed.is_initialized() else None
         shapes, dtype = list_shapes(options.parameters, options.tensors), getattr(torch, options.dtype)
         self.layers = torch.nn.ModuleList(torch.nn.Module() for _ in shapes)
         for layer, shape in zip(self.layers, shapes, strict=True):
             layer.weight = torch.nn.Parameter(torch.zeros(shape, dtype=dtype))
+            if mesh is not None:
+                fully_shard(layer, mesh=mesh)
         pool_length = max(map(math.prod, shapes)) + 2**20
         self._pool = torch.randn(pool_length, generator=torch.Generator().manual_seed(0)).to(dtype)
 
     def add_noise(self, scale: float, seed: list[int]) -> None:
         offsets = np.random.default_rng(seed).integers(2**20, size=len(self.layers)).tolist()
         for layer, offset in zip(self.layers, offsets, strict=True):
-            values = layer.weight.data.view(-1)
+            values = getattr(layer.weight.data, "_local_tensor", layer.weight.data).view(-1)
             values.add_(self._pool[offset : offset + len(values)], alpha=scale)
+
+    def iterate_tensors(self, names: Iterable[str]) -> Iterator[torch.Tensor]:
+        state = self.state_dict()
+        for value in map(state.get, names):
+            yield value.full_tensor() if hasattr(value, "full_tensor") else value
 
     def sample_values(self) -> np.ndarray:
         stride = sum(layer.weight.numel() for layer in self.layers) // _SAMPLE_LENGTH | 1
-        return torch.cat([layer.weight.data.view(-1)[::stride] for layer in self.layers]).double().numpy()
+        samples = [
+            value.view(-1)[::stride].to(torch.float32, copy=True) for value in self.iterate_tensors(self.state_dict())
+        ]
+        return torch.cat(samples).numpy()
+
+    def compute_hash(self) -> str:
+        """Return the SHA-256 of the canonical file."""
+        dtype_name = {torch.float32: "F32", torch.bfloat16: "BF16"}[self._pool.dtype]
+        layout = ModelLayout(
+            TensorSpec(name, dtype_name, tuple(value.shape)) for name, value in self.state_dict().items()
+        )
+        digest = hashlib.sha256(layout.header)
+        for value in self.iterate_tensors(spec.name for spec in layout.tensors):
+            digest.update(value.view(torch.uint8).numpy())
+        return digest.hexdigest()
 
     def view_arrays(self) -> dict[str, np.ndarray]:
         return {name: convert_to_array(name, value) for name, value in self.state_dict().items()}
@@ -98,10 +124,8 @@ class TimedSite:
         if self.record.updates:
             self.record.blocked_seconds.append(time.monotonic() - self._start_time)
         self._barrier.wait()
-        self._start_time, digest = time.monotonic(), hashlib.sha256()
-        for part in encode_weights(self.model.view_arrays())[1]:
-            digest.update(part)
-        self.record.model_hashes.append(digest.hexdigest())
+        self._start_time = time.monotonic()
+        self.record.model_hashes.append(self.model.compute_hash())
         self.record.models.append(self.model.sample_values())
 
 

@@ -36,4 +36,4 @@ def test_check_refuses_a_wrong_hash_and_a_model_that_has_not_moved(model_hash, m
     record = SiteRecord(1, 0, [], ["a", model_hash], [np.ones(4), np.full(4, merged_value)], [np.full(4, 2.0)])
     entries = [{"model_hash": "a"}, {"round": 1, "model_hash": "b", "updates": [{}]}]
     with pytest.raises(HarnessError, match=problem):
-        check_models([record], entries, argparse.Namespace(dtype="float32", encoding="int2"))
+        check_models([record], entries, argparse.Namespace(dtype="float32", encoding="int2", ranks=1))

@@ -92,14 +92,16 @@ def test_every_kind_of_tensor_gets_the_merged_values(training):
 
 @pytest.mark.parametrize("continues", [False, True])
 @pytest.mark.parametrize("phase", ["read", "copy"])
-def test_interrupted_download_leaves_a_whole_model(training, monkeypatch, phase, continues):
+def test_interrupted_download_leaves_a_whole_model(training, monkeypatch, request, phase, continues):
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, previous_handler))
     peer, model, callback = training
     owner, name = (streams, "map_tensors") if phase == "copy" else (shards.ShardGroup, "scatter_tensor")
     function = getattr(owner, name)
 
     def interrupt_once(*arguments):
         monkeypatch.setattr(owner, name, function)
-        signal.raise_signal(signal.SIGINT)
+        signal.raise_signal(signal.SIGUSR1)
         return function(*arguments)
 
     monkeypatch.setattr(owner, name, interrupt_once)

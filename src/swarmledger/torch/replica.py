@@ -98,12 +98,13 @@ class Replica:
         """Load the receiver's model. `restored_names` are the local tensors that an earlier process has trained."""
         match = self.selection.match_file(self.receiver.tensors, allow_cast=False)
         if self._match.values:
-            try:
-                self.selection.load_file(match, match.backbone_values)
-                self._replace_committed_copy(match)
-            finally:
-                self.guard.record_committed_model()
-            self.local_state.take_snapshot()
+            with defer_signals():
+                try:
+                    self.selection.load_file(match, match.backbone_values)
+                    self._replace_committed_copy(match)
+                finally:
+                    self.guard.record_committed_model()
+                self.local_state.take_snapshot()
         else:
             self._warn_about_overwritten_buffers(match)
             self.selection.load_file(match, restored_names)
@@ -122,12 +123,11 @@ class Replica:
 
     def _replace_committed_copy(self, match: FileMatch) -> None:
         """The previous copy's buffer is reused, unless the script still has a view of it, as in a checkpoint."""
-        with defer_signals():
-            self._match = match
-            tensors = {name: self.receiver.tensors[name] for name in self.receiver.overwritten_names}
-            copies = {id(tensors[name]): value for name, value in copy_tensors(tensors).items()}
-            match.values.update({name: copies.get(id(value), value) for name, value in match.values.items()})
-            self.receiver.clear()
+        self._match = match
+        tensors = {name: self.receiver.tensors[name] for name in self.receiver.overwritten_names}
+        copies = {id(tensors[name]): value for name, value in copy_tensors(tensors).items()}
+        match.values.update({name: copies.get(id(value), value) for name, value in match.values.items()})
+        self.receiver.clear()
 
     def release_layers(self) -> None:
         """Let the script's `train()` control the frozen normalization layers again."""
