@@ -70,7 +70,7 @@ def get_state(module: torch.nn.Module) -> dict[str, Any]:
     for layer in layers if "FSDPModule" in class_names else ():
         if "FSDPModule" in get_class_names(layer):
             # After a forward pass without a backward pass, the layer may hold gathered copies of its parameters.
-            layer.reshard()
+            layer.reshard()  # type: ignore[operator]
     return {normalize_name(key): get_local_tensor(value) for key, value in module.state_dict().items()}
 
 
