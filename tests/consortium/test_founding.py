@@ -177,6 +177,7 @@ def test_invalid_requests_name_their_cause(create_consortium):
         (lambda: ("study", "delete", study_path), "is not finished"),
         (lambda: ("study", "list", study_path), "is one study"),
         (lambda: ("end-training", site_path), "a consortium has no model"),
+        (lambda: ("export", site_path, "--output", consortium.directory / "model"), "a consortium has no model"),
         (lambda: ("run", study_path), "one process runs all studies"),
         (lambda: ("proposal", "withdraw", consortium[1].path, proposal_id), "was applied"),
         (lambda: ("export", study_path, "--round", 0, "--output", site_path / "identity.key"), "belongs to the site"),

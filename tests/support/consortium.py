@@ -71,10 +71,18 @@ class Consortium(Cluster):
         return study
 
     def add_study_peer(self, study, name, peer):
-        wait_until((peer.path / "studies" / name / "genesis.json").exists, f"the genesis of {name} at {peer.name}")
+        for file_name in ("genesis.json", "peer.toml"):
+            wait_until((peer.path / "studies" / name / file_name).exists, f"{file_name} of {name} at {peer.name}")
         study.peers.append(study_peer := StudyPeer(peer, name))
         wait_until(study_peer.get_status, f"the API of {name} at {peer.name}")
         return study_peer
+
+    def extract_study_logs(self, study, name):
+        """Give each of the study's peers the process of its site, and a log with only the study's lines."""
+        for peer in study.peers:
+            lines = peer.site.log_path.read_text().splitlines(keepends=True)
+            peer.process, peer.log_path = peer.site.process, self.directory / f"{peer.name}-{name}.log"
+            peer.log_path.write_text("".join(line for line in lines if f" [{name}] " in line))
 
     def get_states(self, peer):
         return {study["name"]: study["state"] for study in peer.request("GET", "/v1/studies")["studies"]}

@@ -5,7 +5,7 @@ import contextlib
 import secrets
 from collections.abc import Coroutine
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, BinaryIO
 
 import msgspec
 from aiohttp import web
@@ -231,9 +231,13 @@ async def _read_bytes(request: web.Request, byte_count: int) -> bytes:
 
 async def _receive_model(request: web.Request, draft: Draft, path: Path) -> None:
     file_size = create_layout(draft.template).file_size
-    path.parent.mkdir(exist_ok=True)
-    path.touch(SECRET_MODE)
-    with path.open("wb") as file:
+
+    def create_file() -> BinaryIO:
+        path.parent.mkdir(exist_ok=True)
+        path.touch(SECRET_MODE)
+        return path.open("wb")
+
+    with await asyncio.to_thread(create_file) as file:
         for offset in range(0, file_size, _BLOCK_BYTES):
             await asyncio.to_thread(file.write, await _read_bytes(request, min(_BLOCK_BYTES, file_size - offset)))
 

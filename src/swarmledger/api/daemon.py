@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import resource
 import signal
 import sqlite3
 
@@ -39,6 +40,10 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
         except SwarmLedgerError as error:
             logger.warning("cannot make member.json match identity.key: %s", error)
         site.sync_files()
+        if site.read_genesis().is_consortium:
+            # Each study has its own connection to each member.
+            _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         for path in list_study_paths(site) if is_restored else ():
             mark_restored(path)
         uvloop.run(_run_until_signal(site, is_restored, local_peer_count))

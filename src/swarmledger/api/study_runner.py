@@ -160,7 +160,8 @@ class StudyRunner:
                 if self._is_deleted:
                     await asyncio.to_thread(self._delete_models)
                     return
-                with self.site.lock():
+                with contextlib.ExitStack() as stack:
+                    await asyncio.to_thread(stack.enter_context, self.site.lock())
                     await self._run_peer()
             except Exception as error:
                 if self._root.now > started_at + max_delay_seconds:

@@ -149,7 +149,11 @@ class StudySupervisor:
         await self.root.stepper.wait_until(lambda: get_catalog(self.root) is not catalog, timeout_seconds)
 
     async def _update_runners(self) -> None:
-        names, self._founded_names = await asyncio.to_thread(studies.list_study_names, self.site)
+        try:
+            names, self._founded_names = await asyncio.to_thread(studies.list_study_names, self.site)
+        except OSError as error:
+            logger.warning("cannot list the studies in %s: %s", self.site.studies_path, error)
+            return
         for name in self.runners.keys() - names:
             await self._stop_study(name)
         for name in sorted(names - self.runners.keys()):

@@ -97,6 +97,8 @@ def export_command(
     site = Site(site_directory)
     site.check_output_path(output_path)
     with SiteReader(site) as reader:
+        if reader.genesis.is_consortium:
+            raise SwarmLedgerError(f"a consortium has no model; pass a study's directory, {site.studies_path / 'NAME'}")
         if round_number is None and model_hash is None:
             reader.check_database()
             round_number = reader.committed_round
