@@ -77,8 +77,13 @@ DELAYED_LEADER_REPORT_FRACTION = 1 / 3
 DELAYED_LEADER_TIMEOUTS = 2
 # A change of the members waits one round interval, but at least this many failure timeouts, for copies of the model.
 MIN_HANDOVER_TIMEOUTS = 2
-# With more members, the leader owns no chunks: their heartbeats would make it the slowest owner.
-MAX_MEMBER_COUNT_FOR_OWNING_LEADER = 128
+# With more members, messages cost more than bytes. The leader then owns no chunks, small updates have fewer owners, and
+# only the peers that act on a change get it at once. See journal/thousand-peers.md.
+MAX_SMALL_STUDY_MEMBER_COUNT = 128
+# Fewer owners may add about this much to the time in which an owner receives its inputs.
+MAX_CONCENTRATION_SECONDS = 0.05
+# Their reports can still tell which end of a transfer is slow after half of them have failed.
+MIN_OWNER_COLUMN_COUNT = 6
 # Dropping an update loses a site's training, so its estimated upload time must be clearly too long.
 UPLOAD_ESTIMATE_DISCOUNT = 0.8
 # A round without progress for this many failure timeouts needs other owners or another leader. Calls fail earlier.

@@ -173,7 +173,7 @@ def test_every_member_of_several_groups_reports_a_lost_majority():
 
 def test_leader_that_is_alone_in_its_group_owns_its_chunks():
     async def run_scenario(study):
-        tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER, leader = 4, study.sites[2]
+        tuning.MAX_SMALL_STUDY_MEMBER_COUNT, leader = 4, study.sites[2]
         members = study.checker.state.members
         for site in study.sites:
             if site is not leader and site.key in members.get_group(members.get_group_index(leader.key)):

@@ -1,8 +1,8 @@
 """Who merges which chunk. The plan affects traffic only: the merged bytes do not depend on it.
 
 Each group has one owner per chunk, which sums that chunk of the group's updates. One of those owners, the combiner,
-adds the groups' sums. Chunk c belongs to column c % width wherever the weights allow it, so that the owners of a
-chunk in different groups are already connected.
+adds the groups' sums. The chunks are dealt to the columns in turn wherever the weights allow it, so that the owners of
+a chunk in different groups are already connected. A column in which most members have no weight gets no turn.
 """
 
 import functools
@@ -25,6 +25,7 @@ class MergePlan:
         self._weights = weights
         self._excluded = tuple(excluded)
         self._width = len(weights) // group_count
+        self._columns = _list_owning_columns(weights, group_count)
         self._owners: dict[int, list[int]] = {}
 
     @functools.cached_property
@@ -51,9 +52,13 @@ class MergePlan:
         return self._owners[group]
 
     def get_combiner(self, index: int) -> int:
-        """Prefer an owner in the chunk's own column. Any other would get every group's sum through a relay."""
-        row, column = divmod(index, self._width)
-        rank = row + _COMBINER_STRIDE * column
+        """Prefer an owner in the chunk's own column. Any other would get every group's sum through a relay.
+
+        If few columns own chunks, a combiner takes several in a row, so that it needs few requests for their sums.
+        """
+        row, turn = divmod(index, len(self._columns))
+        column = self._columns[turn]
+        rank = row // round(self._width / len(self._columns)) + _COMBINER_STRIDE * column
         group = self.active_groups[rank % len(self.active_groups)]
         groups = self._column_groups[column]
         if group not in groups and 2 * len(groups) > len(self.active_groups):
@@ -82,7 +87,7 @@ class MergePlan:
         total_weight = sum(self._weights[member] for member in chunks)
         overflow = []
         for index in range(self.chunk_count):
-            member = members[index % self._width]
+            member = members[self._columns[index % len(self._columns)]]
             if member in chunks and len(chunks[member]) * total_weight < self.chunk_count * self._weights[member]:
                 chunks[member].append(index)
             else:
@@ -112,3 +117,12 @@ class MergePlan:
             counts[member] += 1
             heapq.heapreplace(loads, ((counts[member] + 1) / self._weights[member], member))
         return heirs
+
+
+def _list_owning_columns(weights: bytes, group_count: int) -> Sequence[int]:
+    """Return the complete columns in which at least half of the members have a weight. One group uses all columns."""
+    columns = range(len(weights) // group_count)
+    if group_count == 1:
+        return columns
+    idle_counts = [weights.count(0, column * group_count, (column + 1) * group_count) for column in columns]
+    return [column for column in columns if 2 * idle_counts[column] <= group_count] or columns

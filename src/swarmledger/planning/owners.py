@@ -13,10 +13,6 @@ from swarmledger.ledger.state import FULL_OWNER_WEIGHT, StudyState
 from swarmledger.protocol.failure_detector import Observation
 from swarmledger.protocol.messages import Progress, Status
 
-# Peers without link rates share one machine. More of them saturate it, so a lag says nothing about the owner, and the
-# members that inherit its chunks finish later. See journal/groups.md.
-_MAX_UNSATURATED_LOCAL_PEER_COUNT = 128
-
 
 def can_own_chunks(status: Status, committed_round: int) -> bool:
     """A member that is one model behind qualifies, because the slower half is still gathering when a round opens."""
@@ -43,6 +39,38 @@ def compute_owner_weights(
             weight = FULL_OWNER_WEIGHT if ratio >= tuning.FULL_WEIGHT_RATE_RATIO else 1
             weights[members.indices[key]] = weight if ratio >= tuning.MIN_WEIGHT_RATE_RATIO else 0
     return bytes(weights)
+
+
+def concentrate_weights(
+    members: MemberSet, weights: bytes, leader: Key, online: Mapping[Key, Observation], update_bytes: int
+) -> bytes:
+    """In a large study, leave a small update to a few columns, because each owner costs every site two requests.
+
+    The columns with the most weight own the chunks, and among equal ones those from that of `leader` on, so that the
+    work and the leadership rotate. A group in which they have less than half of the full weight keeps all its owners.
+    """
+    group_count = members.group_count
+    if group_count == 1 or len(members) <= tuning.MAX_SMALL_STUDY_MEMBER_COUNT:
+        return weights
+    width = len(members) // group_count
+    rates = [seen.progress.link_bytes_per_second or math.inf for seen in online.values()]
+    share_bytes = statistics.median_low(rates) * tuning.MAX_CONCENTRATION_SECONDS / width
+    request_count = update_bytes / min(share_bytes, tuning.EFFICIENT_REQUEST_BYTES)
+    column_count = math.ceil(max(request_count, tuning.MIN_OWNER_FRACTION * width, tuning.MIN_OWNER_COLUMN_COUNT))
+    if 2 * column_count > width:
+        return weights
+
+    def sum_weights(column: int) -> int:
+        return sum(weights[column * group_count : (column + 1) * group_count])
+
+    first_column = members.indices.get(leader, 0) // group_count
+    columns = heapq.nlargest(column_count, [(first_column + offset) % width for offset in range(width)], sum_weights)
+    concentrated = bytearray(weights)
+    for group_index in range(group_count):
+        kept = [weight if column in columns else 0 for column, weight in enumerate(weights[group_index::group_count])]
+        if 2 * sum(kept) >= FULL_OWNER_WEIGHT * column_count:
+            concentrated[group_index::group_count] = kept
+    return bytes(concentrated)
 
 
 def find_slow_machines(state: StudyState, online: Mapping[Key, Observation], update_bytes: int) -> set[Key]:
@@ -102,7 +130,9 @@ class Owners:
         moved: list[int] = []
         rates = (progress.link_bytes_per_second for progress in sites.values() if progress)
         upload_seconds = update_bytes / min(filter(None, rates), default=math.inf)
-        if not upload_seconds and len(self._members) > _MAX_UNSATURATED_LOCAL_PEER_COUNT:
+        # Peers without link rates share one machine. Many of them saturate it, so a lag says nothing about the owner,
+        # and the members that inherit its chunks finish later. See journal/groups.md.
+        if not upload_seconds and len(self._members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT:
             delays = {index: seconds for index, seconds in delays.items() if seconds == math.inf}
         groups = {index % group_count for index in sites}
         offline_groups = {index % group_count for index, progress in sites.items() if progress is None}

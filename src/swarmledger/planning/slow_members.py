@@ -26,7 +26,13 @@ from swarmledger.planning.bottlenecks import (
 from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.degraded_members import find_slow_ends
 from swarmledger.planning.member_table import MemberTable
-from swarmledger.planning.owners import Owners, can_own_chunks, compute_owner_weights, find_slow_machines
+from swarmledger.planning.owners import (
+    Owners,
+    can_own_chunks,
+    compute_owner_weights,
+    concentrate_weights,
+    find_slow_machines,
+)
 from swarmledger.planning.plan import Phase, PlanDraft
 from swarmledger.protocol.deadlines import get_grace_seconds
 from swarmledger.protocol.failure_detector import FailureDetector
@@ -73,7 +79,7 @@ class SlowMemberHandler:
         slow_keys = {self._members.keys[index] for index in (*dict(plan.drop_reasons), *plan.excluded_owners)}
         slow_keys |= find_slow_machines(self._state, online, self._update_bytes) | self._table.degraded
         keys = {key for key, observation in online.items() if can_own_chunks(observation.status, self._state.round + 1)}
-        return compute_owner_weights(next_members, keys - slow_keys, online, self._has_address)
+        return self._compute_weights(next_members, keys - slow_keys)
 
     def review_collection(self) -> None:
         """The merge starts with the last submission, whose uplink would otherwise also carry merged chunks."""
@@ -107,6 +113,11 @@ class SlowMemberHandler:
         if reports and (draft.owners, draft.plan.updates) == (owners, sealed):
             self._handle_bottlenecks(reports)
 
+    def _compute_weights(self, members: MemberSet, keys: set[Key]) -> bytes:
+        online = self._detector.online
+        weights = compute_owner_weights(members, keys, online, self._has_address)
+        return concentrate_weights(members, weights, self._detector.key, online, self._update_bytes)
+
     def _replace_failed_owners(self, site_keys: Iterable[Key], reports: list[MergeProgress]) -> None:
         """New weights move most chunks, so they apply only before the first upload or if a group has no owner left."""
         members = self._members
@@ -120,7 +131,7 @@ class SlowMemberHandler:
         groups = {members.get_group_index(key) for key in site_keys if key in self._collector.mergeable}
         is_idle = not (draft.plan.updates or table.announced or table.submitting)
         if (is_idle and draft.now >= self._next_weights_at) or not groups <= owners.group_counts.keys():
-            weights = compute_owner_weights(members, self._select_owners(), self._detector.online, self._has_address)
+            weights = self._compute_weights(members, self._select_owners())
             owners = Owners(members, weights)
             if members.group_count > 1 and weights != draft.owners.weights:
                 # Members return one by one after a mass failure, and each plan is sent to all of them.
@@ -131,7 +142,7 @@ class SlowMemberHandler:
         """Leave out slow machines and a busy leader, unless their group has no other candidate."""
         members, candidates = self._members, self._table.candidates
         keys = {*candidates} - find_slow_machines(self._state, self._detector.online, self._update_bytes)
-        if len(members) > tuning.MAX_MEMBER_COUNT_FOR_OWNING_LEADER:
+        if len(members) > tuning.MAX_SMALL_STUDY_MEMBER_COUNT:
             keys.discard(self._detector.key)
         owned_groups = set(map(members.get_group_index, keys))
         return keys | {key for key in candidates if members.get_group_index(key) not in owned_groups}
@@ -179,8 +190,7 @@ class SlowMemberHandler:
         if draft.phase is not Phase.SEALED or any(update.signer == key for update in draft.plan.updates):
             return False
         owner_keys = replacement_keys | {members.keys[other] for other in draft.owners.indices if other != index}
-        weights = compute_owner_weights(members, owner_keys, self._detector.online, self._has_address)
-        draft.set_owners(Owners(members, weights))
+        draft.set_owners(Owners(members, self._compute_weights(members, owner_keys)))
         return True
 
     def _remove_healthy_ends(self, uploaders: list[int], bottlenecks: list[int]) -> list[int]:

@@ -64,7 +64,9 @@ class Heartbeats:
         has_new_receiver = self._requesters or self._list_coordinators(expected_leader) != self._coordinators
         return bool(has_new_receiver) or now >= self.next_broadcast_at or status != self._status
 
-    def send_heartbeat(self, heartbeat: Heartbeat, status: Status, progress: Progress, expected_leader: Key) -> None:
+    def send_heartbeat(
+        self, heartbeat: Heartbeat, status: Status, progress: Progress, expected_leader: Key, owner_weights: bytes
+    ) -> None:
         now = heartbeat.sent_at
         detector, members, linked_keys = (
             self._table.detector,
@@ -83,7 +85,7 @@ class Heartbeats:
         elif status != previous:
             destinations += coordinators
             if _get_advertised_data(status) != _get_advertised_data(previous):
-                destinations += members.get_group(members.get_group_index(detector.key))
+                destinations += self._list_affected_members(status, previous, owner_weights)
                 destinations += [key for key in linked_keys if key not in members.indices]
         keys = dict.fromkeys(destinations)
         unauthorized_keys = {key for key in keys if key not in members.indices and not self._is_participant(key)}
@@ -100,6 +102,23 @@ class Heartbeats:
             is_current = self._history.state.is_finished or (status.is_recovered and status.has_quorum)
             notice = LeaverNotice(status.committed_round, is_confirmed=is_current and detector.key in members)
             self._actions.append(Send(leavers, notice))
+
+    def _list_affected_members(self, status: Status, previous: Status, owner_weights: bytes) -> Sequence[Key]:
+        """Return the members of this peer's group that get a change of its advertised data at once.
+
+        In a large study, a new model or merge result waits for the periodic heartbeat, because only a peer whose owner
+        has failed asks the other holders.
+        """
+        state = self._history.state
+        members = state.members
+        group = members.get_group(members.get_group_index(self._table.detector.key))
+        has_new_failure = _get_failure_reports(status) != _get_failure_reports(previous)
+        if has_new_failure or len(members) <= tuning.MAX_SMALL_STUDY_MEMBER_COUNT:
+            return group
+        if status.announcement in (None, previous.announcement):
+            return ()
+        # Every member pulls its shares of a masked update's seeds.
+        return [key for key in group if state.settings.secure_aggregation or owner_weights[members.indices[key]]]
 
     def _list_reachable_members(self) -> Sequence[Key]:
         """In a large study, leave out the members that their groups do not hear. A message without a route dials.
@@ -170,5 +189,8 @@ def _get_role(status: Status) -> object:
 
 def _get_advertised_data(status: Status) -> object:
     """Return the part of a status whose change the group needs at once."""
-    failure_reports = status.silent_members, status.disconnected_members
-    return status.announcement, status.model_round, status.merge_result, failure_reports
+    return status.announcement, status.model_round, status.merge_result, _get_failure_reports(status)
+
+
+def _get_failure_reports(status: Status) -> object:
+    return status.silent_members, status.disconnected_members

@@ -300,7 +300,8 @@ class Replica:
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
-        self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader)
+        owner_weights = (directive or state).owner_weights
+        self._heartbeats.send_heartbeat(heartbeat, status, progress, election.expected_leader, owner_weights)
         return is_changed
 
     def take_actions(self) -> list[Action]:
