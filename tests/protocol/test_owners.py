@@ -1,11 +1,13 @@
-"""Which machines are too slow to own chunks."""
+"""Which members own chunks."""
 
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from swarmledger.planning.owners import find_slow_machines
+from swarmledger.ledger.members import Member, MemberSet
+from swarmledger.merge.plan import MergePlan
+from swarmledger.planning.owners import concentrate_weights, find_slow_machines
 from tests.protocol.leader import Leader
 
 
@@ -33,3 +35,36 @@ def test_slow_machine_owns_chunks_of_a_secure_round_if_its_upload_takes_longer(w
     settings = msgspec.structs.replace(leader.state.settings, secure_aggregation=True)
     state = SimpleNamespace(members=leader.state.members, settings=settings, owner_weights=bytes([4] * 7 + [weight]))
     assert find_slow_machines(state, leader.detector.online, 4 * 10**8) == ({leader.keys[7]} if is_slow else set())
+
+
+def concentrate_1000_members(weights, update_bytes, link_rate=None, leader_index=0):
+    members = MemberSet([Member(str(index), index.to_bytes(32), None, b"") for index in range(1000)], 64)
+    online = {b"": SimpleNamespace(progress=SimpleNamespace(link_bytes_per_second=link_rate))}
+    return concentrate_weights(members, bytes(weights), members.keys[leader_index], online, update_bytes)
+
+
+@pytest.mark.parametrize(
+    ("update_bytes", "link_rate", "owner_count"),
+    [(10**6, None, 256), (10**6, 1.25e8, 256), (3 * 10**6, None, 384), (10**6, 1.25e7, 1000), (5 * 10**6, None, 1000)],
+)
+def test_only_a_small_update_on_fast_links_has_fewer_owners(update_bytes, link_rate, owner_count):
+    assert concentrate_1000_members([4] * 1000, update_bytes, link_rate).count(4) == owner_count
+
+
+def test_few_owners_need_no_relay_and_avoid_a_column_with_a_failed_member():
+    weights = [4] * 1000
+    weights[30 * 32 + 5] = 0
+    plan = MergePlan(245, 32, concentrate_1000_members(weights, 10**6, leader_index=29 * 32))
+    assert {owner // 32 for owner in plan.active_owners} == {29, *range(7)}
+    for owners in zip(*map(plan.get_owners, range(32)), strict=True):
+        assert len({owner // 32 for owner in owners}) == 1
+    assert len(set(map(plan.get_combiner, range(245)))) == 64
+
+
+def test_group_without_its_members_in_the_owning_columns_keeps_its_other_owners():
+    weights = [
+        4 * (index // 32 >= 8 if index % 32 == 0 else index // 32 < 8 or index % 32 > 2) for index in range(1000)
+    ]
+    concentrated = concentrate_1000_members(weights, 10**6)
+    assert concentrated[::32] == bytes(weights[::32])
+    assert concentrated[3::32].count(4) == 8

@@ -5,6 +5,7 @@ A record's trailing fields are omitted while they equal their defaults. Appendin
 changes no existing hash or signature. Fields are never reordered or removed, and defaults never change.
 """
 
+import dataclasses
 import functools
 import hashlib
 from collections.abc import Sequence
@@ -24,6 +25,7 @@ DECODE_ERRORS = (msgspec.DecodeError, RecursionError, UnicodeDecodeError)
 """What msgspec raises for malformed input."""
 
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
+_MIN_CACHED_RECORD_COUNT = 64
 _SCALAR_TYPES = frozenset({bytes, str, int, float, bool, type(None)})
 
 
@@ -65,12 +67,28 @@ def _has_nested_records(record_type: type[Record]) -> bool:
     return any(may_hold_record(field.type) for field in msgspec.structs.fields(record_type))
 
 
+@dataclasses.dataclass(frozen=True)
+class _TupleIdentity:
+    """A cache key for records, which are immutable but may have unhashable fields."""
+
+    identity: int
+    records: tuple[object, ...] = dataclasses.field(compare=False)
+
+
+@functools.lru_cache(maxsize=4)
+def _encode_records(key: _TupleIdentity) -> msgspec.Raw:
+    """A round encodes its list of updates five times: for the validation, the vote, both writes and the API."""
+    return msgspec.Raw(_ENCODER.encode([_convert_records(record) for record in key.records]))
+
+
 def _convert_records(value: object) -> object:
     """Replace each record with its array. msgspec's `omit_defaults` has no effect on array-like structs."""
     if isinstance(value, Record):
         if not _has_nested_records(type(value)):
             return value.get_encoded_fields()
         value = value.get_encoded_fields()
+    if isinstance(value, tuple) and len(value) >= _MIN_CACHED_RECORD_COUNT and isinstance(value[0], Record):
+        return _encode_records(_TupleIdentity(id(value), value))
     if isinstance(value, (tuple, list)):
         return [item if type(item) in _SCALAR_TYPES else _convert_records(item) for item in value]
     if isinstance(value, dict):

@@ -22,7 +22,7 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.masked_sums import EarlierSum
 from swarmledger.ledger.masking_keys import MaskingKeys
 from swarmledger.ledger.members import MAX_MEMBER_COUNT, MemberSet
-from swarmledger.ledger.signing import Key, SignedRecord, Signer, verify_record, verify_value
+from swarmledger.ledger.signing import Key, SignedRecord, Signer, create_verifier, verify_record, verify_value
 
 MAX_SAMPLE_COUNT = 2**40
 MAX_METRIC_COUNT = 32
@@ -30,6 +30,8 @@ MAX_METRIC_NAME_BYTES = 128
 MAX_ENTRY_EVALUATION_COUNT = MAX_MEMBER_COUNT
 HIDDEN_INDEX_DIGEST = b"\0"
 """The `index_digest` of every masked update that changes an index tensor. A real one would confirm a guess."""
+
+_VOTE_TYPE = "accept"
 
 Position = tuple[int, int]
 """A Paxos instance: its round, and the number of decisions before it in that round."""
@@ -286,11 +288,11 @@ def check_evaluation(study_id: bytes, evaluation: Evaluation) -> None:
 
 
 def sign_vote(signer: Signer, ballot: Ballot, entry_hash: bytes) -> bytes:
-    return signer.sign_value("accept", (ballot, entry_hash))
+    return signer.sign_value(_VOTE_TYPE, (ballot, entry_hash))
 
 
 def verify_vote(study_id: bytes, ballot: Ballot, entry_hash: bytes, key: Key, signature: bytes) -> bool:
-    return verify_value(study_id, "accept", (ballot, entry_hash), key, signature)
+    return verify_value(study_id, _VOTE_TYPE, (ballot, entry_hash), key, signature)
 
 
 def check_certificate(study_id: bytes, members: MemberSet, entry_hash: bytes, certificate: Certificate) -> None:
@@ -300,7 +302,7 @@ def check_certificate(study_id: bytes, members: MemberSet, entry_hash: bytes, ce
         raise LedgerError(f"the certificate has {len(indices)} votes, and needs {members.majority}")
     if indices != sorted(set(indices)) or indices[0] < 0 or indices[-1] >= len(members):
         raise LedgerError("the certificate's member indices are not distinct, ascending and in range")
+    verify_signature = create_verifier(study_id, _VOTE_TYPE, (certificate.ballot, entry_hash))
     for index, signature in certificate.votes:
-        key = members.keys[index]
-        if not verify_vote(study_id, certificate.ballot, entry_hash, key, signature):
+        if not verify_signature(members.keys[index], signature):
             raise LedgerError(f"the certificate has an invalid signature of {members[index].name!r}")

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import hmac
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -73,7 +74,12 @@ class Signer:
 
 
 def verify_value(study_id: bytes, message_type: str, value: object, key: Key, signature: bytes) -> bool:
-    return _verify_digest(hash_value((study_id, message_type, value)), key, signature)
+    return create_verifier(study_id, message_type, value)(key, signature)
+
+
+def create_verifier(study_id: bytes, message_type: str, value: object) -> Callable[[Key, bytes], bool]:
+    """Return the function that verifies a key's signature of `value`, which is encoded only once."""
+    return functools.partial(_verify_digest, hash_value((study_id, message_type, value)))
 
 
 def verify_record(study_id: bytes, record: SignedRecord) -> bool:

@@ -2,7 +2,7 @@
 
 import dataclasses
 import functools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import Any
 
 import msgspec
@@ -377,8 +377,11 @@ def validate_decision(state: StudyState, decision: Decision) -> StudyState:
     return apply_decision(state, decision)
 
 
-def validate_entry(state: StudyState, entry: Entry) -> StudyState:
-    """Check every rule that a voter checks, except those about the model bytes, and return the next state."""
+def validate_entry(state: StudyState, entry: Entry, attested_keys: Container[Key] = ()) -> StudyState:
+    """Check every rule that a voter checks, except those about the model bytes, and return the next state.
+
+    Other members have verified the signatures of the merged updates of `attested_keys`.
+    """
     if state.is_finished:
         raise LedgerError(f"the study finished with round {state.round}")
     state = functools.reduce(validate_decision, entry.decisions[len(state.decisions) :], state)
@@ -387,7 +390,7 @@ def validate_entry(state: StudyState, entry: Entry) -> StudyState:
         raise LedgerError(f"entry {entry.round} names a leader that is not a member")
     if len(entry.owner_weights) != len(next_state.members):
         raise LedgerError(f"entry {entry.round} does not have one owner weight for each next member")
-    _check_update_list(state, entry)
+    _check_update_list(state, entry, attested_keys)
     _check_exclusions(state, entry)
     _check_masked_entry(state, entry)
     if entry.masking_keys and not entry.rules.has_masking_keys:
@@ -412,7 +415,7 @@ def validate_committed_entry(state: StudyState, committed: CommittedEntry) -> St
     return validate_entry(state, committed.entry)
 
 
-def check_update_header(state: StudyState, header: UpdateHeader) -> None:
+def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested: bool = False) -> None:
     if header.signer not in state.members:
         raise LedgerError(f"an update is not from a member of round {state.round + 1}")
     name = state.members.get_member(header.signer).name
@@ -422,13 +425,15 @@ def check_update_header(state: StudyState, header: UpdateHeader) -> None:
         header.sample_count, header.step_count, metrics=header.metrics, base_model_metrics=header.base_model_metrics
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
-    if not verify_record(state.study_id, header):
+    if not is_attested and not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")
 
 
-def _check_update_list(state: StudyState, value: Entry | MaskedList) -> None:
+def _check_update_list(state: StudyState, value: Entry | MaskedList, attested_keys: Container[Key] = ()) -> None:
     subject = f"entry {value.round}" if isinstance(value, Entry) else f"the masked list of round {state.round + 1}"
-    for header in (*value.updates, *value.excluded_updates):
+    for header in value.updates:
+        check_update_header(state, header, is_attested=header.signer in attested_keys)
+    for header in value.excluded_updates:
         check_update_header(state, header)
     positions = [state.members.get_merge_position(header.signer) for header in value.updates]
     if positions != sorted(positions):

@@ -48,7 +48,16 @@ class MergePlan:
     def get_owners(self, group: int) -> list[int]:
         """Return the owner of each chunk in `group`, or an empty list if the group has no owner."""
         if group not in self._owners:
-            self._owners[group] = self._assign_chunks(group) if group in self.active_groups else []
+            excluded = tuple(
+                member // self.group_count for member in self._excluded if member % self.group_count == group
+            )
+            weights = self._weights[group :: self.group_count]
+            columns = (
+                _assign_chunks(self.chunk_count, self._columns, weights, excluded)
+                if group in self.active_groups
+                else ()
+            )
+            self._owners[group] = [column * self.group_count + group for column in columns]
         return self._owners[group]
 
     def get_combiner(self, index: int) -> int:
@@ -77,46 +86,52 @@ class MergePlan:
         for owner, indices in chunks.items() if heir in chunks else ():
             if owner != heir:
                 counts = {member: len(owned) for member, owned in chunks.items() if member != owner}
-                heirs = self._choose_heirs(len(indices), counts)
+                heirs = _choose_heirs(len(indices), counts, self._weights)
                 inherited[owner] = [index for index, member in zip(indices, heirs, strict=True) if member == heir]
         return inherited
 
-    def _assign_chunks(self, group: int) -> list[int]:
-        members = range(group, len(self._weights), self.group_count)
-        chunks: dict[int, list[int]] = {member: [] for member in members if self._weights[member]}
-        total_weight = sum(self._weights[member] for member in chunks)
-        overflow = []
-        for index in range(self.chunk_count):
-            member = members[self._columns[index % len(self._columns)]]
-            if member in chunks and len(chunks[member]) * total_weight < self.chunk_count * self._weights[member]:
-                chunks[member].append(index)
-            else:
-                overflow.append(index)
-        self._spread_chunks(overflow, chunks)
-        for member in self._excluded:
-            if member in chunks:
-                self._spread_chunks(sorted(chunks.pop(member)), chunks)
-        owners = [0] * self.chunk_count
-        for member, indices in chunks.items():
-            for index in indices:
-                owners[index] = member
-        return owners
 
-    def _spread_chunks(self, indices: list[int], chunks: dict[int, list[int]]) -> None:
-        heirs = self._choose_heirs(len(indices), {member: len(owned) for member, owned in chunks.items()})
-        for index, member in zip(indices, heirs, strict=True):
-            chunks[member].append(index)
+@functools.lru_cache(maxsize=16)
+def _assign_chunks(
+    chunk_count: int, columns: Sequence[int], weights: bytes, excluded: tuple[int, ...]
+) -> Sequence[int]:
+    """Return the column of each chunk's owner in a group. Most groups have equal `weights`, round after round."""
+    chunks: dict[int, list[int]] = {column: [] for column, weight in enumerate(weights) if weight}
+    total_weight = sum(weights)
+    overflow = []
+    for index in range(chunk_count):
+        column = columns[index % len(columns)]
+        if column in chunks and len(chunks[column]) * total_weight < chunk_count * weights[column]:
+            chunks[column].append(index)
+        else:
+            overflow.append(index)
+    _spread_chunks(overflow, chunks, weights)
+    for column in excluded:
+        if column in chunks:
+            _spread_chunks(sorted(chunks.pop(column)), chunks, weights)
+    owners = [0] * chunk_count
+    for column, indices in chunks.items():
+        for index in indices:
+            owners[index] = column
+    return tuple(owners)
 
-    def _choose_heirs(self, chunk_count: int, counts: dict[int, int]) -> list[int]:
-        """Give each chunk to the owner that then has the lowest load for its weight, and add it to `counts`."""
-        loads = [((count + 1) / self._weights[member], member) for member, count in counts.items()]
-        heapq.heapify(loads)
-        heirs = []
-        for _ in range(chunk_count):
-            heirs.append(member := loads[0][1])
-            counts[member] += 1
-            heapq.heapreplace(loads, ((counts[member] + 1) / self._weights[member], member))
-        return heirs
+
+def _spread_chunks(indices: list[int], chunks: dict[int, list[int]], weights: bytes) -> None:
+    heirs = _choose_heirs(len(indices), {owner: len(owned) for owner, owned in chunks.items()}, weights)
+    for index, owner in zip(indices, heirs, strict=True):
+        chunks[owner].append(index)
+
+
+def _choose_heirs(chunk_count: int, counts: dict[int, int], weights: bytes) -> list[int]:
+    """Give each chunk to the owner that then has the lowest load for its weight, and add it to `counts`."""
+    loads = [((count + 1) / weights[owner], owner) for owner, count in counts.items()]
+    heapq.heapify(loads)
+    heirs = []
+    for _ in range(chunk_count):
+        heirs.append(owner := loads[0][1])
+        counts[owner] += 1
+        heapq.heapreplace(loads, ((counts[owner] + 1) / weights[owner], owner))
+    return heirs
 
 
 def _list_owning_columns(weights: bytes, group_count: int) -> Sequence[int]:
@@ -125,4 +140,4 @@ def _list_owning_columns(weights: bytes, group_count: int) -> Sequence[int]:
     if group_count == 1:
         return columns
     idle_counts = [weights.count(0, column * group_count, (column + 1) * group_count) for column in columns]
-    return [column for column in columns if 2 * idle_counts[column] <= group_count] or columns
+    return tuple(column for column in columns if 2 * idle_counts[column] <= group_count) or columns

@@ -18,6 +18,7 @@ from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.commit_log import log_commit
 from swarmledger.peer.stepper import Stepper
+from swarmledger.protocol.attestations import find_attested_keys
 from swarmledger.protocol.messages import (
     AcceptedValue,
     AcceptedValueRequest,
@@ -199,8 +200,8 @@ class Driver:
         match action:
             case Call(destination, request):
                 return (await self._rpc.call(destination, request, _REPLY_TYPES[type(request)]))[0]
-            case ValidateValue(state, value):
-                next_state = await self._context.runtime.run_blocking(lambda: self._validate_value(state, value))
+            case ValidateValue():
+                next_state = await self._context.runtime.run_blocking(lambda: self._validate_value(action))
                 self._validated = action, next_state
                 return next_state
             case ValidateRecords(state, records):
@@ -214,9 +215,10 @@ class Driver:
                 await self._context.runtime.run_blocking(lambda: self._write_state(action))
                 return True
 
-    def _validate_value(self, state: StudyState, value: Entry | Decision) -> StudyState:
+    def _validate_value(self, action: ValidateValue) -> StudyState:
+        state, value, attestations = action
         if isinstance(value, Entry):
-            return validate_entry(state, value)
+            return validate_entry(state, value, find_attested_keys(state, value.updates, attestations))
         next_state = validate_decision(state, value)
         check_decided_scale(state, value, self._store.files.layout)
         return next_state

@@ -1,8 +1,6 @@
 """Everything that peers send to each other."""
 
-import collections
 import enum
-from collections.abc import Iterable
 
 import msgspec
 
@@ -29,6 +27,7 @@ from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
+from swarmledger.protocol.attestations import Attestation
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 """The limit on the decoded size of the chunks in one request."""
@@ -181,6 +180,8 @@ class Status(DataStatus, frozen=True, kw_only=True):
     protocol_versions: tuple[int, int] = MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
     """The oldest and the newest of the sender's release. A relayed sender shows them in no `Hello`."""
     max_format_version: int = BASE_FORMAT_VERSION
+    attestation: Attestation | None = None
+    """Of the sender's group in the sealed list."""
 
     @property
     def is_coordinator(self) -> bool:
@@ -226,16 +227,6 @@ class MergeProgress(Record, frozen=True):
 
 def compute_plan_id(merge_id: bytes, owner_weights: bytes, excluded_owners: tuple[int, ...]) -> bytes:
     return hash_value((merge_id, owner_weights, excluded_owners))[:8]
-
-
-def count_missing_percent(chunks: Iterable[tuple[int, bool]]) -> dict[int, int]:
-    """Return a stage of `MergeProgress`, rounded up. `chunks` has each chunk's source and whether it is missing."""
-    total_counts: collections.Counter[int] = collections.Counter()
-    missing_counts: collections.Counter[int] = collections.Counter()
-    for source, is_missing in chunks:
-        total_counts[source] += 1
-        missing_counts[source] += is_missing
-    return {source: -(-100 * missing_counts[source] // count) for source, count in total_counts.items()}
 
 
 class DataProgress(Record, frozen=True):
@@ -332,6 +323,8 @@ class Directive(Record, frozen=True, tag=1):
     """The recovering peers for which the round's deadline was extended."""
     merge_attempt: int = 0
     """Counts the repetitions of the round's merge. See `planning/mismatches.py`."""
+    attestations: tuple[Attestation, ...] = ()
+    """Those that the members had reported when `entry` was proposed."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

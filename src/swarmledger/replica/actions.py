@@ -15,6 +15,7 @@ from swarmledger.ledger.segment import Committed, Fork
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.protocol.attestations import Attestation
 from swarmledger.protocol.messages import Message, ModelId, ReplicaRequest
 from swarmledger.protocol.proposals import PendingProposals
 
@@ -36,6 +37,7 @@ class ValidateValue(NamedTuple):
 
     state: StudyState
     value: Entry | Decision
+    attestations: Sequence[Attestation] = ()
 
 
 class ValidateRecords(NamedTuple):

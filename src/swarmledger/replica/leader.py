@@ -17,6 +17,7 @@ from swarmledger.ledger.entry import Decision, Entry, UpdateHeader
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, create_record
 from swarmledger.ledger.signing import Key
+from swarmledger.protocol.attestations import Attestation, select_attestations
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, Commit, Directive
 from swarmledger.protocol.phases import log_phase
@@ -180,6 +181,7 @@ class Leader:
             drop_reasons=() if entry else plan.drop_reasons,
             required_model=None if entry else self.builder.required_model,
             entry=entry,
+            attestations=self._list_attestations() if entry and entry is not previous.entry else previous.attestations,
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
             merge_attempt=plan.merge_attempt,
@@ -195,6 +197,9 @@ class Leader:
             self.directive = msgspec.structs.replace(directive, sequence=previous.sequence + 1)
             if directive.sealed_updates is not previous.sealed_updates:
                 self._list_sequence = self.directive.sequence
+
+    def _list_attestations(self) -> tuple[Attestation, ...]:
+        return select_attestations(filter(None, (seen.status.attestation for seen in self._detector.online.values())))
 
     def _list_voted_models(self) -> tuple[bytes, ...]:
         votes = () if self._proposer.has_completed_phase_one else (item.acceptance for item in self._promises.values())

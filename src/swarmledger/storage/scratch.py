@@ -28,6 +28,9 @@ from swarmledger.storage.ranges import load_page_cache, read_ranges, write_range
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _ALIGNMENT_BYTES = 8
+# Small chunks that are stored together share an extent, because allocating one costs more than copying this much.
+_SHARED_EXTENT_BYTES = 128 * 1024
+_MIN_EXTENT_COUNT = 64
 _HUGE_PAGE_BYTES = 2 * 1024 * 1024
 
 
@@ -78,12 +81,11 @@ class _Space:
         return self._file
 
     def allocate_memory(self, byte_count: int) -> memoryview | None:
-        aligned_count = byte_count + -byte_count % _ALIGNMENT_BYTES
-        if (offset := self.memory_extents.allocate_extent(aligned_count)) is None:
+        if (offset := self.memory_extents.allocate_extent(byte_count)) is None:
             return None
         # Every view of the result refers to this array.
         array = self._view_memory(offset, byte_count)
-        self.memory_extents.free_with_owner(array, offset, aligned_count)
+        self.memory_extents.free_with_owner(array, offset, byte_count)
         return array.data
 
     def allocate_file_chunk(self, byte_count: int, digest: bytes) -> FileChunk:
@@ -158,16 +160,22 @@ class Scratch:
         space = self._space
         stored: list[StoredChunk] = []
         spilled: list[tuple[FileChunk, Buffer]] = []
-        for data, digest in chunks:
+        extent_bytes = min(_SHARED_EXTENT_BYTES, space.memory_budget_bytes // _MIN_EXTENT_COUNT)
+        run_length = max(1, extent_bytes // max([1, *(len(data) for data, _ in chunks)]))
+        for start in range(0, len(chunks), run_length):
+            run = chunks[start : start + run_length]
+            offsets = [0, *itertools.accumulate(len(data) + -len(data) % _ALIGNMENT_BYTES for data, _ in run)]
             with space.lock:
                 self._check_usable()
                 self._is_used = True
-                if is_rarely_read or (view := space.allocate_memory(len(data))) is None:
-                    spilled.append((space.allocate_file_chunk(len(data), digest), data))
-                    stored.append(spilled[-1][0])
+                if is_rarely_read or (extent := space.allocate_memory(offsets[-1])) is None:
+                    spilled += [(space.allocate_file_chunk(len(data), digest), data) for data, digest in run]
+                    stored += [chunk for chunk, _ in spilled[-len(run) :]]
                     continue
-            view[:] = data
-            stored.append(view.toreadonly())
+            for offset, (data, _) in zip(offsets, run, strict=False):
+                view = extent[offset : offset + len(data)]
+                view[:] = data
+                stored.append(view.toreadonly())
         unhashed = [(chunk, data) for chunk, data in spilled if not chunk.digest]
         for (chunk, _), digest in zip(unhashed, hash_chunks([data for _, data in unhashed]), strict=True):
             chunk.digest = digest

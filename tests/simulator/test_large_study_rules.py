@@ -1,0 +1,74 @@
+"""The rules for more than 128 members, applied to small studies with several groups."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from simulator.runner import run_seeds
+from simulator.schedule import create_schedule
+from swarmledger import tuning
+from swarmledger.protocol.attestations import find_attested_keys
+from tests.simulator.scenarios import (
+    assert_scenario_passes,
+    get_latest_entry,
+    wait_for_full_round,
+    wait_for_more_rounds,
+    wait_for_next_leader,
+    wait_for_phase,
+    wait_until,
+    withhold_merged_chunks,
+)
+
+STUDY = {"parameter_count": 3000, "max_group_size": 16, "round_interval_seconds": 40.0, "close_early": True}
+
+
+@pytest.fixture(autouse=True)
+def lower_limits(monkeypatch):
+    monkeypatch.setattr(tuning, "MAX_SMALL_STUDY_MEMBER_COUNT", 4)
+    monkeypatch.setattr(tuning, "MIN_OWNER_COLUMN_COUNT", 3)
+
+
+def test_few_owners_merge_every_update_and_attest_them():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_phase(study, "chosen")
+        state, directive = leader.peer.history.state, leader.peer.replica.election.directive
+        assert sum(map(bool, directive.owner_weights)) == 3 * state.members.group_count
+        assert find_attested_keys(state, directive.entry.updates, directive.attestations) == set(state.members.keys)
+        await wait_for_more_rounds(study, 1)
+        assert len(get_latest_entry(study).updates) == 24
+
+    assert_scenario_passes(run_scenario, 24, merge="clipped_mean", clip_distance=1.0, **STUDY)
+
+
+@pytest.mark.parametrize("victim_count", [1, 3])
+def test_group_keeps_its_other_updates_when_its_owners_fail(victim_count):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        members = study.checker.state.members
+        keys = members.get_group((members.get_group_index(leader.key) + 1) % members.group_count)
+        await wait_until(study, lambda: leader.peer.replica.election.directive.owner_weights, "a plan")
+        await asyncio.sleep(0.5)
+        weights = leader.peer.replica.election.directive.owner_weights
+        victims = [site for site in study.sites if site.key in keys and weights[members.indices[site.key]]]
+        assert len(victims) == 3
+        for site in victims[:victim_count]:
+            withhold_merged_chunks(site)
+        await wait_for_phase(study, "sealed")
+        for site in victims[:victim_count]:
+            site.stop_process(loses_power=True)
+        await wait_for_more_rounds(study, 1, timeout_seconds=15)
+        assert len(get_latest_entry(study).updates) == 24 - victim_count
+
+    assert_scenario_passes(run_scenario, 24, **STUDY)
+
+
+@pytest.mark.slow
+def test_random_schedules_with_several_groups_pass(monkeypatch):
+    monkeypatch.setattr(tuning, "MIN_OWNER_COLUMN_COUNT", 1)
+    schedules = map(create_schedule, itertools.count())
+    seeds = (item.seed for item in schedules if item.founder_count > item.settings.get("max_group_size", 64))
+    results = run_seeds(itertools.islice(seeds, 20), job_count=2)
+    assert [f"seed {result.seed}: {result.invariant}: {result.message}" for result in results if result.invariant] == []
