@@ -73,7 +73,7 @@ class PacketKind(enum.IntEnum):
 
 
 class Packet(Record, frozen=True, tag=2):
-    """`destinations` is set on the hop to a relay, and `source` on the hop from it."""
+    """`destinations` is set on the hop to a relay, which may be one of them, and `source` on the hop from it."""
 
     kind: PacketKind
     call_id: int

@@ -1,6 +1,6 @@
 """Delivery of packets over a direct link, or through one relay that has a link to the destination.
 
-Delivery is best effort. A multicast sends one copy to each relay, which keeps the leader's traffic at about
+Delivery is best effort. A multicast sends one copy on each link, which keeps the leader's traffic at about
 2 * sqrt(n) copies. Only members relay, because the destination believes the source that the relay names.
 """
 
@@ -54,24 +54,22 @@ class Router:
 
     def send_message(self, destinations: Iterable[Key], body: object) -> None:
         packet, direct_header = create_packet(PacketKind.MESSAGE, 0, body), b""
-        relayed: dict[Link, list[Key]] = {}
+        keys_by_link: dict[Link, list[Key]] = {}
         for key in destinations:
             if key == self.links.key:
                 continue
             # A silent link still gets packets, so that it recovers at once when the other end resumes.
-            link = self.find_route(key) or self.links.by_key.get(key)
-            if link is None:
+            if (link := self.find_route(key) or self.links.by_key.get(key)) is not None:
+                keys_by_link.setdefault(link, []).append(key)
+            # If the best relay is late, every relay is, and may have failed.
+            if link is None or (link.is_late and link.connection.remote_key != key):
                 self.request_link(key, False)
-            elif link.connection.remote_key == key:
+        for link, keys in keys_by_link.items():
+            if keys == [link.connection.remote_key]:
                 direct_header = direct_header or encode_frame(packet)
                 link.connection.send_frame(direct_header)
             else:
-                relayed.setdefault(link, []).append(key)
-                if link.is_late:
-                    # Every relay is late, and may have failed.
-                    self.request_link(key, False)
-        for relay, keys in relayed.items():
-            relay.connection.send_frame(encode_frame(replace(packet, destinations=tuple(keys))))
+                link.connection.send_frame(encode_frame(replace(packet, destinations=tuple(keys))))
 
     def send_request(self, link: Link, destination: Key, call_id: int, body: object) -> None:
         if link.is_late and link.connection.remote_key != destination:
@@ -95,10 +93,10 @@ class Router:
 
     def _handle_packet(self, link: Link, packet: Packet, payload: Buffer) -> None:
         sender = link.connection.remote_key
-        if packet.destinations:
-            if link.is_authorized:
-                self._forward_packet(sender, packet, payload)
-        elif not packet.source or self.links.delegate.may_relay(sender):
+        if packet.destinations and link.is_authorized:
+            self._forward_packet(sender, packet, payload)
+        is_addressed = not packet.destinations or self.links.key in packet.destinations
+        if is_addressed and (not packet.source or self.links.delegate.may_relay(sender)):
             packet = decompress_packet(packet, link.connection.max_frame_bytes)
             self.on_packet(link, packet.source or sender, packet, payload)
 
