@@ -60,7 +60,8 @@ def delete_buffer_reference_count() -> None:
 
     def free_at_once(scratch: Scratch, handles: list[ChunkHandle]) -> None:
         for chunk in map(scratch.get_chunk, handles):
-            finalizers.pop(id(chunk.obj if isinstance(chunk, memoryview) else chunk))()
+            # Small chunks share an extent.
+            finalizers.pop(id(chunk.obj if isinstance(chunk, memoryview) else chunk), lambda: None)()
         free_chunks(scratch, handles)
 
     _replace_attribute(ExtentAllocator, "free_with_owner", record_owner)

@@ -26,8 +26,8 @@ from swarmledger.ledger.segment import Segment
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from swarmledger.protocol.attestations import Attestation
+from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
 """The limit on the decoded size of the chunks in one request."""
