@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from simulator.runner import run_seeds
-from simulator.schedule import STALLING_FAULT_KINDS, STALLING_FAULT_SEEDS
+from simulator.schedule import FIRST_COMPUTE_FAULT_SEED, STALLING_FAULT_KINDS, STALLING_FAULT_SEEDS
 
 
 def assert_seeds_pass(seeds):
@@ -42,6 +42,13 @@ def test_many_schedules_pass(first_seed):
 def test_schedules_with_stalling_members_pass():
     counters = assert_seeds_pass(STALLING_FAULT_SEEDS[:40])
     assert all(counters[f"fault {kind}"] > 0 for kind in STALLING_FAULT_KINDS)
+
+
+@pytest.mark.slow
+def test_schedules_with_wrong_values_pass():
+    """In 500076 a site loses its update's only chunk."""
+    counters = assert_seeds_pass([*range(FIRST_COMPUTE_FAULT_SEED, FIRST_COMPUTE_FAULT_SEED + 10), 500_076])
+    assert counters["fault bit_flip"] > 0 and counters["fault wrong_kernel"] > 0
 
 
 def replay_seeds(hash_seed, job_count):

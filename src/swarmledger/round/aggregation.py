@@ -113,7 +113,8 @@ class PlainAggregation:
         self._inputs.add_object(submission.update_id, submission.chunks)
 
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
-        self.update_bytes = submission.chunks.count_bytes(range(self._layout.chunk_count))
+        # A corrupt chunk has left the set, and the estimate must stay positive.
+        self.update_bytes = submission.chunks.count_bytes(range(self._layout.chunk_count)) or self.update_bytes
         return header
 
     def create_reducer(self, merge: Merge) -> Reducer:

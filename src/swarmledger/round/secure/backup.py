@@ -73,6 +73,8 @@ class MaskedSumBackup:
             await self._run_blocking(writer.finish_file)
         except OSError as error:
             logger.warning("the round's shares and masked sums are held only in memory: %s", error)
+            # The end of this job wakes the peer, whose status then names the plan.
+            await self._inputs.changed.wait_until(lambda: self._is_save_outdated or chunks.has_chunks(header.indices))
         self.saved_plan_ids.add(plan_id)
         log_phase(self._round_number, "saved")
 
