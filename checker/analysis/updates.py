@@ -93,6 +93,13 @@ def check_outliers(timeline: Timeline, report: Report) -> None:
         previous_median = statistics.median_low(merged_distances or [0]) or previous_median
 
 
+def _may_have_lost_update(timeline: Timeline, site: str, start_time: float, end_time: float) -> bool:
+    """A peer forgets its update at a restart, and withdraws one that has changed in its memory."""
+    faults = (fault for fault in timeline.faults if fault.kind == "wrong_values" and site in fault.sites)
+    has_restarted = bool(timeline.get_events_between("start", site, start_time, end_time))
+    return has_restarted or any(fault.overlaps(start_time, end_time) for fault in faults)
+
+
 def check_answers(timeline: Timeline, report: Report) -> None:
     submissions = index_by_update_hash(timeline, "submit")
     accepted: dict[tuple[str, int], Event] = {}
@@ -112,7 +119,7 @@ def check_answers(timeline: Timeline, report: Report) -> None:
         if kind != "valid":
             report.add_violation("bad_accepted", answer["time"], f"a {kind} update was accepted: {submission}")
         earlier = accepted.get((site, round_number))
-        if earlier and not timeline.get_events_between("start", site, earlier["time"], answer["time"]):
+        if earlier and not _may_have_lost_update(timeline, site, earlier["time"], answer["time"]):
             report.add_violation("conflict_accepted", answer["time"], f"both {earlier} and {submission} were accepted")
         accepted[site, round_number] = submission
     for event in timeline.get_events("repeat"):
