@@ -10,7 +10,7 @@ import pytest
 
 pytest.importorskip("lightning")
 pytest.importorskip("transformers")
-pytest.importorskip("torch.distributed.tensor", exc_type=ImportError)
+pytest.importorskip("torch", minversion="2.6")
 
 import safetensors.torch
 import tomlkit

@@ -5,7 +5,7 @@ call them together. A rank holds only the whole tensors of one call. See journal
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import TypeVar
 
 import torch
@@ -14,7 +14,7 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.dtensors import Box, compute_box, get_dtensor, get_whole_shape, slice_box
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.state import Tensors, get_state, hash_tensors
+from swarmledger.torch.state import Tensors, allocate_tensor, get_state, hash_tensors
 from swarmledger.torch.termination import defer_signals
 
 # The most that a call moves through temporary buffers, unless a single tensor is larger.
@@ -72,7 +72,9 @@ class ShardGroup:
         """Collective. Write each rank's part of rank 0's `whole`, a contiguous CPU tensor, to its `destination`."""
         boxes = self._boxes.get(name or "")
         if whole is None:
-            buffer = destination if is_host_buffer(destination) else allocate_tensor(destination.shape, destination)
+            buffer = (
+                destination if is_host_buffer(destination) else allocate_tensor(destination.shape, destination.dtype)
+            )
             self.ranks.broadcast_tensor(buffer) if boxes is None else self.ranks.receive_tensors([(0, buffer)])
         elif boxes is None:
             self.ranks.broadcast_tensor(buffer := whole)
@@ -114,7 +116,7 @@ class ShardGroup:
             if self.ranks.rank in owners.values():
                 self.ranks.send_tensors([(0, shard.cpu().contiguous())])
             return shard
-        whole = allocate_tensor(self.whole_shapes[name], shard)
+        whole = allocate_tensor(self.whole_shapes[name], shard.dtype)
         parts = {rank: slice_box(whole, box) for box, rank in owners.items()}
         own_part = parts.pop(0)
         buffers = {rank: part.contiguous() for rank, part in parts.items()}
@@ -128,10 +130,6 @@ class ShardGroup:
 def is_host_buffer(tensor: torch.Tensor) -> bool:
     """Return whether the tensor's memory has the bytes that a model file has for it."""
     return tensor.is_cpu and tensor.is_contiguous()
-
-
-def allocate_tensor(shape: Iterable[int], template: torch.Tensor) -> torch.Tensor:
-    return torch.empty(tuple(shape), dtype=template.dtype, device="cpu")
 
 
 def split_batches(byte_counts: Mapping[str, int]) -> Iterator[list[str]]:

@@ -3,7 +3,7 @@
 import cmath
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, TypeVar
 
 import ml_dtypes
@@ -26,6 +26,7 @@ _SAMPLE_LENGTH = 64
 _MAX_HASH_THREAD_COUNT = 4
 # Below this size, passing the GIL to another thread takes longer than the work.
 _MIN_THREADED_BYTES = 512 * 1024
+_MIN_HUGE_PAGE_BYTES = 4 * 1024**2
 _COMPILE_ATTRIBUTE = "_orig_mod"
 _CHECKPOINT_ATTRIBUTE = "_checkpoint_wrapped_module"
 _IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, _CHECKPOINT_ATTRIBUTE)
@@ -183,10 +184,24 @@ def group_aliases(state: Mapping[str, Any]) -> list[list[str]]:
     return list(groups.values())
 
 
+def allocate_tensor(shape: Iterable[int], dtype: torch.dtype) -> torch.Tensor:
+    """NumPy requests huge pages for a large array, so that its first write takes a fifth of the time."""
+    size = torch.Size(tuple(shape))
+    if (byte_count := size.numel() * dtype.itemsize) < _MIN_HUGE_PAGE_BYTES:
+        return torch.empty(size, dtype=dtype, device="cpu")
+    return torch.from_numpy(np.empty(byte_count, np.uint8)).view(dtype).view(size)
+
+
+def _copy_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    if type(tensor) is torch.Tensor and tensor.is_contiguous():
+        return allocate_tensor(tensor.shape, tensor.dtype).copy_(tensor)
+    return tensor.to("cpu", copy=True)
+
+
 def copy_to_cpu(tensors: Mapping[str, torch.Tensor]) -> Tensors:
     groups = group_aliases(tensors)
     sources = {aliases[0]: tensors[aliases[0]] for aliases in groups}
-    copies = map_tensors(lambda name: sources[name].detach().to("cpu", copy=True), sources)
+    copies = map_tensors(lambda name: _copy_tensor(sources[name].detach()), sources)
     return {name: copies[aliases[0]] for aliases in groups for name in aliases}
 
 

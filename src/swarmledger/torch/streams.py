@@ -21,8 +21,16 @@ from swarmledger.client.update import LazyWeights
 from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec, compute_tensor_size
 from swarmledger.torch.loading import map_plain_tensors
 from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.shards import ShardGroup, StateNames, allocate_tensor, is_host_buffer, split_batches
-from swarmledger.torch.state import Tensors, convert_to_array, convert_to_tensor, get_state, map_tensors, view_bytes
+from swarmledger.torch.shards import ShardGroup, StateNames, is_host_buffer, split_batches
+from swarmledger.torch.state import (
+    Tensors,
+    allocate_tensor,
+    convert_to_array,
+    convert_to_tensor,
+    get_state,
+    map_tensors,
+    view_bytes,
+)
 from swarmledger.torch.termination import defer_signals
 
 _ALIGNMENT_BYTES = 64
@@ -57,7 +65,7 @@ class ModelReceiver:
         for names in split_batches(buffered_bytes):
             self._whole_tensors = {name: self.tensors[name] for name in names}
             for name in filter(buffered_bytes.get, names):
-                self._whole_tensors[name] = allocate_tensor(specs[name].shape, self.tensors[name])
+                self._whole_tensors[name] = allocate_tensor(specs[name].shape, self.tensors[name].dtype)
             # A signal's handler may use the module, as for a checkpoint.
             with defer_signals() if reader.writes_concurrently else nullcontext():
                 reader.read_into([view_bytes(value).numpy().data for value in self._whole_tensors.values()])
@@ -83,7 +91,7 @@ class ModelReceiver:
         else:
             targets = allocate_copies(targets)
         self.tensors = {
-            name: targets[name] if name in targets else torch.empty(shape, dtype=dtype, device="cpu")
+            name: targets[name] if name in targets else allocate_tensor(shape, dtype)
             for name, (dtype, shape) in types.items()
         }
 
@@ -114,7 +122,7 @@ def offer_tensors(shards: ShardGroup, tensors: Tensors, state_names: StateNames)
     types = {}
     for name, value in tensors.items():
         if value.dtype not in array_dtypes:
-            array_dtypes[value.dtype] = convert_to_array(name, allocate_tensor([0], value)).dtype
+            array_dtypes[value.dtype] = convert_to_array(name, allocate_tensor([0], value.dtype)).dtype
         types[name] = array_dtypes[value.dtype], shards.whole_shapes.get(state_names[name], tuple(value.shape))
 
     def read_arrays(names: list[str]) -> Iterator[NDArray[Any]]:
