@@ -21,6 +21,7 @@ A site offers a key only after it is durable, so a restart costs nothing. The fi
 ## Costs and limits
 
 - All masks of a round must use the same keys, so a site that has lost its key cannot submit until the next entry. It still holds shares and owns chunks. If the round cannot merge without it, the leader commits the base model at once.
+- That empty round made a wiped site fetch the whole ledger before its next update, because only a model from the very last entry counted as new. A model now also counts if every entry since its merge has kept it.
 - The genesis has no masking keys, so the masks of round 1 depend only on the identity keys.
 - A copy-on-write file system or an SSD may keep an overwritten key in a free block.
 

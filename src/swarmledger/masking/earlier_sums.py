@@ -81,13 +81,18 @@ def choose_weight_factor(history: History, last_entry: Entry, site: Key) -> int:
     return factors[rank % len(factors)]
 
 
-def may_have_earlier_sums(state: StudyState, header: UpdateHeader) -> bool:
-    """Return False if `state` alone shows that `header` has no earlier sum to declare."""
+def may_have_earlier_sums(state: StudyState, header: UpdateHeader, model_hashes: Sequence[bytes] = ()) -> bool:
+    """Return False if `state` shows that `header` has no earlier sum to declare, without the earlier entries.
+
+    `model_hashes` are those of `History`. They show whether the rounds after the last merge have kept its model.
+    """
     if not header.distance or header.round <= state.round:
         return False
     updates = state.previous_masked_list.updates if state.previous_masked_list else ()
     is_merged_model = (
-        bool(updates) and updates[0].round == state.round and updates[0].base_model_hash != state.model_hash
+        bool(updates)
+        and updates[0].base_model_hash != state.model_hash
+        and (updates[0].round == state.round or set(model_hashes[updates[0].round :]) == {state.model_hash})
     )
     if header.matrix_distance and not any(update.matrix_distance for update in updates):
         return True

@@ -174,7 +174,8 @@ async def _find_earlier_sums(peer: Peer, header: UpdateHeader, submission: Submi
     history, state = peer.history, peer.history.state
     if not state.settings.secure_aggregation:
         return ()
-    if not (may_have_earlier_sums(state, header) or resumes_unmerged_matrix(state, peer.key, header, peer.layout)):
+    may_repeat = may_have_earlier_sums(state, header, history.model_hashes)
+    if not (may_repeat or resumes_unmerged_matrix(state, peer.key, header, peer.layout)):
         return ()
     await require_history(peer, 0)
 
