@@ -235,7 +235,7 @@ def _apply_hadamard(values: Array) -> Array:
 
 
 def _create_dither(values: Array, noise_bytes: int, uses_blake3: bool) -> Array:
-    stream = blake3(values.tobytes()) if uses_blake3 else hashlib.shake_128(values.tobytes())
+    stream = blake3(blake3(values.tobytes()).digest(16)) if uses_blake3 else hashlib.shake_128(values.tobytes())
     integers = np.frombuffer(stream.digest(noise_bytes * values.size), f"<i{noise_bytes}")
     spacings = abs(values.astype(np.float64) - np.nextafter(values, np.zeros_like(values)).astype(np.float64))
     return np.asarray(integers * ((1 - 2.0**-16) / 256**noise_bytes) * spacings)

@@ -1,6 +1,5 @@
 """The arithmetic of secure aggregation, with random masks, against the independent reference."""
 
-import hashlib
 import math
 
 import ml_dtypes
@@ -11,10 +10,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from experiments.sum_leakage import measure_recovered_fraction
+from harness import reference_ring
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring import lanes, rotation, vectors
+from swarmledger.merge.ring import lanes, rotation
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
@@ -90,8 +90,7 @@ def test_kernels_agree_on_every_finite_16_bit_value(dtype_name):
         is_changed, codes = np.empty(14, bool), np.empty(64, np.int32)
         differences, is_unchanged = np.empty(64), np.arange(64) < 3
         [figures] = kernels.compare_runs(((is_changed.data, data, base, element_type, 5, 3),))
-        noise = vectors.create_matrix_noise(data)
-        peaks = kernels.encode_runs(((codes.data, data, base, element_type, factor, signs, 2**23 - 1, noise),))
+        peaks = kernels.encode_runs(((codes.data, data, base, element_type, factor, signs, 2**23 - 1, data[:16]),))
         arrays = differences.data, is_unchanged.data, codes.astype(np.int64).data
         kernels.decode_runs((rotation.RunDecoding(*arrays, base, element_type, 2 / factor, signs, True, True, True),))
         return figures[1:], peaks, [item.tolist() for item in (is_changed, codes, differences, is_unchanged)]
@@ -309,7 +308,11 @@ def test_step_far_below_the_spacing_is_accurate_or_withheld(dtype_name, site_cou
 
 
 def test_scale_of_format_3_keeps_the_dither_in_the_merged_difference(monkeypatch):
-    monkeypatch.setattr(vectors, "create_matrix_noise", lambda data: hashlib.shake_128(data).digest(2 * len(data)))
+    """A peer has only the noise of format 5, so the reference gets that too."""
+    create_dither = reference_ring._create_dither
+    monkeypatch.setattr(
+        reference_ring, "_create_dither", lambda values, size, _: create_dither(values, size, size == 4)
+    )
     ring_round = create_round_with_large_column("BF16", 100, [100] * 3)
     scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3)
     assert measure_error_beyond_spacing(ring_round, scale) > 0.05

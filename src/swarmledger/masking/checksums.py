@@ -3,16 +3,15 @@
 The checksum is linear, so it survives the masks and the owner's sum, and reveals nothing that the sum does not.
 """
 
-import numpy as np
+from collections.abc import Sequence
 
-from swarmledger.merge.ring.lanes import LANE_BITS, LANE_BYTES
+from swarmledger.merge.ring.lanes import LANE_BITS, LANE_BYTES, sum_lanes
 
 
-def apply_checksum(payload: bytearray, *, is_removal: bool = False) -> None:
-    """Add the checksum to the last lane of `payload`, or subtract it. That lane is then 0 unless a lane was changed."""
-    lane_count = len(payload) // LANE_BYTES
-    low_bits = np.frombuffer(payload, "<u4", lane_count)
-    high_bits = np.frombuffer(payload, "<u2", lane_count, low_bits.nbytes)
-    checksum = int(low_bits[:-1].sum(dtype=np.uint64)) + (int(high_bits[:-1].sum(dtype=np.uint16)) << 32)
-    lane = (int(low_bits[-1]) + (int(high_bits[-1]) << 32) + (-checksum if is_removal else checksum)) % 2**LANE_BITS
-    high_bits[-1], low_bits[-1] = divmod(lane, 2**32)
+def apply_checksums(payloads: Sequence[bytearray], *, is_removal: bool = False) -> None:
+    """Add each payload's checksum to its last lane, or subtract it. That lane is then 0 unless a lane was changed."""
+    for payload, total in zip(payloads, sum_lanes(payloads), strict=True):
+        low_end = 4 * len(payload) // LANE_BYTES
+        lane = int.from_bytes(payload[low_end - 4 : low_end] + payload[-2:], "little")
+        data = ((2 * lane - total if is_removal else total) % 2**LANE_BITS).to_bytes(LANE_BYTES, "little")
+        payload[low_end - 4 : low_end], payload[-2:] = data[:4], data[4:]

@@ -27,6 +27,7 @@ __all__ = [
     "IS_AVAILABLE",
     "KERNEL_TYPES",
     "KernelInputs",
+    "allocate_buffer",
     "batch",
     "is_enabled",
     "kernels",
@@ -55,3 +56,8 @@ def use_numpy_kernels() -> Iterator[None]:
         yield
     finally:
         _USES_NUMPY.reset(token)
+
+
+def allocate_buffer(byte_count: int) -> bytearray:
+    """Return a buffer with any contents. `bytearray` would clear it while it holds the GIL."""
+    return batch.allocate_buffer(byte_count) if HAS_BATCH_IO else bytearray(byte_count)

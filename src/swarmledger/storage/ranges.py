@@ -33,7 +33,7 @@ def choose_batch_bytes(layout: ModelLayout) -> int:
 
 def allocate_buffer(byte_count: int) -> memoryview:
     """Return a buffer with any contents. From 4 MiB on, NumPy's allocator calls madvise while it holds the GIL."""
-    return memoryview(native.batch.allocate_buffer(byte_count) if native.HAS_BATCH_IO else bytearray(byte_count))
+    return memoryview(native.allocate_buffer(byte_count))
 
 
 def read_ranges(file: File, ranges: Sequence[tuple[int, int]], *, with_digests: bool = False) -> ReadRanges:

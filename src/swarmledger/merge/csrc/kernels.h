@@ -104,6 +104,7 @@ typedef int32_t Int32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 
 enum { LANE_BYTES = 6, LANE_BITS = 8 * LANE_BYTES, NARROW_CODE_BITS = 16, EXTENDED_CODE_BITS = 24 };
+enum { NOISE_KEY_BYTES = 16 };
 
 /* A run starts at `first_column` of a row of `size` elements. */
 typedef struct {
@@ -125,7 +126,7 @@ double measure_run(const uint8_t *data, Bytes base, ElementType type);
 int changes_zeros(const uint8_t *data, Bytes base, ElementType type);
 float encode_run(
     Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit, const Int32 *noise
+    int limit, const uint8_t *noise_key
 );
 void decode_run(
     Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
@@ -133,6 +134,7 @@ void decode_run(
 );
 void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits);
 void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
+uint64_t sum_lanes(Bytes payload);
 void accumulate_payload(uint8_t *total, Bytes term, int sign);
 
 #define BIT_CAST(From, To, value) (((union { From from; To to; }){.from = (value)}).to)

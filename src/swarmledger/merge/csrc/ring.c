@@ -1,5 +1,6 @@
 /* The kernels of secure aggregation. ring/rotation.py and ring/lanes.py describe them, and give the same results. */
 #include "hadamard.h"
+#include "noise.h"
 
 enum { SUM_COUNT = 32 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
@@ -96,7 +97,7 @@ INLINE float widen_16_bits(uint32_t bits, ElementType type) {
 
 /* `type` is BF16 or F16. The gap between two of their values is exact in float32. */
 INLINE void scale_dithered_differences(
-    float *restrict values, const uint8_t *data, const uint8_t *base, const Int32 *noise, int count, double factor,
+    float *restrict values, const uint8_t *data, const uint8_t *base, const int32_t *noise, int count, double factor,
     ElementType type
 ) {
     for (int i = 0; i < count; i++) {
@@ -107,16 +108,22 @@ INLINE void scale_dithered_differences(
     }
 }
 
-/* `noise` is NULL without dither. `values` is scratch memory for one float per element. `limit` is below 2^23. */
+/* `noise_key` is NULL without dither. `values` is scratch memory for one float per element. `limit` is below 2^23. */
 MULTIVERSION float encode_run(
     Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit, const Int32 *noise
+    int limit, const uint8_t *noise_key
 ) {
     size_t count = base.size / get_width(type), size = get_window_size(count);
     int32_t limit_bits = BIT_CAST(float, int32_t, (float)limit);
-    if (!noise) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
-    else if (type == BF16) scale_dithered_differences(values, data, base.data, noise, (int)count, factor, BF16);
-    else scale_dithered_differences(values, data, base.data, noise, (int)count, factor, F16);
+    if (!noise_key) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
+    for (size_t start = 0; noise_key && start < count; start += NOISE_TILE_WORD_COUNT) {
+        int32_t noise[NOISE_TILE_WORD_COUNT];
+        int tile_count = count - start < NOISE_TILE_WORD_COUNT ? (int)(count - start) : NOISE_TILE_WORD_COUNT;
+        const uint8_t *tile = data + 2 * start, *base_tile = base.data + 2 * start;
+        expand_noise(noise, (const Uint32 *)noise_key, (uint32_t)start, tile_count);
+        if (type == BF16) scale_dithered_differences(values + start, tile, base_tile, noise, tile_count, factor, BF16);
+        else scale_dithered_differences(values + start, tile, base_tile, noise, tile_count, factor, F16);
+    }
     for (size_t start = 0;; start = count - size) {
         multiply_signs(values + start, signs + start, size);
         apply_hadamard(values + start, size);
@@ -225,6 +232,17 @@ INLINE void unpack_lanes(Uint64 *codes, Bytes payload, size_t packed_count, int 
 MULTIVERSION void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits) {
     if (code_bits == NARROW_CODE_BITS) unpack_lanes(codes, payload, packed_count, NARROW_CODE_BITS);
     else unpack_lanes(codes, payload, packed_count, EXTENDED_CODE_BITS);
+}
+
+/* Modulo 2^LANE_BITS. */
+MULTIVERSION uint64_t sum_lanes(Bytes payload) {
+    size_t count = payload.size / LANE_BYTES;
+    const Uint32 *low = (const Uint32 *)payload.data;
+    const Uint16 *high = (const Uint16 *)(low + count);
+    uint64_t low_sum = 0;
+    uint16_t high_sum = 0;
+    for (size_t i = 0; i < count; i++) low_sum += low[i], high_sum += high[i];
+    return (low_sum + ((uint64_t)high_sum << 32)) & (((uint64_t)1 << LANE_BITS) - 1);
 }
 
 MULTIVERSION void accumulate_payload(uint8_t *total, Bytes term, int sign) {

@@ -120,24 +120,24 @@ static PyObject *call_compare_runs(PyObject *module, PyObject *jobs) {
 
 static int parse_encoding(PyObject *arguments, Job *job) {
     Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    Py_buffer *noise = &job->buffers[4];
+    Py_buffer *noise_key = &job->buffers[4];
     const char *format = "(w*y*y*idy*iy*)";
-    if (!PyArg_Parse(arguments, format, codes, data, base, &job->type, &job->factor, signs, &job->limit, noise))
+    if (!PyArg_Parse(arguments, format, codes, data, base, &job->type, &job->factor, signs, &job->limit, noise_key))
         return 0;
     Py_ssize_t count = base->len / get_width(job->type);
     job->scratch_size = count * sizeof(float);
     return check_arguments(
         is_run_valid(data, base, job->type) && codes->len == 4 * count && signs->len >= count && job->limit >= 0 &&
         job->limit < 1 << (EXTENDED_CODE_BITS - 1) &&
-        (!noise->len || (noise->len == 4 * count && get_width(job->type) == 2))
+        (!noise_key->len || (noise_key->len == NOISE_KEY_BYTES && get_width(job->type) == 2))
     );
 }
 
 static void run_encoding(Job *job, void *scratch) {
     Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    const Int32 *noise = job->buffers[4].len ? job->buffers[4].buf : NULL;
+    const uint8_t *noise_key = job->buffers[4].len ? job->buffers[4].buf : NULL;
     job->result = encode_run(
-        codes->buf, scratch, data->buf, get_bytes(base), job->type, job->factor, signs->buf, job->limit, noise
+        codes->buf, scratch, data->buf, get_bytes(base), job->type, job->factor, signs->buf, job->limit, noise_key
     );
 }
 
@@ -177,11 +177,25 @@ static int parse_accumulation(PyObject *arguments, Job *job) {
 }
 
 static void run_accumulation(Job *job, void *scratch) {
-    accumulate_payload(job->buffers[0].buf, get_bytes(&job->buffers[1]), job->sign);
+    if (job->sign) accumulate_payload(job->buffers[0].buf, get_bytes(&job->buffers[1]), job->sign);
+    else memmove(job->buffers[0].buf, job->buffers[1].buf, job->buffers[1].len);
 }
 
 static PyObject *call_accumulate_payloads(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_accumulation, run_accumulation, build_none});
+}
+
+static int parse_payload(PyObject *payload, Job *job) {
+    return PyArg_Parse(payload, "y*", &job->buffers[0]) && check_arguments(job->buffers[0].len % LANE_BYTES == 0);
+}
+
+/* A double holds every lane exactly. */
+static void run_lane_sum(Job *job, void *scratch) { job->result = (double)sum_lanes(get_bytes(&job->buffers[0])); }
+
+static PyObject *build_lane(const Job *job) { return PyLong_FromDouble(job->result); }
+
+static PyObject *call_sum_lanes(PyObject *module, PyObject *payloads) {
+    return run_jobs(payloads, (Kernel){parse_payload, run_lane_sum, build_lane});
 }
 
 static int parse_decoding(PyObject *arguments, Job *job) {
@@ -238,6 +252,7 @@ PyMethodDef ring_methods[] = {
     {"encode_runs", call_encode_runs, METH_O, NULL},
     {"pack_payloads", call_pack_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},
+    {"sum_lanes", call_sum_lanes, METH_O, NULL},
     {"decode_runs", call_decode_runs, METH_O, NULL},
     {"unpack_payload", call_unpack_payload, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -23,7 +23,7 @@ from swarmledger.merge import native
 from swarmledger.merge.codecs.quantized import QuantizedCodec, get_exact_layout
 from swarmledger.merge.hadamard import MAX_DIFFERENCE
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunks
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring import lanes, rotation, rows, vectors
 from swarmledger.merge.ring.rotation import RunComparison, RunDecoding, RunEncoding, RunFigures, RunInput
 from swarmledger.merge.ring.scale import RingScale, WeightedUpdates, create_decay_mask
@@ -83,19 +83,25 @@ class MeasuredChunk(NamedTuple):
 
 
 class _PreparedRun(NamedTuple):
-    """A site's values of `run`, whose chunk is at `chunk_index`. `noise` is empty without dither."""
+    """A site's values of `run`, whose chunk is at `chunk_index`. `digest` is the `hash_chunk` of these values."""
 
     chunk_index: int
     run: MatrixRun
     values: RunInput
     figures: RunFigures
     is_row_changed: NDArray[np.bool]
-    noise: bytes
+    digest: bytes
+
+    @property
+    def noise_key(self) -> bytes:
+        """An unchanged run gets no dither, so that it keeps its bits."""
+        return self.digest if self.run.element_type in _DITHERED_TYPES and self.figures.energy else b""
 
     def bound_norm(self) -> float:
         """Return about the largest L2 norm that the dithered difference can have."""
-        max_dither = _MAX_RELATIVE_DITHER * self.figures.max_magnitude if self.noise else 0.0
-        return min(math.sqrt(self.figures.energy) + max_dither * math.sqrt(len(self.noise) / 4), MAX_DIFFERENCE)
+        max_dither = _MAX_RELATIVE_DITHER * self.figures.max_magnitude if self.noise_key else 0.0
+        count = self.run.code_range.stop - self.run.code_range.start
+        return min(math.sqrt(self.figures.energy) + max_dither * math.sqrt(count), MAX_DIFFERENCE)
 
 
 class RingCodec:
@@ -233,7 +239,7 @@ class RingCodec:
         decodings = []
         for run, zero_change_count, is_non_negative in zip(runs, zero_change_counts, non_negative_runs, strict=True):
             if self._has_row_flags:
-                is_unchanged[run.code_range] = rows.find_unchanged_elements(run, row_flags[run.row_range])
+                rows.mark_unchanged_elements(is_unchanged[run.code_range], run, row_flags[run.row_range])
             decodings.append(
                 RunDecoding(
                     differences[run.code_range].data,
@@ -305,7 +311,6 @@ class RingCodec:
         return check_encoded_update(self._layout, index, chunk, sample_count, matrix_energy + exact_distance)
 
     def _prepare_runs(self, chunks: Mapping[int, Buffer], base_chunks: Mapping[int, Buffer]) -> list[_PreparedRun]:
-        """An unchanged run gets no dither, so that it keeps its bits."""
         runs = [(index, run) for index in chunks for run in self._ring_layout.matrix_runs[index]]
         inputs = [_view_run(run, chunks[index], base_chunks[index]) for index, run in runs]
         row_flags = [np.empty(run.row_range.stop - run.row_range.start, bool) for _, run in runs]
@@ -314,18 +319,20 @@ class RingCodec:
             for (_, run), values, flags in zip(runs, inputs, row_flags, strict=True)
         )
         results = map(RunFigures._make, self._kernels.compare_runs(comparisons))
-        prepared = []
-        for (index, run), values, flags, figures in zip(runs, inputs, row_flags, results, strict=True):
-            is_dithered = run.element_type in _DITHERED_TYPES and figures.energy
-            noise = vectors.create_matrix_noise(values.data) if is_dithered else b""
-            prepared.append(_PreparedRun(index, run, values, figures, flags, noise))
-        return prepared
+        digests = hash_chunks([values.data for values in inputs])
+        return [
+            _PreparedRun(index, run, values, figures, flags, digest)
+            for (index, run), values, figures, flags, digest in zip(
+                runs, inputs, results, row_flags, digests, strict=True
+            )
+        ]
 
     def _encode_runs(self, runs: Iterable[tuple[NDArray[np.int32], _PreparedRun, float]]) -> list[float]:
         """Fill the codes of each (codes, run, factor), and return their peaks before the rounding."""
         limit = lanes.get_max_code_sum(self.code_bits)
         jobs = tuple(
-            RunEncoding(codes.data, *run.values, factor, self._signs, limit, run.noise) for codes, run, factor in runs
+            RunEncoding(codes.data, *run.values, factor, self._signs, limit, run.noise_key)
+            for codes, run, factor in runs
         )
         return list(self._kernels.encode_runs(jobs)) if jobs else []
 
@@ -383,16 +390,14 @@ class RingCodec:
         self, indices: Iterable[int], runs: Sequence[_PreparedRun], flag_seed: bytes, is_clipped: bool
     ) -> dict[int, NDArray[np.int64]]:
         """Return the wide codes of each chunk, with only its flags. A clipped update includes a part of the base."""
-        digests = iter(hash_chunks([item.values.data for item in runs if self._has_row_flags and not item.noise]))
         wide_codes = {}
         for index, chunk_runs in self._group_by_chunk(indices, runs).items():
             wide_codes[index] = np.zeros(self._count_wide_lanes(index), np.int64)
             row_flags = self._view_row_flags(index, wide_codes[index])
-            for flag_index, (_, run, _, figures, is_row_changed, noise) in enumerate(chunk_runs, -1 - len(chunk_runs)):
+            for flag_index, (_, run, _, figures, is_row_changed, digest) in enumerate(chunk_runs, -1 - len(chunk_runs)):
                 has_negative = figures.has_negative or (is_clipped and figures.has_negative_base)
                 wide_codes[index][flag_index] = figures.changes_zeros + (0 if has_negative else _NON_NEGATIVE_UNIT)
                 if self._has_row_flags:
-                    digest = noise[:DIGEST_SIZE] or next(digests)
                     row_flags[run.row_range] = rows.encode_row_flags(is_row_changed, digest, flag_seed)
         return wide_codes
 

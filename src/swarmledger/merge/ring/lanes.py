@@ -31,6 +31,19 @@ def add_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]]) -> None
     _accumulate_payloads(pairs, 1)
 
 
+def sum_payloads(terms: Sequence[Buffer]) -> bytearray:
+    total = native.allocate_buffer(len(terms[0]))
+    _run_accumulations(tuple((total, term, int(index > 0)) for index, term in enumerate(terms)))
+    return total
+
+
+def sum_lanes(payloads: Sequence[Buffer]) -> list[int]:
+    """Return the sum of each payload's lanes, modulo 2^48."""
+    if native.is_enabled():
+        return native.kernels.sum_lanes(tuple(payloads))
+    return [int(_decode_lanes(payload).sum()) % 2**LANE_BITS for payload in payloads]
+
+
 def subtract_payload(total: bytearray | memoryview, term: Buffer) -> None:
     _accumulate_payloads([(total, term)], -1)
 
@@ -52,7 +65,7 @@ def pack_payloads(chunks: Sequence[tuple[NDArray[np.int32], NDArray[np.int64]]],
     if not native.is_enabled():
         return [_pack_fields(codes.reshape(field_count, len(codes) // field_count), wide) for codes, wide in chunks]
     jobs = tuple(
-        (bytearray(LANE_BYTES * (len(codes) // field_count + len(wide))), codes.data, wide.data, code_bits)
+        (native.allocate_buffer(LANE_BYTES * (len(codes) // field_count + len(wide))), codes.data, wide.data, code_bits)
         for codes, wide in chunks
     )
     native.kernels.pack_payloads(jobs)
@@ -83,15 +96,19 @@ def _pack_fields(fields: NDArray[np.int32], wide_codes: NDArray[np.int64]) -> by
 
 
 def _accumulate_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]], sign: int) -> None:
-    jobs = tuple((total, term, sign) for total, term in pairs)
+    _run_accumulations(tuple((total, term, sign) for total, term in pairs))
+
+
+def _run_accumulations(jobs: tuple[tuple[bytearray | memoryview, Buffer, int], ...]) -> None:
+    """Each job is a total, a term and its sign. With the sign 0, the term replaces the total."""
     for total, term, _ in jobs:
         if len(term) != len(total) or len(total) % LANE_BYTES:
             raise SchemaError(f"cannot add payloads of {len(total)} and {len(term)} bytes: expected equal lane counts")
     if native.is_enabled():
         native.kernels.accumulate_payloads(jobs)
     else:
-        for total, term, _ in jobs:
-            total[:] = _encode_lanes(_decode_lanes(total) + sign * _decode_lanes(term))
+        for total, term, sign in jobs:
+            total[:] = _encode_lanes(_decode_lanes(total) + sign * _decode_lanes(term)) if sign else term
 
 
 def _encode_lanes(lanes: NDArray[np.int64]) -> bytes:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from swarmledger.merge.hadamard import MAX_DIFFERENCE, rotate_values, rotate_values_back
 from swarmledger.merge.native import KERNEL_TYPES
-from swarmledger.merge.ring.vectors import subtract_with_dither
+from swarmledger.merge.ring.vectors import create_matrix_noise, subtract_with_dither
 from swarmledger.merge.rules.mean import round_once
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 from swarmledger.merge.validation import compute_value_limit
@@ -50,7 +50,7 @@ class RunFigures(NamedTuple):
 class RunEncoding(NamedTuple):
     """Asks for the int32 `codes` of `(data - base + dither) * factor`, rotated, rounded and limited to ±`limit`.
 
-    `noise` is empty without dither, and otherwise has an int32 for each element of a 16-bit run.
+    `noise_key` is empty without dither, which only a 16-bit run can have.
     """
 
     codes: memoryview
@@ -60,7 +60,7 @@ class RunEncoding(NamedTuple):
     factor: float
     signs: Buffer
     limit: int
-    noise: Buffer
+    noise_key: Buffer
 
 
 class RunDecoding(NamedTuple):
@@ -119,11 +119,11 @@ def compare_runs(runs: tuple[RunComparison, ...], /) -> list[RunFigures]:
 def encode_runs(runs: tuple[RunEncoding, ...], /) -> list[float]:
     """Write each run's codes, and return its largest magnitude before the rounding and the limit."""
     peaks = []
-    for codes, data, base, element_type, factor, signs, limit, noise in runs:
+    for codes, data, base, element_type, factor, signs, limit, noise_key in runs:
         with np.errstate(all="ignore"):
-            if noise:
+            if noise_key:
                 pair = _view_values(data, element_type), _view_values(base, element_type)
-                scaled = subtract_with_dither(*pair, np.frombuffer(noise, "<i4")) * factor
+                scaled = subtract_with_dither(*pair, create_matrix_noise(noise_key, len(pair[0]))) * factor
             else:
                 scaled = _subtract_base(data, base, element_type).clip(-MAX_DIFFERENCE, MAX_DIFFERENCE) * factor
         values = scaled.clip(-MAX_SCALED_DIFFERENCE, MAX_SCALED_DIFFERENCE).astype(np.float32)

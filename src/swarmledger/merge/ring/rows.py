@@ -23,8 +23,8 @@ def encode_row_flags(is_row_changed: NDArray[np.bool], run_digest: bytes, flag_s
     return np.where(is_row_changed, np.frombuffer(random_bytes, "<i8") & _LANE_MASK, 0)
 
 
-def find_unchanged_elements(run: MatrixRun, flag_sums: NDArray[np.int64]) -> NDArray[np.bool]:
-    """The flags of a changed row sum to 0 with probability 2^-48."""
-    count = run.code_range.stop - run.code_range.start
-    row_lengths = np.diff(find_row_starts(count, run.row_size, run.first_column), append=count)
-    return np.repeat(flag_sums & _LANE_MASK == 0, row_lengths)
+def mark_unchanged_elements(is_unchanged: NDArray[np.bool], run: MatrixRun, flag_sums: NDArray[np.int64]) -> None:
+    """`is_unchanged` must be False everywhere. The flags of a changed row sum to 0 with probability 2^-48."""
+    if (is_row_unchanged := flag_sums & _LANE_MASK == 0).any():
+        row_starts = find_row_starts(len(is_unchanged), run.row_size, run.first_column)
+        is_unchanged[:] = np.repeat(is_row_unchanged, np.diff(row_starts, append=len(is_unchanged)))

@@ -44,9 +44,9 @@ def create_vector_noise(values: NDArray[Any]) -> NDArray[np.int64]:
     return np.frombuffer(hashlib.shake_128(values.tobytes()).digest(8 * len(values)), "<i8")
 
 
-def create_matrix_noise(data: Buffer) -> bytes:
-    """Return an int32 for each 16-bit element of `data`. BLAKE3 expands 16 times as fast as SHAKE-128."""
-    return blake3(data).digest(2 * len(data))
+def create_matrix_noise(key: Buffer, count: int) -> NDArray[np.int32]:
+    """`key` is the `hash_chunk` of the run's values. csrc/noise.h gives the same integers."""
+    return np.frombuffer(blake3(key).digest(4 * count), "<i4")
 
 
 def subtract_with_dither(values: NDArray[Any], base: NDArray[Any], noise: NDArray[Any]) -> NDArray[np.float64]:

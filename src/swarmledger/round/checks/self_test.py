@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from swarmledger.ledger.settings import StudySettings
-from swarmledger.masking.checksums import apply_checksum
+from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import MergeInput, create_codec
 from swarmledger.merge.layout import ModelLayout
@@ -130,7 +130,7 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     for update, count in zip(updates, _SAMPLE_COUNTS, strict=True):
         for index, chunk in codec.measure_chunks(update, bases, count, scale).items():
             assert chunk.payload is not None
-            apply_checksum(chunk.payload)
+            apply_checksums([chunk.payload])
             add_payload(sums[index], chunk.payload)
             squared_distance += chunk.squared_distance
     apply_masks(sums, masks)
@@ -139,7 +139,7 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     chunks = []
     apply_masks(sums, masks, is_removal=True)
     for index, base in bases.items():
-        apply_checksum(sums[index], is_removal=True)
+        apply_checksums([sums[index]], is_removal=True)
         encoded = codec.combine_sums(index, [sums[index]], len(updates), sum(_SAMPLE_COUNTS), base, scale)
         chunks.append(codec.decode_merged(index, encoded, base))
     yield chunks
@@ -155,6 +155,6 @@ _CASES = (
     _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
     _Case("int2", "mean", ("716f1118cd9e4dcf", "b6646047ac584d82")),
     _Case("int2", "clipped_mean", ("716f1118cd9e4dcf", "ed628468740401a9")),
-    _Case("masked", "mean", ("024b579d38da0258", "3de15e4d3979863e"), 16),
-    _Case("masked", "mean", ("a0a8fb07fd13ae21", "3de15e4d3979863e"), 24),
+    _Case("masked", "mean", ("bc520a406eb0f269", "0d6186238b54f47a"), 16),
+    _Case("masked", "mean", ("781a72bf2ef792f9", "0d6186238b54f47a"), 24),
 )

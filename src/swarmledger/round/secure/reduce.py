@@ -8,13 +8,13 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import MaskedList
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.masking.checksums import apply_checksum
+from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import Codec
 from swarmledger.merge.manifest import hash_chunk
 from swarmledger.merge.ring.codec import WrongMaskError
-from swarmledger.merge.ring.lanes import add_payloads
+from swarmledger.merge.ring.lanes import sum_payloads
 from swarmledger.merge.schema import Buffer
 from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.phases import log_phase
@@ -127,10 +127,10 @@ class MaskedReducer:
 
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
         """Unmask the only input, which is the masked sum."""
-        total = bytearray(inputs[0])
+        total = sum_payloads(inputs)
         apply_masks({index: total}, self._masks, is_removal=True)
         if self._round.state.rules.has_lane_checksums:
-            apply_checksum(total, is_removal=True)
+            apply_checksums([total], is_removal=True)
         return total
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
@@ -174,6 +174,5 @@ class MaskedReducer:
 
 
 def _add_masked_updates(index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-    total = bytearray(updates[0])
-    add_payloads((total, update) for update in updates[1:])
+    total = sum_payloads(updates)
     return EncodedChunk(total, hash_chunk(total))

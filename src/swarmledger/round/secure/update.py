@@ -12,7 +12,7 @@ from typing import Any, cast
 import msgspec
 
 from swarmledger.ledger.entry import HIDDEN_INDEX_DIGEST, UpdateHeader
-from swarmledger.masking.checksums import apply_checksum
+from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
@@ -176,8 +176,8 @@ class StagedSubmission(Submission):
             codec = self._ring.get_codec(masked.scale) if masked else self._ring.codec
             measured = codec.measure_chunks(selected, bases, self.sample_count, *parameters)
             payloads = [item.payload or bytearray() for item in measured.values()]
-            for payload in payloads if masked and masked.has_checksums else ():
-                apply_checksum(payload)
+            if masked and masked.has_checksums:
+                apply_checksums(payloads)
             results = {}
             for (index, item), payload, digest in zip(measured.items(), payloads, hash_chunks(payloads), strict=True):
                 figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
