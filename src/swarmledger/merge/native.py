@@ -16,7 +16,7 @@ HAS_BATCH_IO = importlib.util.find_spec("swarmledger.merge._batch") is not None
 if HAS_BATCH_IO:
     from swarmledger.merge import _batch as batch
 
-# The digests of `batch` need AVX2, and its keystreams AVX-512 with VAES.
+# The digests of `batch` need AVX2, and its keystreams also AES-NI.
 HAS_BATCH_DIGESTS = HAS_BATCH_IO and hasattr(batch, "hash_buffers")
 HAS_BATCH_KERNELS = HAS_BATCH_IO and hasattr(batch, "add_keystreams")
 

@@ -171,19 +171,27 @@ static PyMethodDef digest_methods[] = {
     {NULL},
 };
 
-/* Takes a tuple of (payload, chunk index), the concatenated seeds, and for each seed a byte that is 0 to subtract it. */
+static int has_wide_aes;
+
+/* Takes a tuple of (payload, chunk index), the concatenated seeds, and for each seed a byte that is 0 to subtract it.
+ * A fourth argument of False selects the kernel without AVX-512.
+ */
 static PyObject *call_add_keystreams(PyObject *module, PyObject *arguments) {
     PyObject *tuple, *result = NULL;
     Py_buffer seeds, is_added;
     RangeList list = {0};
-    if (!PyArg_ParseTuple(arguments, "O!y*y*", &PyTuple_Type, &tuple, &seeds, &is_added)) return NULL;
+    int allows_vaes = 1;
+    if (!PyArg_ParseTuple(arguments, "O!y*y*|p", &PyTuple_Type, &tuple, &seeds, &is_added, &allows_vaes)) return NULL;
     if (parse_ranges(&list, tuple, "(w*L)")) {
         int is_valid = seeds.len == SEED_BYTES * is_added.len;
         for (Range *range = list.ranges; range < list.ranges + list.count; range++)
             is_valid &= range->buffer.len % PAYLOAD_LANE_BYTES == 0 && range->buffer.len <= INT32_MAX;
         Py_BEGIN_ALLOW_THREADS
         for (Range *range = list.ranges; is_valid && range < list.ranges + list.count; range++)
-            add_keystreams(range->buffer.buf, range->buffer.len, range->offset, seeds.buf, is_added.buf, is_added.len);
+            add_keystreams(
+                range->buffer.buf, range->buffer.len, range->offset, seeds.buf, is_added.buf, is_added.len,
+                has_wide_aes && allows_vaes
+            );
         Py_END_ALLOW_THREADS
         result = is_valid ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a payload or a seed has a wrong size");
     }
@@ -207,7 +215,9 @@ PyMODINIT_FUNC PyInit__batch(void) {
     unsigned int eax, ebx, ecx, edx;
     int has_vaes = __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) && ecx & bit_VAES;
     if (module && __builtin_cpu_supports("avx2") && PyModule_AddFunctions(module, digest_methods) < 0) Py_CLEAR(module);
-    if (module && has_avx512 && has_vaes && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
+    has_wide_aes = has_avx512 && has_vaes;
+    int has_aes_ni = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("aes");
+    if (module && has_aes_ni && PyModule_AddFunctions(module, vector_methods) < 0) Py_CLEAR(module);
 #endif
     return module;
 }

@@ -1,4 +1,4 @@
-/* Adds the masks of secure aggregation to a payload, with the VAES instructions of AVX-512.
+/* Adds the masks of secure aggregation to a payload, with the VAES instructions of AVX-512, or with AES-NI and AVX2.
  *
  * A mask is the keystream of masking/seeds.py: AES-256 of the 12-byte chunk index and a 4-byte block counter that
  * starts at 2, both big-endian. ring/lanes.py describes the payload. Nothing branches on a seed or on the
@@ -11,6 +11,7 @@
 
 #define VAES __attribute__((target("aes,vaes,avx512f,avx512bw,avx512vl")))
 #define INLINE static inline __attribute__((always_inline)) VAES
+#define AES_NI __attribute__((target("aes,avx2")))
 #define UNROLL _Pragma("GCC unroll 16")
 
 enum { ROUND_KEY_COUNT = 15, CIPHER_BLOCK_BYTES = 16, VECTOR_BYTES = 64, FIRST_COUNTER = 2 };
@@ -32,13 +33,13 @@ typedef struct {
 } TileSums;
 
 /* FIPS 197, section 5.2. With equal columns, `aesenclast` applies only the S-box and adds its key. */
-INLINE void expand_key(__m128i *round_keys, const uint8_t *seed) {
+AES_NI static void expand_key(__m128i *round_keys, const uint8_t *seed) {
     __m128i older = _mm_loadu_si128((const __m128i *)seed), newer = _mm_loadu_si128((const __m128i *)seed + 1);
     round_keys[0] = older;
     round_keys[1] = newer;
     for (int i = 2; i < ROUND_KEY_COUNT; i++) {
         __m128i last_word = _mm_shuffle_epi32(newer, 0xFF);
-        if (i % 2 == 0) last_word = _mm_ror_epi32(last_word, 8);
+        if (i % 2 == 0) last_word = _mm_alignr_epi8(last_word, last_word, 1);
         __m128i addend = _mm_aesenclast_si128(last_word, _mm_set1_epi32(i % 2 ? 0 : 1 << (i / 2 - 1)));
         __m128i prefixes = _mm_xor_si128(older, _mm_slli_si128(older, 4));
         prefixes = _mm_xor_si128(prefixes, _mm_slli_si128(prefixes, 8));
@@ -90,7 +91,7 @@ typedef uint32_t Uint32 __attribute__((aligned(1), may_alias));
 typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 
 /* Adds `masks` to the `count` lanes whose parts start at `low_offset` and `high_offset` of the payload. */
-INLINE void mask_tile(
+VAES static void mask_tile(
     uint8_t *payload, size_t low_offset, size_t high_offset, size_t count, uint32_t chunk_index, const Mask *masks,
     size_t mask_count
 ) {
@@ -116,9 +117,52 @@ INLINE void mask_tile(
     }
 }
 
+/* Writes the keystream, in whole steps, from the cipher block at `offset` until `offset + size`. */
+AES_NI static void write_keystream(__m128i *output, const Mask *mask, uint32_t chunk_index, size_t offset, size_t size) {
+    const __m128i byte_swap = _mm_set_epi32(0x0C0D0E0F, 0x08090A0B, 0x04050607, 0x00010203);
+    __m128i counter = _mm_set_epi32(FIRST_COUNTER + offset / CIPHER_BLOCK_BYTES, chunk_index, 0, 0);
+    for (size_t first = 0; first * CIPHER_BLOCK_BYTES < offset % CIPHER_BLOCK_BYTES + size; first += STEP_VECTOR_COUNT) {
+        __m128i blocks[STEP_VECTOR_COUNT];
+        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++) {
+            blocks[i] = _mm_xor_si128(_mm_shuffle_epi8(counter, byte_swap), mask->round_keys[0]);
+            counter = _mm_add_epi32(counter, _mm_set_epi32(1, 0, 0, 0));
+        }
+        UNROLL for (int round = 1; round < ROUND_KEY_COUNT - 1; round++)
+            UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++)
+                blocks[i] = _mm_aesenc_si128(blocks[i], mask->round_keys[round]);
+        UNROLL for (int i = 0; i < STEP_VECTOR_COUNT; i++)
+            output[first + i] = _mm_aesenclast_si128(blocks[i], mask->round_keys[ROUND_KEY_COUNT - 1]);
+    }
+}
+
+/* `mask_tile` without AVX-512. */
+AES_NI static void mask_tile_with_aes_ni(
+    uint8_t *payload, size_t low_offset, size_t high_offset, size_t count, uint32_t chunk_index, const Mask *masks,
+    size_t mask_count
+) {
+    __m128i low_blocks[4 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES];
+    __m128i high_blocks[2 * TILE_LANE_COUNT / CIPHER_BLOCK_BYTES + STEP_VECTOR_COUNT];
+    Uint32 *restrict low = (Uint32 *)(payload + low_offset);
+    Uint16 *restrict high = (Uint16 *)(payload + high_offset);
+    const Uint32 *low_terms = (const Uint32 *)low_blocks;
+    const Uint16 *high_terms = (const Uint16 *)((const uint8_t *)high_blocks + high_offset % CIPHER_BLOCK_BYTES);
+    for (const Mask *mask = masks; mask < masks + mask_count; mask++) {
+        write_keystream(low_blocks, mask, chunk_index, low_offset, 4 * count);
+        write_keystream(high_blocks, mask, chunk_index, high_offset, 2 * count);
+        /* Subtracting a term is adding it to the complement, and taking the complement again. */
+        uint32_t flip = mask->is_added ? 0 : UINT32_MAX;
+        for (size_t i = 0; i < count; i++) {
+            uint32_t sum = (low[i] ^ flip) + low_terms[i];
+            high[i] = ((high[i] ^ flip) + high_terms[i] + (sum < low_terms[i])) ^ flip;
+            low[i] = sum ^ flip;
+        }
+    }
+}
+
 /* Adds or subtracts the keystream of each of the `count` seeds. */
-VAES void add_keystreams(
-    uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count
+void add_keystreams(
+    uint8_t *payload, size_t size, uint32_t chunk_index, const uint8_t *seeds, const uint8_t *is_added, size_t count,
+    int uses_vaes
 ) {
     Mask masks[MAX_PASS_MASK_COUNT];
     size_t lane_count = size / PAYLOAD_LANE_BYTES;
@@ -130,7 +174,9 @@ VAES void add_keystreams(
         }
         for (size_t lane = 0; lane < lane_count; lane += TILE_LANE_COUNT) {
             size_t tile_count = lane_count - lane < TILE_LANE_COUNT ? lane_count - lane : TILE_LANE_COUNT;
-            mask_tile(payload, 4 * lane, 4 * lane_count + 2 * lane, tile_count, chunk_index, masks, mask_count);
+            (uses_vaes ? mask_tile : mask_tile_with_aes_ni)(
+                payload, 4 * lane, 4 * lane_count + 2 * lane, tile_count, chunk_index, masks, mask_count
+            );
         }
     }
 }
