@@ -92,8 +92,8 @@ class ComputeFaults:
         after("mask", update, "apply_masks", lambda _, payloads, __: flip_bit(choose([*payloads.values()])))
         after("masked_sum", reduce, "_add_masked_updates", lambda chunk, *_: flip_bit(chunk.data))
         after("decoding", decoding, "run_batch", lambda chunks, _: flip_mapped_value(chunks))
-        for reducer in (PlainReducer, reduce.MaskedReducer):
-            after("partial_sum", reducer, "sum_inputs", flip_result)
+        after("partial_sum", PlainReducer, "sum_inputs", flip_result)
+        after("partial_sum", reduce.MaskedReducer, "_unmask_chunks", lambda totals, *_: flip_mapped_value(totals))
         for codec in (LosslessCodec, QuantizedCodec, RingCodec):
             after("difference", codec, "combine_sums", flip_result)
         for codec in (LosslessCodec, QuantizedCodec):

@@ -115,14 +115,14 @@ def plant_chunk_from_old_list() -> None:
     def reuse_first_chunk(combine_sums: Any, reducer: Any, index: int, *arguments: Any) -> Any:
         return select_chunk(reducer, index, combine_sums(reducer, index, *arguments))
 
-    for reducer_class in (PlainReducer, MaskedReducer):
-        _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
-
-    @_wrap_function(PlainReducer, "merge_chunks")
     def reuse_first_batch_chunk(merge_chunks: Any, reducer: Any, *arguments: Any) -> Any:
         return {
             index: select_chunk(reducer, index, chunk) for index, chunk in merge_chunks(reducer, *arguments).items()
         }
+
+    for reducer_class in (PlainReducer, MaskedReducer):
+        _wrap_function(reducer_class, "combine_sums")(reuse_first_chunk)
+        _wrap_function(reducer_class, "merge_chunks")(reuse_first_batch_chunk)
 
 
 def plant_needless_withholding() -> None:

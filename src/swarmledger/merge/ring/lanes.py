@@ -31,10 +31,12 @@ def add_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]]) -> None
     _accumulate_payloads(pairs, 1)
 
 
-def sum_payloads(terms: Sequence[Buffer]) -> bytearray:
-    total = native.allocate_buffer(len(terms[0]))
-    _run_accumulations(tuple((total, term, int(index > 0)) for index, term in enumerate(terms)))
-    return total
+def sum_payloads(term_lists: Sequence[Sequence[Buffer]]) -> list[bytearray]:
+    """Return the sum of each non-empty list of terms."""
+    totals = [native.allocate_buffer(len(terms[0])) for terms in term_lists]
+    pairs = zip(totals, term_lists, strict=True)
+    _run_accumulations(tuple((total, term, int(i > 0)) for total, terms in pairs for i, term in enumerate(terms)))
+    return totals
 
 
 def sum_lanes(payloads: Sequence[Buffer]) -> list[int]:

@@ -12,10 +12,11 @@ from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask
 from swarmledger.merge.codecs import Codec
-from swarmledger.merge.manifest import hash_chunk
+from swarmledger.merge.manifest import hash_chunk, hash_chunks
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import sum_payloads
 from swarmledger.merge.schema import Buffer
+from swarmledger.merge.steps import run_batch
 from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.sum_holders import assign_sum_holders
@@ -127,17 +128,32 @@ class MaskedReducer:
 
     def sum_inputs(self, index: int, inputs: Sequence[Buffer], base: Buffer) -> Buffer:
         """Unmask the only input, which is the masked sum."""
-        total = sum_payloads(inputs)
-        apply_masks({index: total}, self._masks, is_removal=True)
-        if self._round.state.rules.has_lane_checksums:
-            apply_checksums([total], is_removal=True)
-        return total
+        return self._unmask_chunks({index: inputs})[index]
 
     def combine_sums(self, index: int, sums: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-        merge = self.merge
-        data = self._codec.combine_sums(index, sums, len(merge.updates), merge.sample_count, base, self._scale)
-        digest = hash_chunk(self._round.difference_codec.decode_merged(index, data, base))
-        return EncodedChunk(data, digest, self._codec.merged_encoding)
+        return self._combine_chunks({index: sums}, {index: base})[index]
+
+    def merge_chunks(self, inputs: Mapping[int, list[Buffer]], bases: Mapping[int, Buffer]) -> dict[int, EncodedChunk]:
+        return self._combine_chunks({index: [total] for index, total in self._unmask_chunks(inputs).items()}, bases)
+
+    def _unmask_chunks(self, inputs: Mapping[int, Sequence[Buffer]]) -> dict[int, bytearray]:
+        totals = dict(zip(inputs, sum_payloads([*inputs.values()]), strict=True))
+        apply_masks(totals, self._masks, is_removal=True)
+        if self._round.state.rules.has_lane_checksums:
+            apply_checksums([*totals.values()], is_removal=True)
+        return totals
+
+    def _combine_chunks(
+        self, sums: Mapping[int, Sequence[Buffer]], bases: Mapping[int, Buffer]
+    ) -> dict[int, EncodedChunk]:
+        counts = len(self.merge.updates), self.merge.sample_count
+        encoded = {
+            index: self._codec.combine_sums(index, sums[index], *counts, bases[index], self._scale) for index in sums
+        }
+        create_steps = self._round.difference_codec.create_decoding_steps
+        decoded = run_batch({index: create_steps(index, data, bases[index]) for index, data in encoded.items()})
+        pairs = zip(encoded.items(), hash_chunks([*decoded.values()]), strict=True)
+        return {index: EncodedChunk(data, digest, self._codec.merged_encoding) for (index, data), digest in pairs}
 
     async def _unmask_sums(self, base: StoredModel) -> None:
         changed = self._round.inputs.changed
@@ -149,7 +165,7 @@ class MaskedReducer:
 
     async def _reduce_inputs(self, base: StoredModel, inputs: list[ChunkSet]) -> None:
         try:
-            await self.merge.reduce_inputs(base, inputs, self)
+            await self.merge.reduce_inputs(base, inputs, self, self.merge_chunks)
         except WrongMaskError as error:
             if not self._has_wrong_masks:
                 logger.error("round %d cannot be merged: %s", self._round.state.round + 1, error)
@@ -174,5 +190,5 @@ class MaskedReducer:
 
 
 def _add_masked_updates(index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-    total = sum_payloads(updates)
+    [total] = sum_payloads([updates])
     return EncodedChunk(total, hash_chunk(total))
