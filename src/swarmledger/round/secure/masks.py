@@ -13,8 +13,8 @@ from swarmledger.transfer.chunks import ChunkSet, EncodedChunk
 from swarmledger.tuning import WORK_BATCH_BYTES
 
 _CIPHER_BLOCK_BYTES = 16
-# Storing and loading a sum costs about as much as computing this many masks natively (journal/secure-round-speed.md).
-_MAX_UNSTORED_MASK_COUNT = 8
+# Up to this many masks are computed during the upload: a stored sum would be written, read and twice hashed instead.
+_MAX_UNSTORED_MASK_COUNT = 4
 
 
 def apply_masks(payloads: Mapping[int, bytearray], masks: Sequence[Mask], *, is_removal: bool = False) -> None:
