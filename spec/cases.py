@@ -32,6 +32,11 @@ class Configuration:
     decisions: bool = False
     unmasking: bool = False
     retention: bool = False
+    max_rollbacks: int = -1
+    """The study's `max_rollback_count`, or -1 for the default."""
+    next_max_rollbacks: int = -1
+    """A value of that setting which round 1 may commit."""
+    vote_witness: bool = False
 
 
 @dataclass(frozen=True)
@@ -86,13 +91,30 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
     "retention": Configuration(3, 3, 1, round2_ballots=1, copies=True, restores=True, retention=True),
     "retention_replace": Configuration(5, 3, 1, round2_ballots=2, next_members=3, retention=True),
     "clones_unsplit_2": Configuration(2, 2, 3, copies=True, restores=True, clones=True, skips=True),
+    "reboots_4": Configuration(4, 4, 2, copies=True, restores=True, wipes=True, skips=True, max_rollbacks=1),
+    "reboots_5": Configuration(5, 5, 2, copies=True, restores=True, max_rollbacks=1),
+    "reboots_ballots": Configuration(3, 3, 3, wipes=True, max_rollbacks=0),
+    "reboots_backups": Configuration(4, 4, 2, wipes=True, backups=True, max_rollbacks=0),
+    "reboots_wipes_5": Configuration(5, 5, 2, wipes=True, max_rollbacks=0),
+    "reboots_clones": Configuration(4, 4, 2, clones=True, max_rollbacks=1),
+    "reboots_add": Configuration(
+        4, 3, 1, round2_ballots=2, next_members=4, restores=True, max_rollbacks=0, next_max_rollbacks=1
+    ),
+    "reboots_remove": Configuration(
+        4, 4, 1, round2_ballots=2, next_members=3, restores=True, max_rollbacks=1, next_max_rollbacks=0
+    ),
+    "reboots_raise": Configuration(3, 3, 1, round2_ballots=2, restores=True, max_rollbacks=0, next_max_rollbacks=1),
+    "reboots_grown": Configuration(5, 3, 2, next_members=5, restores=True, max_rollbacks=0, next_max_rollbacks=1),
+    "vote_witness_2": Configuration(2, 2, 2, confirmations=True, skips=True, vote_witness=True),
+    "vote_witness_3": Configuration(3, 3, 2, vote_witness=True),
+    "vote_witness_grown": Configuration(3, 1, 2, next_members=3, vote_witness=True),
     "files": StorageConfiguration(4),
     "corrupt_files": StorageConfiguration(3, corruption=True),
     "exports": StorageConfiguration(3, exports=True),
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
-LARGE_CONFIGURATIONS = {"clones_unsplit_2": 12_288}
+LARGE_CONFIGURATIONS = {"clones_unsplit_2": 12_288, "vote_witness_3": 20_480}
 
 # Rule in a model -> (configuration, property that must be violated without the rule).
 RULES = {
@@ -146,6 +168,17 @@ RULES = {
     "MARKER_SPANS_INCARNATIONS": ("markers", "agreement"),
     "MARKER_NEVER_DECREASES": ("markers", "agreement"),
     "CONFIRM_ONLY_CURRENT_DISK": ("rollbacks", "agreement"),
+    "REBOOT_QUORUM_SIZE": ("reboots_5", "agreement"),
+    "REBOOT_QUORUM_IS_MAJORITY": ("reboots_backups", "agreement"),
+    "REBOOT_QUORUM_VOTES": ("reboots_5", "agreement"),
+    "REPLACED_PROMISE_IS_ABSENT": ("reboots_ballots", "agreement"),
+    "REPLACED_VOTE_IS_ABSENT": ("reboots_wipes_5", "agreement"),
+    "ROLLBACK_LIMIT_FROM_PARENT": ("reboots_raise", "agreement"),
+    "ROLLBACK_LIMIT_OF_OWN_ROUND": ("reboots_grown", "agreement"),
+    "WITNESS_COVERS_PROMISE": ("vote_witness_3", "agreement"),
+    "WITNESS_COVERS_VOTE": ("vote_witness_2", "agreement"),
+    "WITNESS_COMPARE_AND_SET": ("vote_witness_2", "agreement"),
+    "AHEAD_WITNESS_IS_LOST_STATE": ("vote_witness_grown", "agreement"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
     "ONE_LIST_PER_ROUND": ("decisions", "privacy"),
     "SEEDS_PER_ROUND": ("replace_two", "privacy"),
@@ -169,7 +202,7 @@ RULES = {
 }
 
 # Further configurations that must fork without a rule: a removed site, an intact outdated member, a moved founder.
-FURTHER_COUNTEREXAMPLES = {"COPY_IS_DETECTED": ("removed", "grown_3", "moved")}
+FURTHER_COUNTEREXAMPLES = {"COPY_IS_DETECTED": ("removed", "grown_3", "moved"), "NAMED_MEMBER_NEEDS_CONFIRMATION": ("reboots_4",)}
 
 # Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {
@@ -179,6 +212,7 @@ WITNESSES = {
     "COMMIT_BY_MEMBER_THAT_LOST_STATE": "disks_5",
     "COMMIT_AFTER_LOST_MODEL": "copies_4",
     "COMMIT_AFTER_HALF_VOTED": "copies_4",
+    "COMMIT_BY_REBOOT_BALLOT": "reboots_5",
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
     "COMMIT_BY_MEMBER_WITHOUT_MODEL": "retention",

@@ -7,13 +7,22 @@
 #define WRITE_MARKER(condition) skip
 #endif
 
+/* The write also replaces the directory's token in the vote witness, which fails if another directory has done so. */
+#if VOTE_WITNESS
+#define ADVANCE_WITNESS(condition) self.other_disk.is_stale = self.other_disk.is_stale || (condition)
+#define CAN_WRITE (!self.disk.is_stale || !RULE(WITNESS_COMPARE_AND_SET))
+#else
+#define ADVANCE_WITNESS(condition) skip
+#define CAN_WRITE true
+#endif
+
 /* Proposer: start phase 1. An all-member ballot may start at any time, and names trusted incarnations too. */
 
 #define CAN_START(all_member, new_rank) ( \
-    this.rank == 0 && (r == 0 || KNOWN_PARENT != 0) && \
+    CAN_WRITE && this.rank == 0 && (r == 0 || KNOWN_PARENT != 0) && \
     HAS(self.listing_entries, KNOWN_VOTER_ENTRY) && \
     (new_rank > RANK(self.disk.promised[r]) || new_rank == RANK(self.disk.promised[r]) && MAY_RESUME) && \
-    (all_member -> (COPIES || BACKUPS) : \
+    (all_member -> (COPIES || BACKUPS || VOTE_WITNESS || HAS_ROLLBACK_LIMIT) : \
         (HAS(self.disk.recording_entries, KNOWN_VOTER_ENTRY) || !RULE(UNTRUSTED_PROPOSES_ALL_MEMBER))))
 
 /* Ballots b - 1 and b are equal only if number, proposer and incarnation are equal. */
@@ -23,13 +32,15 @@
 #define MAY_RESUME (!RULE(NEW_BALLOT_AFTER_RESTART) || \
     !RULE(ONE_ENTRY_PER_BALLOT) && HAS(self.proposing_ballots, b - 1))
 
-/* Only a higher ballot hears of an all-member ballot, and that matters only with clones. */
-#define IS_REPORTABLE (CLONES && b < BALLOTS)
-#define IS_NEWLY_NAMED(q) (HAS(peer[q].named_ballots, b) && !(peer[q].named_ballots & self.disk.all_member_ballots))
+/* Only a higher ballot hears of an all-member ballot, and that matters only with clones or reboot ballots. */
+#define IS_REPORTABLE (REPORTS_NAMES && b != ROUND1_BALLOTS && b != BALLOTS)
+#define REPORTED_BALLOTS (self.disk.all_member_ballots & ROUND_BALLOT_SET)
+#define IS_NEWLY_NAMED(q) (HAS(peer[q].named_ballots, b) && !(peer[q].named_ballots & REPORTED_BALLOTS))
 
 inline store_promise() {
     self.disk.promised[r] = b;
     WRITE_MARKER(RULE(MARKER_COVERS_PROMISE));
+    ADVANCE_WITNESS(RULE(WITNESS_COVERS_PROMISE));
     self.promised_ballots = self.promised_ballots | ((PRUNE == 0) << b);
     if
     :: !IS_TRUSTED -> ADD(self.disk.own_promise_rounds, r)
@@ -53,11 +64,13 @@ inline start_ballot(all_member, new_rank) {
         if
         :: all_member && IS_MEMBER(i) && RULE(NAMED_INCARNATION) ->
             ADD(peer[i].disk.naming_ballots, b)
-#if CLONES
+#if REPORTS_NAMES
             /* An untrusted incarnation is named explicitly, and the proposer may have learned either directory's. */
-            ; swapped = !HAS(peer[i].disk.recording_entries, 0);
-            peer[i].named_ballots = peer[i].named_ballots | ((IS_REPORTABLE && swapped) << b);
-            peer[i].other_disk.naming_ballots = peer[i].other_disk.naming_ballots | ((swapped && peer[i].is_cloned) << b)
+            ; swapped = !HAS(peer[i].disk.recording_entries, this.parent);
+            peer[i].named_ballots = peer[i].named_ballots | ((IS_REPORTABLE && swapped) << b)
+#endif
+#if CLONES
+            ; peer[i].other_disk.naming_ballots = peer[i].other_disk.naming_ballots | ((swapped && peer[i].is_cloned) << b)
 #endif
         :: else
         fi
@@ -71,7 +84,7 @@ inline start_ballot(all_member, new_rank) {
 /* Voter: promise. A repeated prepare is answered again. The proposer may use the promise at any later time. */
 
 #define CAN_PROMISE ( \
-    this.in_phase1 && IS_PHASE1_VOTER(p) && !HAS_PROMISED(p) && \
+    CAN_WRITE && this.in_phase1 && IS_PHASE1_VOTER(p) && !HAS_PROMISED(p) && \
     (this.rank >= RANK(self.disk.promised[r]) || !RULE(PROMISE_ONLY_HIGHER)) && \
     (this.is_all_member -> \
         (HAS(self.disk.naming_ballots, b) || !RULE(NAMED_INCARNATION)) : \
@@ -82,10 +95,11 @@ inline start_ballot(all_member, new_rank) {
  * skipped vote or a replaced disk is incomplete, and then discounts every untrusted disk. It guesses at its start
  * whether it will be, so that the others need not remember their disks.
  */
-#define MAY_BE_INCOMPLETE ((SKIPS || WIPES || BACKUPS || OUTDATED) && !COMPLETE_BALLOTS)
-#define IS_COMPLETE (this.is_all_member && !this.is_incomplete)
+#define MAY_BE_INCOMPLETE ((SKIPS || WIPES || BACKUPS || OUTDATED || VOTE_WITNESS) && !COMPLETE_BALLOTS)
+#define IS_COMPLETE (this.is_all_member && !this.is_incomplete && !IS_REBOOT_BALLOT)
 #define IS_REPLACED (self.disk.is_replaced && !IS_TRUSTED && RULE(REFUSE_MAJORITY_WIPED))
-#define IS_DISK_DISCOUNTED (this.is_incomplete && (RULE(REPLACED_DISK_NEEDS_TRUSTED_HALF) -> !IS_TRUSTED : IS_REPLACED))
+#define IS_DISK_DISCOUNTED (IS_REBOOT_BALLOT && IS_REPLACED && RULE(REPLACED_PROMISE_IS_ABSENT) || \
+    this.is_incomplete && (RULE(REPLACED_DISK_NEEDS_TRUSTED_HALF) -> !IS_TRUSTED : IS_REPLACED))
 #define IS_SKIP_DISCOUNTED (this.is_all_member -> RULE(LOST_MODEL_IS_LOST_STATE) : RULE(SKIP_LEAVES_HALF))
 /* With more than half of the members discounted, the ballot can never finish phase 1. */
 #define MAY_DISCOUNT (!PRUNE || !this.is_all_member || 2 * (COUNT(IS_DISCOUNTED) + 1) <= COUNT(IS_PHASE1_VOTER))
@@ -100,7 +114,7 @@ inline send_promise(is_skipped) {
     ADD(self.counted_ballots, b);
     if
     :: !IS_COMPLETE ->
-        this.reported_ballots = this.reported_ballots | self.disk.all_member_ballots;
+        this.reported_ballots = this.reported_ballots | REPORTED_BALLOTS;
         self.confirmed_ballots = self.confirmed_ballots | ((self.disk.is_confirmed && b > 1) << b)
     :: else
     fi;
@@ -121,8 +135,9 @@ inline send_promise(is_skipped) {
     (COUNT(HAS_PROMISED) == COUNT(IS_PHASE1_VOTER)) : \
     (2 * COUNT(IS_COUNTED) + !RULE(SKIP_NEEDS_MAJORITY) + 2 * !RULE(PHASE1_MAJORITY) > COUNT(IS_PHASE1_VOTER)))
 /* Half of the members, rounded up, intersect every majority. Disks that were only rebooted count if all others do. */
-#define HAS_PHASE1_QUORUM (HAS_ENOUGH_PROMISES && (IS_COMPLETE || \
-    2 * (COUNT(IS_INTACT) + !RULE(PHASE1_MAJORITY)) >= COUNT(IS_PHASE1_VOTER)))
+#define IS_PRESENT(q) (HAS_PROMISED(q) && !IS_DISCOUNTED(q))
+#define HAS_PHASE1_QUORUM (IS_REBOOT_BALLOT -> IS_REBOOT_QUORUM(IS_PRESENT) : (HAS_ENOUGH_PROMISES && (IS_COMPLETE || \
+    2 * (COUNT(IS_INTACT) + !RULE(PHASE1_MAJORITY)) >= COUNT(IS_PHASE1_VOTER))))
 #define CAN_PROPOSE (this.in_phase1 && HAS(self.proposing_ballots, b) && HAS_PHASE1_QUORUM)
 
 /* A leader keeps its ballot from one decision of a round to the next, but not the promises. */
@@ -197,6 +212,8 @@ inline propose_retention(has_parent_model) {
 #define COMMIT_BY_RECORDED_INCARNATION (r == 1 && !this.is_all_member && HAS(self.lost_rounds, 0))
 #define COMMIT_BY_ALL_MEMBER_BALLOT (this.is_all_member && COUNT(IS_TRUSTED_MEMBER) == 0)
 #define COMMIT_BY_MEMBER_THAT_LOST_STATE (this.is_all_member && HAS(self.lost_rounds, r))
+#define HAS_NO_PROMISE(q) (IS_MEMBER(q) && peer[q].disk.promised[r] == 0 && !HAS(peer[q].lost_rounds, r))
+#define COMMIT_BY_REBOOT_BALLOT (IS_REBOOT_BALLOT && COUNT(IS_TRUSTED_MEMBER) == 0 && COUNT(HAS_NO_PROMISE) > 0)
 #define COMMIT_BY_SUCCESSOR (this.entry != b)
 #define COMMIT_BY_MEMBER_WITHOUT_MODEL (!MEMBER_STORED(p))
 /* The leader of ballot 1 has a majority's promises, is running, has proposed nothing, and has not seen this ballot. */
@@ -236,19 +253,29 @@ inline check_commit() {
     (this.rank == RANK(self.disk.promised[r]) || !RULE(UNTRUSTED_EXACT_BALLOT)) && \
     (HAS(self.disk.own_promise_rounds, r) || !RULE(UNTRUSTED_OWN_PROMISE)))
 #define CAN_ACCEPT ( \
-    this.entry != 0 && IS_PHASE2_VOTER(p) && self.disk.accepted[r] != b && \
+    CAN_WRITE && this.entry != 0 && IS_PHASE2_VOTER(p) && self.disk.accepted[r] != b && \
     (this.rank >= RANK(self.disk.promised[r]) || !RULE(ACCEPT_RESPECTS_PROMISE)) && \
     (IS_PHASE2_TRUSTED || UNTRUSTED_MAY_ACCEPT))
+
+#if HAS_ROLLBACK_LIMIT
+#define HAS_COUNTED_VOTE(q) (HAS_VOTED(q) && !HAS(peer[q].ignored_ballots, b))
+#else
+#define HAS_COUNTED_VOTE(q) HAS_VOTED(q)
+#endif
 
 inline accept_entry() {
     printf("step: peer %d accepts entry %d in ballot %d\n", p, this.entry, b);
     self.stored_entries = self.stored_entries | ((RULE(MODEL_BEFORE_VOTE) && HAS_MODEL && NEEDS_STORED_MODEL) << MODEL);
     self.disk.accepted[r] = b;
     WRITE_MARKER(RULE(MARKER_COVERS_VOTE));
+    ADVANCE_WITNESS(RULE(WITNESS_COVERS_VOTE));
     self.disk.promised[r] = (RULE(ACCEPT_RAISES_PROMISE) -> b : self.disk.promised[r]);
     ADD(self.vote_ballots, b);
+#if HAS_ROLLBACK_LIMIT
+    self.ignored_ballots = self.ignored_ballots | ((this.is_reboot && IS_REPLACED && RULE(REPLACED_VOTE_IS_ABSENT)) << b);
+#endif
     if
-    :: 2 * (COUNT(HAS_VOTED) + !RULE(CERTIFICATE_MAJORITY)) > COUNT(IS_PHASE2_VOTER) -> check_commit()
+    :: 2 * (COUNT(HAS_COUNTED_VOTE) + !RULE(CERTIFICATE_MAJORITY)) > COUNT(IS_PHASE2_VOTER) -> check_commit()
     :: else
     fi
 }

@@ -10,7 +10,14 @@
 /* Fewer than a majority of the members of round r lose a promise, a vote or a voted model of that round. */
 #define HAS_LOST_STATE(q) HAS(peer[q].lost_rounds, r)
 #define IS_ROUND_MEMBER(q) HAS(peer[q].listing_entries, (r == 0 -> 0 : committed[0]))
-#define CAN_LOSE_STATE (HAS_LOST_STATE(p) || \
+/* Nor do more than the `max_rollback_count` of that round, whatever a later entry sets. */
+#if HAS_ROLLBACK_LIMIT
+#define IS_BELOW_LIMIT \
+    (COUNT(HAS_LOST_STATE) < ROLLBACK_LIMIT((r == 0 && RULE(ROLLBACK_LIMIT_OF_OWN_ROUND) -> 0 : committed[0])))
+#else
+#define IS_BELOW_LIMIT true
+#endif
+#define CAN_LOSE_STATE (HAS_LOST_STATE(p) || IS_BELOW_LIMIT && \
     2 * (COUNT(HAS_LOST_STATE) + RULE(MINORITY_LOSES_STATE)) <= COUNT(IS_ROUND_MEMBER))
 
 inline stop_proposer() {
@@ -64,7 +71,7 @@ inline restore_disk(old_promise, old_vote) {
     draw_incarnation();
     self.disk.promised[r] = old_promise;
     self.disk.accepted[r] = old_vote;
-    self.disk.all_member_ballots = 0;
+    self.disk.all_member_ballots = self.disk.all_member_ballots & ~ROUND_BALLOT_SET;
     self.disk.is_replaced = false;
     ADD(self.lost_rounds, r)
 }
@@ -160,7 +167,7 @@ inline confirm_disk() {
     }
 }
 
-#if CLONES
+#if CLONES || VOTE_WITNESS
 #define SWAP_FIELD(field) \
     swapped = self.disk.field; self.disk.field = self.other_disk.field; self.other_disk.field = swapped
 
@@ -174,7 +181,9 @@ inline swap_disks() {
     SWAP_FIELD(is_replaced);
     SWAP_FIELD(all_member_ballots)
 }
+#endif
 
+#if CLONES
 /* Each directory misses the other's later votes, so a cloned peer counts as one that lost state. */
 #define IS_CLONED(q) peer[q].is_cloned
 #define CAN_MOVE (IS_FOUNDER(p) && (2 * (COUNT(IS_CLONED) + 1) != COUNT(IS_FOUNDER) || !RULE(ORIGINALS_ARE_NO_HALF)))

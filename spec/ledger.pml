@@ -25,10 +25,16 @@ mtype = {
     NEXT_MEMBERS_STORE_MODEL, PHASE1_PER_DECISION, FIRST_VOTE_NEEDS_MODEL, NEW_MODEL_NEEDS_STORAGE,
     AHEAD_MARKER_DISTRUSTS, MISSING_MARKER_DISTRUSTS, MARKER_COVERS_PROMISE, MARKER_COVERS_VOTE, CONFIRM_ONLY_CURRENT_DISK,
     MARKER_SPANS_INCARNATIONS, MARKER_NEVER_DECREASES,
+    REBOOT_QUORUM_SIZE, REBOOT_QUORUM_IS_MAJORITY, REPLACED_PROMISE_IS_ABSENT,
+    REPLACED_VOTE_IS_ABSENT, ROLLBACK_LIMIT_FROM_PARENT, ROLLBACK_LIMIT_OF_OWN_ROUND,
+    WITNESS_COVERS_PROMISE, WITNESS_COVERS_VOTE, WITNESS_COMPARE_AND_SET, AHEAD_WITNESS_IS_LOST_STATE,
     RELEASE_AFTER_COMMIT, ONE_LIST_PER_ROUND, SEEDS_PER_ROUND
 }
 #define RULE(name) (REMOVED_RULE != name)
 
+#define HAS_ROLLBACK_LIMIT (MAX_ROLLBACKS >= 0)
+#define CHANGES_ROLLBACK_LIMIT (NEXT_MAX_ROLLBACKS >= 0)
+#define REPORTS_NAMES (CLONES || HAS_ROLLBACK_LIMIT)
 #define BALLOTS (ROUND1_BALLOTS + ROUND2_BALLOTS)
 #if ROUND2_BALLOTS
 #define ROUNDS 2
@@ -49,14 +55,17 @@ typedef Disk {
     byte naming_ballots;       /* all-member ballots that name this incarnation and await its promise */
     byte started_ballots;      /* started by this incarnation; only with BALLOT_REUSE */
     byte is_replaced;          /* known to be empty, rolled back or a copy; only with WIPES or BACKUPS */
+#if VOTE_WITNESS
+    byte is_stale;
+#endif
     byte is_confirmed;         /* only with CLONES */
-    byte all_member_ballots    /* those that it promised and that first named a peer; only with CLONES */
+    byte all_member_ballots    /* those that it promised and that first named a peer; only with REPORTS_NAMES */
 }
 
 /* Every reference to a peer is inside its own record, so sorting the records preserves the state's meaning. */
 typedef Peer {
     Disk disk;
-#if CLONES
+#if CLONES || VOTE_WITNESS
     Disk other_disk;           /* the second directory of a peer whose original survived a copy */
 #endif
 #if ROLLBACKS
@@ -67,8 +76,11 @@ typedef Peer {
 #if UNMASKING
     byte released_lists;       /* history; only without RELEASE_AFTER_COMMIT */
 #endif
+#if HAS_ROLLBACK_LIMIT
+    byte ignored_ballots;      /* reboot ballots in which a replaced disk sent the accept response */
+#endif
     byte is_cloned;
-    byte named_ballots;        /* all-member ballots that name an untrusted incarnation; only with CLONES */
+    byte named_ballots;        /* all-member ballots that name an untrusted incarnation; only with REPORTS_NAMES */
     byte confirmed_ballots;    /* the counted promise came from a confirmed disk; only with CLONES */
     byte proposing_ballots;    /* volatile */
     byte is_next_member;       /* listed by an entry that changes the members */
@@ -88,10 +100,14 @@ typedef Ballot {
     byte is_all_member;
     byte in_phase1;
     byte is_incomplete;        /* an all-member ballot that accepts replaced disks and skipped votes */
-    byte reported_ballots;     /* all-member ballots in the counted promises; only with CLONES */
+    byte reported_ballots;     /* all-member ballots in the counted promises; only with REPORTS_NAMES */
 #if RETENTION
     byte changes_retention;    /* of the entry that this ballot created */
     byte keeps_model;          /* that entry has neither updates nor a revert */
+#endif
+#if HAS_ROLLBACK_LIMIT
+    byte is_reboot;            /* an all-member ballot that ends phase 1 with the quorum of `max_rollback_count` */
+    byte changes_limit;        /* the entry that this ballot created sets NEXT_MAX_ROLLBACKS */
 #endif
     byte highest;              /* highest accepted ballot in the counted promises */
     byte entry                 /* 0 until the accept request is sent */
@@ -109,6 +125,8 @@ byte i, j, swapped;            /* scratch variables, 0 between steps */
 #define r (b > ROUND1_BALLOTS)
 #define self peer[p]
 #define this ballot[b]
+#define ROUND1_BALLOT_SET ((2 << ROUND1_BALLOTS) - 1)
+#define ROUND_BALLOT_SET (r == 0 -> ROUND1_BALLOT_SET : ~ROUND1_BALLOT_SET)
 #define RANK(index) ballot[index].rank
 
 #if PEERS == 2
@@ -141,6 +159,19 @@ byte i, j, swapped;            /* scratch variables, 0 between steps */
 #define IS_INTACT(q) (IS_COUNTED(q) && !IS_DISCOUNTED(q))
 #define HAS_VOTED(q) (IS_PHASE2_VOTER(q) && (HAS(peer[q].vote_ballots, b) || \
     !RULE(CERTIFICATE_ONE_BALLOT) && HAS(peer[q].stored_entries, this.entry)))
+
+/* `max_rollback_count` after an entry, and the quorum max(m, n - m + min(r, m - 1) + 1) of a reboot ballot. */
+#if HAS_ROLLBACK_LIMIT
+#define ROLLBACK_LIMIT(index) (ballot[index].changes_limit -> NEXT_MAX_ROLLBACKS : MAX_ROLLBACKS)
+#define BALLOT_LIMIT ROLLBACK_LIMIT((RULE(ROLLBACK_LIMIT_FROM_PARENT) -> this.parent : 0))
+#define IS_REBOOT_QUORUM(test) (COUNT(test) == COUNT(IS_MEMBER) || \
+    COUNT(test) + !RULE(REBOOT_QUORUM_SIZE) > (COUNT(IS_MEMBER) - 1) / 2 + BALLOT_LIMIT && \
+    (IS_MAJORITY(test, IS_MEMBER) || !RULE(REBOOT_QUORUM_IS_MAJORITY)))
+#define IS_REBOOT_BALLOT this.is_reboot
+#else
+#define IS_REBOOT_QUORUM(test) false
+#define IS_REBOOT_BALLOT false
+#endif
 
 /* A model is identified by the entry that produced it. A full disk votes for a change of `retention` without it. */
 #if RETENTION
@@ -175,6 +206,9 @@ c_code {
 
 #include "consensus.pml"
 #include "faults.pml"
+#if VOTE_WITNESS
+#include "vote_witness.pml"
+#endif
 #if UNMASKING
 #include "unmasking.pml"
 #endif
@@ -189,6 +223,18 @@ end:
     :: STEP(CAN_PROPOSE, propose_entry(false))
     :: STEP(CAN_ACCEPT, accept_entry())
     :: STEP(b == 1 && CAN_RESTART, crash_peer())
+#if HAS_ROLLBACK_LIMIT
+    :: STEP(CAN_START(true, b), start_ballot(true, b); this.is_reboot = true)
+#endif
+#if CHANGES_ROLLBACK_LIMIT
+    :: STEP(IS_PREPARING_CHANGE && CAN_PROPOSE, this.changes_limit = true; propose_entry(false))
+    :: STEP(NEXT_MEMBERS && CAN_PROPOSE_CHANGE, this.changes_limit = true; propose_entry(true))
+#endif
+#if VOTE_WITNESS
+    :: STEP(b == 1, take_image())
+    :: STEP(b == 1 && CAN_RESTART, resume_image())
+    :: STEP(b == 1 && self.disk.is_stale, start_stale_disk())
+#endif
 #if SKIPS
     :: STEP(CAN_SKIP_VOTE, send_promise(true))
 #endif
@@ -253,6 +299,9 @@ init {
             peer[i].disk.recording_entries = (i < MEMBERS);
 #if ROLLBACKS
             peer[i].snapshot.recording_entries = (i < MEMBERS);
+#endif
+#if VOTE_WITNESS
+            peer[i].other_disk.recording_entries = (i < MEMBERS);
 #endif
             peer[i].is_next_member = (i >= PEERS - NEXT_MEMBERS)
         }
