@@ -18,6 +18,7 @@ from typing import Any
 
 from swarmledger.merge.schema import Buffer
 from swarmledger.storage.disk import DirtyPages
+from swarmledger.storage.vote_witness import WitnessDirectory
 
 _UNLIMITED_FREE_BYTES = 2**40
 _DATABASE_PAGE_BYTES = 4096
@@ -149,6 +150,7 @@ class SimulatedDisk:
         self.database = self.synced_database = b""
         self.marker = self.site_marker = b""
         """In the machine's memory, so a power loss erases it."""
+        self.vote_witness: WitnessDirectory | None = None
         self.identities = [next(_IDENTITIES).to_bytes(16) for _ in range(2)]
         """A snapshot and a restore of only the database preserve them, and a file-level copy does not."""
         self.is_database_file_synced = True

@@ -202,7 +202,10 @@ RULES = {
 }
 
 # Further configurations that must fork without a rule: a removed site, an intact outdated member, a moved founder.
-FURTHER_COUNTEREXAMPLES = {"COPY_IS_DETECTED": ("removed", "grown_3", "moved"), "NAMED_MEMBER_NEEDS_CONFIRMATION": ("reboots_4",)}
+FURTHER_COUNTEREXAMPLES = {
+    "COPY_IS_DETECTED": ("removed", "grown_3", "moved"),
+    "NAMED_MEMBER_NEEDS_CONFIRMATION": ("reboots_4",),
+}
 
 # Predicate in consensus.pml or storage.pml -> configuration in which a commit or a state must satisfy it.
 WITNESSES = {

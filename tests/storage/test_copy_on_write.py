@@ -63,7 +63,6 @@ from swarmledger.storage.disk import LocalDisk
 LocalDisk(root).reset_log_index()
 """
 SNAPSHOT_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shared block is copied in any case")
-EXISTING_RESERVE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not allocated again")
 
 pytestmark = pytest.mark.skipif(not all(map(shutil.which, ("mkfs.btrfs", "btrfs"))), reason="requires btrfs-progs")
 
@@ -105,7 +104,7 @@ def test_index_that_another_process_uses_is_not_reset(tmp_path):
             assert index_path.stat().st_size == expected_bytes > 0
 
 
-@pytest.mark.parametrize("has_reserve", [False, pytest.param(True, marks=EXISTING_RESERVE_MARK)])
+@pytest.mark.parametrize("has_reserve", [False, True])
 def test_each_step_of_the_reserve_frees_space_on_btrfs(tmp_path, has_reserve):
     def measure_free_bytes():
         subprocess.run(["sync", "-f", volume_path], check=True)
@@ -115,7 +114,8 @@ def test_each_step_of_the_reserve_frees_space_on_btrfs(tmp_path, has_reserve):
         disk = LocalDisk(volume_path)
         if has_reserve:
             disk.open_file("reserve", create=True).resize(reserve._FILE_BYTES)
-        reserve.refill_reserve(disk, 0)
+        with contextlib.closing(Database(disk)) as database:
+            database.refill_reserve()
         free_bytes = measure_free_bytes()
         for _ in range(4):
             reserve._release_step(disk, reserve._FILE_NAMES)

@@ -30,15 +30,13 @@ def write_legacy_marker(data_path, content=None):
     return path
 
 
-def test_marker_of_an_earlier_release_is_read_and_kept_current(tmp_path):
+def test_marker_of_an_earlier_release_is_read_and_removed_by_the_first_write(tmp_path):
     legacy_path = write_legacy_marker(tmp_path)
     for read_only in (True, False, True):
         disk = open_disk(tmp_path, read_only=read_only)
         assert (disk.read_marker(), disk.is_marker_displaced()) == (encode_witness(1), False)
     open_disk(tmp_path).write_marker(encode_witness(2))
-    data = legacy_path.read_bytes()
-    assert data[1 : 1 + data[0]] == encode_witness(2)
-    legacy_path.unlink()
+    assert not legacy_path.exists()
     assert open_disk(tmp_path).read_marker() == encode_witness(2)
 
 
@@ -59,12 +57,12 @@ def test_incarnation_identifies_a_legacy_marker_despite_a_wrong_clock(tmp_path, 
     assert disk.read_marker() == expected
 
 
-def test_legacy_marker_is_used_if_the_new_one_cannot_be_created(tmp_path):
+def test_no_outdated_legacy_marker_remains_if_the_new_one_cannot_be_created(tmp_path):
     write_legacy_marker(tmp_path)
     marker.get_marker_path(tmp_path, b"key").mkdir()
     assert open_disk(tmp_path).read_marker() == encode_witness(1)
     open_disk(tmp_path).write_marker(encode_witness(2))
-    assert open_disk(tmp_path).read_marker() == encode_witness(2)
+    assert open_disk(tmp_path).read_marker() == b""
 
 
 def test_legacy_marker_from_before_the_directory_is_ignored(tmp_path, monkeypatch):

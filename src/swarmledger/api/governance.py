@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from aiohttp import web
 
-from swarmledger.api.handling import PEER, create_json_response, get_view, read_json_body
+from swarmledger.api.handling import PEER, create_json_response, get_view, parse_query, read_json_body
 from swarmledger.documents import check_depth
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.ledger.consortium import check_requested_change
@@ -37,6 +37,10 @@ class _ProposalBody(msgspec.Struct, forbid_unknown_fields=True):
     accept_model_loss: bool = False
     site_id: str | None = None
     exclude_outdated: bool = False
+
+
+class _ConfirmationQuery(msgspec.Struct):
+    accept_vote_loss: bool = False
 
 
 async def list_proposals(request: web.Request) -> web.Response:
@@ -85,7 +89,7 @@ async def withdraw_approval(request: web.Request) -> web.Response:
 
 
 async def confirm_disk(request: web.Request) -> web.Response:
-    await approvals.confirm_disk(request.app[PEER])
+    await approvals.confirm_disk(request.app[PEER], parse_query(request, _ConfirmationQuery).accept_vote_loss)
     return create_json_response({"is_confirmed": True})
 
 

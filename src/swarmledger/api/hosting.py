@@ -95,7 +95,9 @@ class PeerHost:
             local_config.require_min_updates or 1,
         )
         runtime = ThreadRuntime()
-        disk = disk or LocalDisk(site.data_path, local_peer_count=self.local_peer_count)
+        disk = disk or LocalDisk(
+            site.data_path, local_peer_count=self.local_peer_count, vote_witness_path=site.resolve_vote_witness()
+        )
         async with contextlib.AsyncExitStack() as stack:
 
             def open_directory() -> tuple[Genesis, StoredState]:

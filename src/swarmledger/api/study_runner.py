@@ -212,7 +212,14 @@ class StudyRunner:
         self._remove_file(SUSPENSION_NAME)
         site.sync_files()
         model_bytes = create_layout(genesis).file_size
-        disk = StudyDisk(site.data_path, self._budget, self._usage, model_bytes, self._host.local_peer_count)
+        disk = StudyDisk(
+            site.data_path,
+            self._budget,
+            self._usage,
+            model_bytes,
+            self._host.local_peer_count,
+            site.resolve_vote_witness(),
+        )
         return disk, (site.path / RESTORED_NAME).exists()
 
     def _list_seeds(self) -> list[str]:

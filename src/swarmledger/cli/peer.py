@@ -81,8 +81,9 @@ def dashboard_command(site_directory: Path, as_json: bool) -> None:
 
 @click.command("confirm-disk")
 @site_argument
+@click.option("--accept-vote-loss", is_flag=True, help="Confirm a copy that lacks its last vote. This risks a fork.")
 @json_option
-def confirm_disk_command(site_directory: Path, as_json: bool) -> None:
+def confirm_disk_command(site_directory: Path, accept_vote_loss: bool, as_json: bool) -> None:
     """State that this disk was not rolled back.
 
     After a reboot or a move, a peer votes once a quorum has recorded its disk. If too many members wait for that, this
@@ -93,8 +94,8 @@ def confirm_disk_command(site_directory: Path, as_json: bool) -> None:
     from swarmledger.site.directory import Site
     from swarmledger.site.studies import list_voting_paths
 
-    results = map_studies(_confirm_disk, list_voting_paths(Site(site_directory)))
-    _confirm_disk(site_directory)
+    results = map_studies(lambda path: _confirm_disk(path, accept_vote_loss), list_voting_paths(Site(site_directory)))
+    _confirm_disk(site_directory, accept_vote_loss)
     if errors := [f"study {name}: {result}" for name, result in results.items() if result is not None]:
         raise SwarmLedgerError(f"the other data directories are confirmed, but not these: {'; '.join(errors)}")
     print_result({"is_confirmed": True}, as_json, "The disk is confirmed until the next reboot.")
@@ -135,14 +136,15 @@ def _check_studies(site_directory: Path, studies: list[dict[str, Any]], no_verif
     ]
 
 
-def _confirm_disk(site_directory: Path) -> None:
+def _confirm_disk(site_directory: Path, accepts_vote_loss: bool) -> None:
     from swarmledger.site.confirmation import confirm_stopped_site
     from swarmledger.site.directory import Site
 
+    query = "?accept_vote_loss=true" if accepts_vote_loss else ""
     try:
-        ApiConnection.from_site(site_directory).request_json("POST", "/v1/disk/confirm")
+        ApiConnection.from_site(site_directory).request_json("POST", f"/v1/disk/confirm{query}")
     except PeerUnreachableError:
-        confirm_stopped_site(Site(site_directory))
+        confirm_stopped_site(Site(site_directory), accepts_vote_loss)
 
 
 def _summarize_status(status: dict[str, Any]) -> dict[str, object]:

@@ -81,6 +81,11 @@ def _verify_site(site: Site, study_id: str | None, as_json: bool) -> None:
     with SiteReader(site, is_thorough=True) as reader:
         check_study_id(reader.genesis, study_id, site.genesis_path)
         problems = [reader.database_error] if reader.database_error else []
+        if reader.is_incomplete_copy and not problems:
+            problems.append(
+                "this copy's database lacks the vote in data/last-vote, because its log was truncated or it was copied "
+                "during that vote; repeat the backup, or let `swarmledger run` recover from the other members"
+            )
         if reader.fork is not None:
             problems.append(f"the ledger has forked: {reader.fork.describe()}")
         try:

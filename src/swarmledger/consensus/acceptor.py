@@ -47,6 +47,8 @@ class VoterState(Record, frozen=True):
     """Whether the files were copied, so that they may be a backup of any age."""
     has_earlier_promise: bool = False
     """Whether a ballot below `promised` was promised in this instance."""
+    lacks_last_vote: bool = False
+    """Whether the copy's database is older than its `last-vote`, as after a truncation or a backup during a vote."""
 
     @property
     def position(self) -> Position:
@@ -68,6 +70,7 @@ class VoterState(Record, frozen=True):
             decision_count=position[1],
             confirmed_incarnation=self.confirmed_incarnation,
             is_copy=self.is_copy,
+            lacks_last_vote=self.lacks_last_vote,
         )
 
 

@@ -54,15 +54,25 @@ class PhaseOneResult(NamedTuple):
     constraint: Acceptance | None
 
 
-def intersects_majorities(state: StudyState, member_count: int) -> bool:
-    return member_count + state.members.majority > len(state.members)
+def count_blocking_members(state: StudyState) -> int:
+    """Return how many members intersect every majority."""
+    return len(state.members) - state.members.majority + 1
+
+
+def count_reboot_quorum(state: StudyState) -> int:
+    """Return how many disks that were at most rebooted meet every majority in one that was not rolled back."""
+    member_count, majority = len(state.members), state.members.majority
+    if (rollback_count := state.settings.max_rollback_count) is None:
+        return member_count
+    return max(majority, member_count - majority + min(rollback_count, majority - 1) + 1)
 
 
 def select_ordinary_voters(state: StudyState, reports: Mapping[Key, VoterReport]) -> list[VoterReport]:
     """Return those of the members' `reports` that count in an ordinary ballot.
 
     A copy may have voted in an all-member ballot that named it. If its original runs again, that one is trusted and
-    knows nothing of those votes. So a named member counts only with a disk that its operator has confirmed.
+    knows nothing of those votes. So a named member counts only with a disk that its operator has confirmed. That
+    also discards the promise of a member that was then rolled back, and has voted in a lower reboot ballot.
     """
     index_sets = {
         report.unnamed_members
@@ -91,6 +101,8 @@ class Proposer:
         self.value_hash = b""
         self._state = state
         self._result: PhaseOneResult | None = None
+        self._is_reboot_ballot = False
+        """Whether phase 1 has ended with `count_reboot_quorum`. Replaced disks then count as absent in both phases."""
         self._votes: dict[int, bytes] = {}
 
     @property
@@ -107,10 +119,10 @@ class Proposer:
         """Return the result of phase 1, or None while it lacks a quorum. The first result is final.
 
         The promises of ordinary voters must intersect every majority. Voters that accepted an unobtainable model are
-        left out of them. An all-member ballot also relies on untrusted disks if all of them were only rebooted, and no
-        vote is left out. Nothing else limits how many members have lost state, because the ledger may be outdated.
+        left out of them. An all-member ballot needs every member's promise for that, or else a reboot quorum. Nothing
+        else limits how many members have lost state, because the ledger may be outdated.
         """
-        members = self._state.members
+        members, blocking_count = self._state.members, count_blocking_members(self._state)
         if self._result is None and len(reports) >= members.majority:
             promised = {
                 key: report
@@ -119,25 +131,19 @@ class Proposer:
                 and is_voter(self._state, self.prepare, key, report)
             }
             voters = select_ordinary_voters(self._state, promised)
-            if not self.prepare.named_incarnations and len(voters) >= members.majority:
-                self._result = self._select_constraint(voters, voters, is_model_available)
-            elif self.prepare.named_incarnations and len(promised) == len(members):
-                self._result = self._select_constraint(list(promised.values()), voters, is_model_available)
+            if not self.prepare.named_incarnations:
+                if len(voters) >= members.majority:
+                    self._result = _select_constraint(voters, voters, blocking_count, is_model_available)
+                return self._result
+            if len(promised) == len(members):
+                self._result = _select_constraint(list(promised.values()), voters, blocking_count, is_model_available)
+            if self._result is None:
+                rebooted = [report for report in promised.values() if not report.is_replaced]
+                self._result = _select_constraint(
+                    rebooted, rebooted, count_reboot_quorum(self._state), is_model_available
+                )
+                self._is_reboot_ballot = self._result is not None
         return self._result
-
-    def _select_constraint(
-        self, promises: list[VoterReport], voters: list[VoterReport], is_model_available: Callable[[bytes], bool]
-    ) -> PhaseOneResult | None:
-        """`voters` are the ordinary voters among `promises`."""
-        intact_count, constraint = len(voters), None
-        is_complete = not any(report.is_replaced for report in promises)
-        votes = [(report.acceptance, report) for report in promises if report.acceptance]
-        for acceptance, report in sorted(votes, key=lambda vote: vote[0].ballot, reverse=True):
-            if acceptance.model_hash is None or is_model_available(acceptance.model_hash):
-                constraint = acceptance
-                break
-            intact_count, is_complete = intact_count - (report in voters), False
-        return PhaseOneResult(constraint) if is_complete or intersects_majorities(self._state, intact_count) else None
 
     def propose_value(self, value: Entry | Decision) -> None:
         value_hash = hash_value(value)
@@ -151,7 +157,12 @@ class Proposer:
         ballot, members = self.prepare.ballot, self._state.members
         for key, report in reports.items():
             acceptance, index = report.acceptance, members.indices.get(key)
-            if acceptance is None or index is None or index in self._votes:
+            if (
+                acceptance is None
+                or index is None
+                or index in self._votes
+                or (self._is_reboot_ballot and report.is_replaced)
+            ):
                 continue
             if (acceptance.ballot, acceptance.value_hash) != (ballot, self.value_hash):
                 continue
@@ -162,3 +173,18 @@ class Proposer:
         if len(self._votes) < members.majority:
             return None
         return Certificate(ballot, tuple(sorted(self._votes.items())))
+
+
+def _select_constraint(
+    promises: list[VoterReport], counted: list[VoterReport], min_count: int, is_model_available: Callable[[bytes], bool]
+) -> PhaseOneResult | None:
+    """Return the highest vote with an obtainable model, if `min_count` of the `counted` promises have no higher one."""
+    if (count := len(counted)) < min_count:
+        return None
+    constraint, votes = None, [(report.acceptance, report) for report in promises if report.acceptance]
+    for acceptance, report in sorted(votes, key=lambda vote: vote[0].ballot, reverse=True):
+        if acceptance.model_hash is None or is_model_available(acceptance.model_hash):
+            constraint = acceptance
+            break
+        count -= report in counted
+    return PhaseOneResult(constraint) if count >= min_count else None

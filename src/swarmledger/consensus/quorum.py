@@ -3,7 +3,12 @@
 from collections.abc import Mapping
 
 from swarmledger.consensus.acceptor import is_trusted_voter
-from swarmledger.consensus.proposer import VoterReport, intersects_majorities, select_ordinary_voters
+from swarmledger.consensus.proposer import (
+    VoterReport,
+    count_blocking_members,
+    count_reboot_quorum,
+    select_ordinary_voters,
+)
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 
@@ -31,6 +36,10 @@ class QuorumCounter:
         return len(self._lost_keys) >= self._state.members.majority
 
     @property
+    def has_reboot_quorum(self) -> bool:
+        return len(self._reports) - len(self._replaced_keys) >= count_reboot_quorum(self._state)
+
+    @property
     def _has_ordinary_quorum(self) -> bool:
         voters = self._list_ordinary_voters() if self._all_member_keys else self.trusted_keys
         return len(voters) >= self._state.members.majority
@@ -38,11 +47,11 @@ class QuorumCounter:
     @property
     def _has_all_member_quorum(self) -> bool:
         """Each earlier majority must have a member with its vote; see `Proposer.evaluate_promises`."""
+        if self.has_reboot_quorum:
+            return True
         if len(self._reports) < len(self._state.members):
             return False
-        if not self._replaced_keys:
-            return True
-        return intersects_majorities(self._state, len(select_ordinary_voters(self._state, self._reports)))
+        return len(select_ordinary_voters(self._state, self._reports)) >= count_blocking_members(self._state)
 
     def set_report(self, key: Key, report: VoterReport | None) -> None:
         for keys in (self.trusted_keys, self._all_member_keys, self._replaced_keys, self._lost_keys):
@@ -69,8 +78,8 @@ class QuorumCounter:
         return self._find_untrusted_incarnations() or {key: report.incarnation for key, report in self._reports.items()}
 
     def find_rebooted_incarnations(self) -> dict[Key, bytes]:
-        """Return the untrusted incarnations, if every member is online and no disk was replaced."""
-        return self._find_untrusted_incarnations() if self._has_all_member_quorum and not self._replaced_keys else {}
+        """Return the untrusted incarnations, if the disks that were at most rebooted are a quorum."""
+        return self._find_untrusted_incarnations() if self.has_reboot_quorum else {}
 
     def list_possible_originals(self) -> list[Key]:
         """Return the trusted members that ordinary ballots leave out, because a copy of their disk may have voted."""

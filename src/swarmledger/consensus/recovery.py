@@ -22,6 +22,8 @@ class DistrustCause(enum.Enum):
     CORRUPT = "the database failed an integrity check"
     UNCONFIRMED = "after a reboot, nothing shows that the data directory is current"
     COPIED = "the data directory is a copy, and nothing shows that it is current"
+    INCOMPLETE_COPY = "the data directory is a copy whose database lacks the vote in data/last-vote"
+    WITNESS_AHEAD = "the vote_witness has a vote that this data directory lacks"
     ROLLED_BACK = "the data directory was rolled back"
     RESTORED = "the peer was started with --restored"
     SUPERSEDED = "the ledger superseded this data directory"
@@ -30,7 +32,11 @@ class DistrustCause(enum.Enum):
 
     @property
     def shows_lost_state(self) -> bool:
-        return self not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED)
+        return self is not DistrustCause.UNCONFIRMED and not self.shows_copy
+
+    @property
+    def shows_copy(self) -> bool:
+        return self in (DistrustCause.COPIED, DistrustCause.INCOMPLETE_COPY)
 
 
 class VoteWitness(Record, frozen=True):
@@ -45,13 +51,17 @@ def renew_incarnation(
 ) -> VoterState:
     """Return `voter` under a new incarnation. It keeps its votes, which an all-member ballot needs."""
     has_lost_state = cause.shows_lost_state or is_known_lost(voter, state, key)
-    is_copy = cause is DistrustCause.COPIED or is_unrecorded_copy(voter, state, key)
     return msgspec.structs.replace(
-        voter, incarnation=incarnation, has_lost_state=has_lost_state, confirmed_incarnation=b"", is_copy=is_copy
+        voter,
+        incarnation=incarnation,
+        has_lost_state=has_lost_state,
+        confirmed_incarnation=b"",
+        is_copy=cause.shows_copy or is_unrecorded_copy(voter, state, key),
+        lacks_last_vote=cause is DistrustCause.INCOMPLETE_COPY or is_incomplete_copy(voter, state, key),
     )
 
 
-def confirm_disk(voter: VoterState, state: StudyState, key: Key) -> VoterState:
+def confirm_disk(voter: VoterState, state: StudyState, key: Key, accepts_vote_loss: bool = False) -> VoterState:
     """Return `voter` as a holder of all votes of the recorded incarnation, unless it is known to lack some."""
     if is_trusted_voter(state, key, voter):
         return voter
@@ -65,8 +75,15 @@ def confirm_disk(voter: VoterState, state: StudyState, key: Key) -> VoterState:
         raise RequestError(
             "not_member", f"this site is no member in round {state.round + 1}, so its disk has no votes to confirm"
         )
+    if voter.lacks_last_vote and not accepts_vote_loss:
+        raise RequestError(
+            "lost_state",
+            "this copy is known to have lost votes, because its database lacks the vote in data/last-vote. Wait until "
+            "the other members record it. If they cannot, pass --accept-vote-loss, which may commit a second model "
+            "for a round that no running site has",
+        )
     return msgspec.structs.replace(
-        voter, confirmed_incarnation=state.members.get_member(key).incarnation, is_copy=False
+        voter, confirmed_incarnation=state.members.get_member(key).incarnation, is_copy=False, lacks_last_vote=False
     )
 
 
@@ -76,6 +93,10 @@ def is_known_lost(voter: VoterState, state: StudyState, key: Key) -> bool:
 
 def is_unrecorded_copy(voter: VoterState, state: StudyState, key: Key) -> bool:
     return voter.is_copy and not state.is_trusted(key, voter.incarnation)
+
+
+def is_incomplete_copy(voter: VoterState, state: StudyState, key: Key) -> bool:
+    return voter.lacks_last_vote and is_unrecorded_copy(voter, state, key)
 
 
 def may_skip_certificates(

@@ -129,9 +129,15 @@ class StudyDisk(LocalDisk):
     """Refuses a further model file beyond the study's budget. The ledger and the votes can still be written."""
 
     def __init__(
-        self, root: Path, budget: SiteBudget, usage: StudyUsage, model_bytes: int, local_peer_count: int
+        self,
+        root: Path,
+        budget: SiteBudget,
+        usage: StudyUsage,
+        model_bytes: int,
+        local_peer_count: int,
+        vote_witness_path: Path | None = None,
     ) -> None:
-        super().__init__(root, local_peer_count=local_peer_count)
+        super().__init__(root, local_peer_count=local_peer_count, vote_witness_path=vote_witness_path)
         self._budget = budget
         self._usage = usage
         self._model_bytes = model_bytes

@@ -8,6 +8,7 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
+from swarmledger.doctor.rollback_evidence import describe_marker_removal, describe_witness_problem
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key, format_fingerprint
@@ -92,6 +93,9 @@ def inspect_site(site: Site, extra_members: Sequence[Member], timeout_seconds: f
                 inspection.study_id = reader.genesis.origin.consortium_id
             if reader.genesis.is_consortium:
                 inspection.checks = [check for check in inspection.checks if not _is_about_training(check)]
+    for name, problem in (("markers", describe_marker_removal()), ("vote_witness", describe_witness_problem(site))):
+        if problem is not None:
+            inspection.checks.append(Check(name, "warning", problem))
     inspection.members += extra_members
     listed_members = extra_members if inspection.is_running else inspection.members
     targets = [Target(member.name, format_fingerprint(member.key), member.address) for member in listed_members]

@@ -83,6 +83,8 @@ class StudySettings(_Table, frozen=True):
     """The first merge waits until this many online members have had a trainer."""
     min_first_updates: Count | None = None
     """The fewest updates of the first merge. See `consortium/first_sums.py`."""
+    max_rollback_count: Annotated[int, Meta(ge=0, le=2**40)] | None = None
+    """The most members that are rolled back undetected at one time. None stands for one less than a majority."""
 
     @property
     def effective_clip_distance(self) -> float:

@@ -207,14 +207,14 @@ async def withdraw_approval(peer: Peer, id_prefix: str) -> dict[str, Any]:
     return _describe_state(peer, proposal_id)
 
 
-async def confirm_disk(peer: Peer) -> None:
+async def confirm_disk(peer: Peer, accepts_vote_loss: bool = False) -> None:
     """Return once the statement that this disk was not rolled back is durable."""
     voter = peer.replica.voter
     if peer.key in peer.replica.table.counter.list_possible_originals():
         raise RequestError(
             "lost_state", "another copy of this data directory has run and may have voted, so it cannot be confirmed"
         )
-    voter.request_confirmation()
+    voter.request_confirmation(accepts_vote_loss)
     peer.stepper.wake()
     await peer.stepper.wait_until(lambda: not voter.is_confirming)
     # The peer may have found a lost vote meanwhile, which raises here.

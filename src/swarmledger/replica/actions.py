@@ -99,3 +99,4 @@ class Environment(NamedTuple):
     get_wall_time: Callable[[], float]
     create_token: Callable[[int], bytes]
     choose_random_key: Callable[[Sequence[Key]], Key]
+    has_vote_witness: bool = False

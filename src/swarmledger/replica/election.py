@@ -8,7 +8,7 @@ from collections.abc import Callable
 from swarmledger import tuning
 from swarmledger.consensus.acceptor import Prepare
 from swarmledger.consensus.election import is_campaign_turn, rotate_members, wins_pre_vote
-from swarmledger.consensus.proposer import create_ballot
+from swarmledger.consensus.proposer import count_reboot_quorum, create_ballot
 from swarmledger.ledger.entry import Ballot
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed
@@ -242,11 +242,12 @@ class Election:
         )
 
     def _has_all_heartbeats(self, now: float) -> bool:
-        """An all-member ballot blocks its instance until it ends, so it waits for a new heartbeat of every member."""
+        """An all-member ballot blocks its instance until it ends, so it waits for new heartbeats of its quorum."""
         if self._all_online_since is None or now - self._all_online_since > self._detector.timeout_seconds:
             self._all_online_since = now
-        online = self._detector.online
-        return all(online[key].received_at > self._all_online_since for key in self._history.state.members.keys)
+        state, online = self._history.state, self._detector.online
+        count = sum(online[key].received_at > self._all_online_since for key in state.members.keys if key in online)
+        return count >= (count_reboot_quorum(state) if self._table.counter.has_reboot_quorum else len(state.members))
 
     def _start_ballot(self, now: float) -> None:
         state, voter, current = self._history.state, self._voter, self._table.current

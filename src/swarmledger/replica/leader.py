@@ -48,6 +48,7 @@ class Leader:
         builder: EntryBuilder,
         is_participant: Callable[[Key], bool],
         actions: list[Action],
+        authorize_proposal: Callable[[Entry | Decision | None], bool],
     ) -> None:
         self.directive = Directive(prepare, 0, b"", ())
         self.builder = builder
@@ -59,6 +60,7 @@ class Leader:
         self._detector = detector
         self._is_participant = is_participant
         self._actions = actions
+        self._authorize_proposal = authorize_proposal
         self._deliveries: dict[Key, _Delivery] = {}
         self._sent_sequence = -1
         self._list_sequence = 0
@@ -102,7 +104,8 @@ class Leader:
             record = self._collect_votes(self._proposer.value, reports, is_review, now)
         self._update_directive(is_review or self.directive.successor in changed_keys)
         self._record_steps()
-        if voter.promised == self.prepare.ballot and self.resignation_reason is None:
+        may_send = voter.promised == self.prepare.ballot and self._authorize_proposal(self.directive.value)
+        if may_send and self.resignation_reason is None:
             is_broadcast = is_review or self._sent_sequence != self.directive.sequence
             self._send_directive(self._detector.online if is_broadcast else changed_keys, now)
         return record

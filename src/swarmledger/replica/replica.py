@@ -401,7 +401,9 @@ class Replica:
         builder = EntryBuilder(
             history, self.table, planner, self.commands, environment, self.election.overdue.list_suspensions(), now
         )
-        return Leader(prepare, history, self.detector, builder, self.is_participant, self._actions)
+        return Leader(
+            prepare, history, self.detector, builder, self.is_participant, self._actions, self.voter.authorize_proposal
+        )
 
     def _has_quorum(self, members: Mapping[Key, Observation]) -> bool:
         return QuorumCounter(self.history.state, {key: seen.status.voter for key, seen in members.items()}).has_quorum

@@ -53,8 +53,9 @@ class Voter:
         self._history = history
         self._environment = environment
         self._actions = actions
-        self.is_confirming = False
+        self.is_confirming = self._accepts_vote_loss = False
         self._min_sequence = 0
+        self._own_proposal: tuple[Entry | Decision | None, int] = None, 0
         self._proposed_value: Entry | Decision | None = None
         self._valid_value: Entry | Decision | None = None
         self._claim: IncarnationClaim | None = None
@@ -131,14 +132,26 @@ class Voter:
             self.distrust_cause = self.distrust_cause or DistrustCause.SKIPPED_CERTIFICATES
         return may_skip
 
-    def request_confirmation(self) -> None:
+    def request_confirmation(self, accepts_vote_loss: bool = False) -> None:
         """Take the operator's statement that this disk was not rolled back, or raise if it is known to be false."""
-        self.is_confirming = self._confirm_disk() != self.state
+        confirmed = confirm_disk(self.state, self._history.state, self._signer.key, accepts_vote_loss)
+        self.is_confirming, self._accepts_vote_loss = confirmed != self.state, accepts_vote_loss
 
     def request_sequence_increment(self) -> int:
         """Return a sequence that only a write after this call reaches. The marker then covers all earlier writes."""
         self._min_sequence = max(self._min_sequence, self.state.sequence + 1) + 1
         return self._min_sequence
+
+    def authorize_proposal(self, value: Entry | Decision | None) -> bool:
+        """Return whether this peer may send `value` as leader. With a `vote_witness`, a write must follow its choice.
+
+        Otherwise a resumed snapshot of this process could send a second value in the same ballot.
+        """
+        if value is None or not self._environment.has_vote_witness:
+            return True
+        if value is not self._own_proposal[0]:
+            self._own_proposal = value, self.request_sequence_increment()
+        return self.state.sequence >= self._own_proposal[1]
 
     def validate_proposal(self, directive: Directive | None) -> None:
         """Attest a new sealed list, and start the validation of a new proposal."""
@@ -166,7 +179,7 @@ class Voter:
         # A commit may have removed this site since the request.
         self.is_confirming = self.is_confirming and self.may_hold_votes
         if self.is_confirming:
-            return self._confirm_disk()
+            return confirm_disk(self.state, state, key, self._accepts_vote_loss)
         vote = None if directive is None else self._find_vote(directive)
         is_increment_due = vote is None and self.state.sequence < self._min_sequence
         return replace(self.state, sequence=self._min_sequence) if is_increment_due else vote
@@ -193,9 +206,6 @@ class Voter:
         if state.incarnation != previous.incarnation and self.distrust_cause is not None:
             log_distrust(self.distrust_cause)
             self.distrust_cause = None
-
-    def _confirm_disk(self) -> VoterState:
-        return confirm_disk(self.state, self._history.state, self._signer.key)
 
     def _sign_acceptance(self) -> Acceptance | None:
         ballot, entry = self.state.accepted_ballot, self.state.accepted_entry

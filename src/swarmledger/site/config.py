@@ -38,6 +38,7 @@ _COMMENTS = {
     "max_disk_bytes": "The disk space that a consortium's studies may take together.",
     "max_study_disk_bytes": "The disk space that one study of a consortium may take.",
     "is_consortium_study": "The peer writes this file. Its settings are in ../../peer.toml.",
+    "vote_witness": "A directory outside this machine's snapshots and backups, in which each vote is also recorded.",
 }
 
 
@@ -55,6 +56,7 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     max_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     max_study_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     is_consortium_study: bool | None = None
+    vote_witness: str | None = None
 
     def __repr__(self) -> str:
         """Omit `proxy`, which may hold a password."""

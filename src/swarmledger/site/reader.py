@@ -28,6 +28,7 @@ from swarmledger.storage.data_directory import (
     OfflineLoss,
     check_directory_markers,
     check_study,
+    is_copy_without_last_vote,
 )
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.decisions import read_decisions
@@ -55,6 +56,8 @@ class SiteReader:
         """Whether the volatile marker shows that the directory holds all of its votes."""
         self.is_rolled_back = False
         """Whether the marker has a later vote, as after a restore or after damage to the write-ahead log."""
+        self.is_incomplete_copy = False
+        """Whether the files are a copy whose database lacks the last vote. Its entries are valid nevertheless."""
         self.lost_hashes: list[bytes] = []
         """The models that the peer found on no member's disk."""
         self.fork: Fork | None = None
@@ -84,11 +87,12 @@ class SiteReader:
                 self._database.check_pages()
             if loss := self._database.read_value(OFFLINE_LOSS_NAME, OfflineLoss):
                 self.is_current, self.is_rolled_back = False, True
+            self.is_incomplete_copy = is_copy_without_last_vote(self.disk, self._database, self.history.state)
             if file_damage is not None:
                 self.database_error = str(CorruptDatabaseError(file_damage))
             elif self.voter is None or (loss and loss.is_empty):
                 self.database_error = _NO_LEDGER_ERROR
-            elif lacks_last_vote(self.disk, self._database) or (loss and loss.is_damaged):
+            elif (is_original and lacks_last_vote(self.disk, self._database)) or (loss and loss.is_damaged):
                 self.database_error = LOST_VOTE_ERROR
         except CorruptDatabaseError as error:
             self.database_error = str(error)

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -12,6 +13,7 @@ from swarmledger.consensus.recovery import (
     VoteWitness,
     check_marker,
     confirm_disk,
+    is_incomplete_copy,
     renew_incarnation,
 )
 from swarmledger.errors import SwarmLedgerError
@@ -32,8 +34,10 @@ from swarmledger.storage.last_vote import is_original_directory
 from swarmledger.storage.reserve import retry_with_reserve
 from swarmledger.storage.scratch import clear_scratch
 from swarmledger.storage.votes import (
+    WITNESS_TOKENS_NAME,
     build_known_sequences,
     check_unknown_markers,
+    check_vote_witness,
     find_identity_index,
     lacks_last_vote,
     read_marker,
@@ -55,6 +59,7 @@ PROPOSAL_PREFIX = "proposal/"
 _OWNER_NAME = "owner"
 _INITIAL_KEY_NAME = "initial_key"
 """The key for which the directory was created. Its first start, which knows the study, stores the owner."""
+_READ_RETRY_SECONDS = (0.5, 1, 2, 4)
 
 
 class OfflineLoss(Record, frozen=True):
@@ -99,6 +104,14 @@ def check_directory_markers(disk: Disk, database: Database) -> tuple[bool, bool]
     return causes == {None}, DistrustCause.ROLLED_BACK in causes
 
 
+def is_copy_without_last_vote(disk: Disk, database: Database, state: StudyState) -> bool:
+    """Return whether the directory is a copy that lacks a vote, and is neither recorded nor confirmed."""
+    voter, key = read_voter(database), _read_stored_key(database) or b""
+    # A start overwrites data/last-vote, and keeps its evidence in the voter.
+    is_recorded_in_voter = voter is not None and is_incomplete_copy(voter, state, key)
+    return is_recorded_in_voter or (lacks_last_vote(disk, database) and not is_original_directory(disk))
+
+
 def check_study(database: Database, genesis: Genesis) -> None:
     owner, study_id = database.read_value(_OWNER_NAME, tuple[bytes, Key]), hash_value(genesis)
     if owner is not None and owner[0] != study_id:
@@ -130,6 +143,9 @@ def open_data_directory(
     if is_restored:
         stored.distrust_cause = DistrustCause.RESTORED
     state = stored.history.state
+    stored.distrust_cause, witness_tokens = check_vote_witness(
+        disk, stored.database, hash_value((state.study_id, key)).hex(), stored.distrust_cause, create_token
+    )
     values = build_known_sequences(disk, stored.database)
     if not is_offline:
         values[OFFLINE_LOSS_NAME] = None
@@ -142,9 +158,12 @@ def open_data_directory(
     if (marker := read_marker(disk)) is not None and marker.sequence > stored.voter.sequence:
         # The marker must also be ahead of the same snapshot after a second rollback.
         stored.voter = msgspec.structs.replace(stored.voter, sequence=marker.sequence)
-    values |= {_OWNER_NAME: (state.study_id, key), "opened": create_token(8)}
+    values |= {_OWNER_NAME: (state.study_id, key), "opened": create_token(8), WITNESS_TOKENS_NAME: witness_tokens}
     # A killed process may have left a vote unsynced or its marker behind. This write completes both.
     write_voter(disk, stored.database, stored.voter, values, is_start=True)
+    if disk.vote_witness and witness_tokens and not witness_tokens.previous:
+        disk.vote_witness.create_record(witness_tokens.current)
+        stored.database.write({WITNESS_TOKENS_NAME: disk.vote_witness.prepare_tokens(witness_tokens.current)})
     if has_damaged_log:
         disk.clear_log_damage_flag()
     stored.database.refill_reserve()
@@ -160,11 +179,13 @@ def has_other_members(state: StudyState, key: Key) -> bool:
     return not state.is_finished and (len(state.members) > 1 or key not in state.members)
 
 
-def confirm_data_directory(disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes]) -> None:
+def confirm_data_directory(
+    disk: Disk, genesis: Genesis, key: Key, create_token: Callable[[int], bytes], accepts_vote_loss: bool = False
+) -> None:
     """Store the operator's statement that the directory of a stopped peer was not rolled back."""
     stored = open_data_directory(disk, genesis, key, create_token, is_offline=True)
     with contextlib.closing(stored.database):
-        write_voter(disk, stored.database, confirm_disk(stored.voter, stored.history.state, key))
+        write_voter(disk, stored.database, confirm_disk(stored.voter, stored.history.state, key, accepts_vote_loss))
 
 
 def read_stored_key(database: Database) -> Key | None:
@@ -182,18 +203,33 @@ def _belongs_to_other_key(database: Database, genesis: Genesis, key: Key, voter:
 def _read_or_discard_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:
     """A read error looks like corruption and may be transient, so it must not discard what may be the only ledger.
 
-    The second attempt covers a read error that has ended before `check_database_readable`.
+    The further attempts cover a read error that has ended before or during `_wait_until_readable`.
     """
-    for _ in range(2):
+    for _ in range(3):
         with contextlib.suppress(CorruptDatabaseError):
             return _read_state(disk, genesis, key)
-        if disk.has_other_members_flag():
+        if not _wait_until_readable(disk):
             break
-        disk.check_database_readable()
     disk.discard_database()
     stored = _read_state(disk, genesis, key)
     stored.distrust_cause = DistrustCause.CORRUPT
     return stored
+
+
+def _wait_until_readable(disk: Disk) -> bool:
+    """Return False if a read error of the database lasts, or raise it unless another member has the ledger."""
+    for delay_seconds in _READ_RETRY_SECONDS:
+        with contextlib.suppress(OSError):
+            disk.check_database_readable()
+            return True
+        time.sleep(delay_seconds)
+    try:
+        disk.check_database_readable()
+    except OSError:
+        if disk.has_other_members_flag():
+            return False
+        raise
+    return True
 
 
 def _read_state(disk: Disk, genesis: Genesis, key: Key) -> StoredState:

@@ -14,7 +14,13 @@ from swarmledger.errors import RestartRequiredError, SwarmLedgerError
 from swarmledger.ledger.encoding import BASE_FORMAT_VERSION, LEDGER_FORMAT_VERSION, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.disk import Disk
-from swarmledger.storage.reserve import RESERVE_BYTES, get_reserve_bytes, refill_reserve, retry_with_reserve
+from swarmledger.storage.reserve import (
+    RESERVE_BYTES,
+    get_reserve_bytes,
+    reallocate_reserve,
+    refill_reserve,
+    retry_with_reserve,
+)
 
 DATA_FORMAT_VERSION = LEDGER_FORMAT_VERSION
 """The newest one. A directory has the version of its study, so the previous release can open it until an upgrade."""
@@ -56,6 +62,7 @@ class Database:
         self._read_only = read_only
         self._is_starting = True
         """Until the first `refill_reserve`, which ends a peer's start."""
+        self._has_own_reserve = False
         self._row_tables = ["main.named_values"]
         with self._detect_corruption(), contextlib.ExitStack() as rollback:
             self._connection = retry_with_reserve(self._disk, disk.connect_database)
@@ -207,6 +214,7 @@ class Database:
         """By default, a nearly full disk keeps its space for models."""
         with self._lock:
             self._is_starting = False
+            self._has_own_reserve = self._has_own_reserve or reallocate_reserve(self._disk)
             refill_reserve(self._disk, min_free_bytes)
 
     def get_reserve_bytes(self) -> int:

@@ -20,14 +20,16 @@ _DATABASE_HEADER_BYTES = 100
 _PAGE_SIZE_OFFSET = 16
 _WRITE_VERSION_OFFSET = 18
 _MAX_WRITE_VERSION = 2
-_PAGE_SIZES = {2**exponent for exponent in range(9, 16)}
+_PAGE_SIZES = {2**exponent: 2**exponent for exponent in range(9, 16)} | {1: 2**16}
+"""By the value of the header's 16-bit field."""
 _LOG_HEADER_BYTES = 32
 _FRAME_HEADER_BYTES = 24
 _SECTOR_BYTES = 512
 _READ_BLOCK_BYTES = 2**20
 _MAX_GENERATION_DISTANCE = 2**20
-_INDEX_HEADER = struct.Struct("=8xI4xI12x8s2I")
-"""The transaction count, the committed frame count, the salts and the checksum."""
+_INDEX_VERSION = 3007000
+_INDEX_HEADER = struct.Struct("=I4xI4xI12x8s2I")
+"""The version, the transaction count, the committed frame count, the salts and the checksum."""
 
 _Pair = tuple[int, ...]
 
@@ -112,8 +114,8 @@ def read_index_header(path: Path) -> bytes | None:
 def _scan_log(path: Path, is_original: bool) -> LogDamage | None:
     log_path, index_header = Path(f"{path}-wal"), read_index_header(path) or b""
     header = _read_range(log_path, 0, _LOG_HEADER_BYTES)
-    page_size = int.from_bytes(_read_range(path, _PAGE_SIZE_OFFSET, 2))
-    if len(header) < _LOG_HEADER_BYTES or page_size not in _PAGE_SIZES:
+    page_size = _PAGE_SIZES.get(int.from_bytes(_read_range(path, _PAGE_SIZE_OFFSET, 2)))
+    if len(header) < _LOG_HEADER_BYTES or page_size is None:
         return None
     frames, byte_order = _iterate_frames(log_path, page_size), ">" if header[3] & 1 else "<"
     salts, checksum = struct.unpack_from(">2I", header, 16), struct.unpack_from(">2I", header, 24)
@@ -180,8 +182,8 @@ def _parse_index_header(header: bytes) -> tuple[_Pair, int] | None:
     """
     if len(header) < _INDEX_HEADER.size:
         return None
-    transaction_count, frame_count, salts, *checksum = _INDEX_HEADER.unpack(header)
-    is_valid = tuple(checksum) == _compute_checksum(header[:-8], "=")
+    version, transaction_count, frame_count, salts, *checksum = _INDEX_HEADER.unpack(header)
+    is_valid = version == _INDEX_VERSION and tuple(checksum) == _compute_checksum(header[:-8], "=")
     return (struct.unpack(">2I", salts), frame_count) if is_valid and transaction_count else None
 
 

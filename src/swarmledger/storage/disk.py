@@ -30,6 +30,7 @@ from swarmledger.storage.database_files import (
 from swarmledger.storage.file_systems import check_local_file_system
 from swarmledger.storage.identity import STAMP_NAMES, compute_identity
 from swarmledger.storage.marker import VolatileMarker
+from swarmledger.storage.vote_witness import WitnessDirectory
 
 DATABASE_NAME = "ledger.sqlite3"
 _LOG_DAMAGE_FLAG_NAME = "damaged-log"
@@ -75,6 +76,8 @@ class DirtyPages(NamedTuple):
 
 
 class Disk(Protocol):
+    vote_witness: WitnessDirectory | None
+
     def open_file(self, name: str, *, create: bool = False) -> File:
         """Open a file for reading. With `create`, open it for writing too, and create it if it is missing."""
 
@@ -218,7 +221,10 @@ class LocalFile:
 class LocalDisk:
     """A data directory. With `read_only` it may be used beside a running peer, and changes no stored state."""
 
-    def __init__(self, root: Path, *, read_only: bool = False, local_peer_count: int = 1) -> None:
+    def __init__(
+        self, root: Path, *, read_only: bool = False, local_peer_count: int = 1, vote_witness_path: Path | None = None
+    ) -> None:
+        self.vote_witness = WitnessDirectory(vote_witness_path) if vote_witness_path else None
         self._local_peer_count = local_peer_count
         self._root = root.absolute()
         self._read_only = read_only

@@ -6,6 +6,7 @@ After a reboot, only this file shows that. It never makes a directory trusted, s
 
 import errno
 import hashlib
+from typing import NamedTuple
 
 import msgspec
 
@@ -19,11 +20,15 @@ _FILE_BYTES = 4096
 _DIGEST_BYTES = hashlib.sha256().digest_size
 
 
-def read_last_vote(disk: Disk) -> VoteWitness | None:
-    """Return None in a copy, because a usable backup of a running peer can have a later witness than its database."""
+class LastVote(NamedTuple):
+    witness: VoteWitness
+    identities: set[bytes]
+    """Those of the directory that wrote the file."""
+
+
+def read_last_vote(disk: Disk) -> LastVote | None:
     try:
         data = disk.open_file(LAST_VOTE_NAME).read(0, _FILE_BYTES).ljust(_FILE_BYTES, b"\0")
-        current_identities = retry_with_reserve(disk, disk.read_identities)
     except OSError as error:
         if error.errno in (errno.ENOENT, errno.EIO):
             return None
@@ -31,15 +36,15 @@ def read_last_vote(disk: Disk) -> VoteWitness | None:
     digest, content = data[:_DIGEST_BYTES], data[_DIGEST_BYTES + 1 :][: data[_DIGEST_BYTES]]
     if hashlib.sha256(content).digest() != digest:
         return None
-    witness, identities = msgspec.msgpack.decode(content, type=tuple[VoteWitness, set[bytes]])
-    # A start renews one identity before it stores the loss, and the other one afterwards.
-    return None if identities.isdisjoint(current_identities) else witness
+    return msgspec.msgpack.decode(content, type=LastVote)
 
 
 def is_original_directory(disk: Disk) -> bool:
     """Return whether the directory is proven to be no file-level copy. Opening the database reports an OSError."""
     try:
-        return read_last_vote(disk) is not None
+        last_vote = read_last_vote(disk)
+        # A start renews one identity before it stores the loss, and the other one afterwards.
+        return bool(last_vote and last_vote.identities.intersection(retry_with_reserve(disk, disk.read_identities)))
     except OSError:
         return False
 

@@ -41,15 +41,16 @@ class VolatileMarker:
     """The file holds the content's length, the padded content, its device, and the path for `remove_markers`.
 
     A writer reads only a marker that it can also update, and keeps it open. So no outdated marker is left behind by a
-    process that it made trusted. That includes an existing marker of 0.3.0, which that release reads if the upgrade
-    is undone. `incarnation` is the one in the database, and identifies that marker regardless of the clock.
+    process that it made trusted. A marker of 0.3.0 is read, and the first write removes it. `incarnation` is the one
+    in the database, and identifies that marker regardless of the clock.
     """
 
     def __init__(
         self, data_path: Path, key: bytes, study_id: bytes = b"", incarnation: bytes = b"", *, read_only: bool
     ) -> None:
         self._descriptor: int | None = None
-        self._legacy_descriptor: int | None = None
+        self._legacy_path: Path | None = None
+        self._legacy_header = b""
         self._site_descriptor: int | None = None
         self._device = b""
         self._data_path = data_path
@@ -57,7 +58,8 @@ class VolatileMarker:
         try:
             self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
             if legacy_path := _find_legacy_marker(data_path, incarnation):
-                self._legacy_descriptor = self._open_file(legacy_path, data_path, read_only)
+                content = legacy_path.read_bytes()[:_CONTENT_BYTES].ljust(_CONTENT_BYTES, b"\0")
+                self._legacy_path, self._legacy_header = legacy_path, content + self._device
             path = get_marker_path(data_path, key, study_id)
             if not read_only and not os.path.lexists(path):
                 # The first start takes over the marker of `init`.
@@ -65,7 +67,7 @@ class VolatileMarker:
                     get_marker_path(data_path, key).rename(path)
             self._descriptor = self._open_file(path, data_path, read_only)
         except OSError as error:
-            if not read_only and self._legacy_descriptor is None:
+            if not read_only:
                 logger.warning("cannot keep a marker in shared memory, so each restart counts as a reboot: %s", error)
         if study_id:
             self._open_site_marker(data_path, key + study_id, read_only)
@@ -80,7 +82,10 @@ class VolatileMarker:
         return bool(_decode_content(header)) and header[_CONTENT_BYTES:] != self._device
 
     def write_content(self, content: bytes) -> None:
-        self._write_header(content, self._legacy_descriptor, self._descriptor)
+        self._write_header(content, self._descriptor)
+        if self._legacy_path is not None:
+            self._legacy_path.unlink(missing_ok=True)
+            self._legacy_path = None
 
     def read_site_content(self) -> bytes:
         return (
@@ -100,14 +105,13 @@ class VolatileMarker:
             if not read_only and self._descriptor is not None:
                 logger.warning("cannot keep the site marker, so votes of other data directories are missed: %s", error)
 
-    def _write_header(self, content: bytes, *descriptors: int | None) -> None:
+    def _write_header(self, content: bytes, descriptor: int | None) -> None:
         if len(content) >= _CONTENT_BYTES:
             raise ValueError(f"a marker holds {_CONTENT_BYTES - 1} bytes, got {len(content)}")
         header = (bytes([len(content)]) + content).ljust(_CONTENT_BYTES, b"\0") + self._device
-        for descriptor in descriptors:
-            if descriptor is not None:
-                self._recreate_deleted_file(descriptor)
-                os.pwrite(descriptor, header, 0)
+        if descriptor is not None:
+            self._recreate_deleted_file(descriptor)
+            os.pwrite(descriptor, header, 0)
 
     def _recreate_deleted_file(self, descriptor: int) -> None:
         """A failure leaves no marker, as it does at the start, and the next write tries again."""
@@ -126,11 +130,12 @@ class VolatileMarker:
     def _read_header(self) -> bytes:
         """Return the header with the highest sequence. A tie goes to a displaced one, and then to the legacy one."""
         header = b"" if self._descriptor is None else os.pread(self._descriptor, _PATH_OFFSET, 0)
-        if self._legacy_descriptor is None:
+        if self._legacy_path is None:
             return header
-        legacy_header = os.pread(self._legacy_descriptor, _CONTENT_BYTES, 0).ljust(_CONTENT_BYTES, b"\0") + self._device
         return max(
-            legacy_header, header, key=lambda data: (_decode_sequence(data), data[_CONTENT_BYTES:] != self._device)
+            self._legacy_header,
+            header,
+            key=lambda data: (_decode_sequence(data), data[_CONTENT_BYTES:] != self._device),
         )
 
 

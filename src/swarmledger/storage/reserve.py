@@ -14,6 +14,7 @@ from swarmledger.storage.disk import Disk, is_disk_full
 
 # SQLite creates up to three files beside the database: the log, its index, and a journal while it enables the log.
 _FILE_NAMES = ("reserve", "reserve-1", "reserve-2", "reserve-3")
+_NEW_FILE_NAME = "scratch/reserve"
 _FILE_BYTES = 1024 * 1024
 RESERVE_BYTES = len(_FILE_NAMES) * _FILE_BYTES
 # Another application may take the space that a write leaves unused, so it is released in small steps.
@@ -41,6 +42,26 @@ def refill_reserve(disk: Disk, min_free_bytes: int) -> None:
             file = disk.open_file(name, create=True)
             if file.get_size() != _FILE_BYTES:
                 file.resize(_FILE_BYTES, step_bytes=_STEP_BYTES)
+
+
+def reallocate_reserve(disk: Disk) -> bool:
+    """Replace the reserve's files by newly allocated ones, or return False if the disk has no room for that.
+
+    A restore or an earlier release may have written a file as one extent, or as a hole, and a step then frees nothing.
+    """
+    if disk.get_free_bytes() < 2 * RESERVE_BYTES:
+        return False
+    try:
+        for name in _FILE_NAMES:
+            file = disk.open_file(_NEW_FILE_NAME, create=True)
+            file.resize(_FILE_BYTES, step_bytes=_STEP_BYTES)
+            file.sync()
+            disk.rename_file(_NEW_FILE_NAME, name)
+    except OSError:
+        with contextlib.suppress(OSError):
+            disk.remove_file(_NEW_FILE_NAME)
+        return False
+    return True
 
 
 def retry_with_reserve(disk: Disk, operation: Callable[[], ResultT], *, is_starting: bool = True) -> ResultT:

@@ -7,22 +7,26 @@ Sequences alone cannot show that, because a lost database restarts at 0. So the 
 each incarnation that it has had, and of each marker that a start has evaluated. Any other marker is *unknown*.
 
 Invariant: a directory that lacks the site's last vote in this boot of this machine is a copy or has lost state, until
-the members record it or the operator confirms it. A directory that with all of the site's votes is never rolled back.
+the members record it or the operator confirms it. A directory with all of the site's votes is never rolled back.
 """
 
-from collections.abc import Mapping, Sequence
+import os
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
 from swarmledger.consensus.acceptor import VoterState
 from swarmledger.consensus.recovery import DistrustCause, VoteWitness
+from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.encoding import Record, encode_value
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import Disk
-from swarmledger.storage.last_vote import read_last_vote, write_last_vote
+from swarmledger.storage.last_vote import is_original_directory, read_last_vote, write_last_vote
 from swarmledger.storage.reserve import retry_with_reserve
+from swarmledger.storage.vote_witness import WitnessTokens, compute_token, retire_witness
 
+WITNESS_TOKENS_NAME = "vote_witness"
 _VALUE_NAME = "voter"
 _IDENTITY_NAME = "identity"
 
@@ -47,11 +51,42 @@ def read_marker(disk: Disk) -> VoteWitness | None:
 def check_unknown_markers(disk: Disk, database: Database) -> DistrustCause | None:
     """One unknown marker can be from the trial of a backup. Two show that this very directory lacks a later vote.
 
-    So does the directory's own record of its last vote.
+    So does the directory's own record of its last vote, except in a copy: a backup may have been taken during a vote.
     """
-    if lacks_last_vote(disk, database):
-        return DistrustCause.ROLLED_BACK
-    return (None, DistrustCause.COPIED, DistrustCause.ROLLED_BACK)[len(_list_unknown_markers(disk, database))]
+    cause = (None, DistrustCause.COPIED, DistrustCause.ROLLED_BACK)[len(_list_unknown_markers(disk, database))]
+    if cause is not DistrustCause.ROLLED_BACK and lacks_last_vote(disk, database):
+        return DistrustCause.ROLLED_BACK if is_original_directory(disk) else DistrustCause.INCOMPLETE_COPY
+    return cause
+
+
+def check_vote_witness(
+    disk: Disk, database: Database, record_name: str, cause: DistrustCause | None, create_token: Callable[[int], bytes]
+) -> tuple[DistrustCause | None, WitnessTokens | None]:
+    """Return `cause` as the `vote_witness` corrects it, and the tokens to store together with its new incarnation.
+
+    A start casts no vote, so it does not advance the record: the trial of a backup leaves the original current.
+    """
+    witness, stored = disk.vote_witness, database.read_value(WITNESS_TOKENS_NAME, WitnessTokens)
+    token = witness.open_record(record_name) if witness else ""
+    witness_cause = None
+    if witness and token:
+        if stored is None or token not in (stored.previous, stored.current):
+            witness_cause = DistrustCause.WITNESS_AHEAD
+        else:
+            # A crash may have interrupted the last write, which this process will reveal.
+            witness.advance_record(token := stored.current)
+            if stored.previous and cause and not cause.shows_lost_state and not check_unknown_markers(disk, database):
+                cause = None
+    elif stored and stored.previous:
+        if witness and stored.path == os.fsencode(witness.path):
+            raise SwarmLedgerError(
+                f"the vote_witness {witness.path} lacks this site's record {record_name}; mount it, or, if the record "
+                "is lost, start the peer once without vote_witness in peer.toml"
+            )
+        witness_cause = retire_witness(stored, record_name)
+    if witness_cause and (cause is None or witness_cause.shows_lost_state > cause.shows_lost_state):
+        cause = witness_cause
+    return cause, witness.prepare_tokens(token or create_token(16).hex()) if witness else None
 
 
 def lacks_last_vote(disk: Disk, database: Database) -> bool:
@@ -94,6 +129,9 @@ def write_voter(
 ) -> None:
     """A start and a vote that changes the members renew the identity, so that every earlier backup is a copy."""
     values = {_VALUE_NAME: StoredVoter(voter), **other_values, _get_sequence_name(voter.incarnation): voter.sequence}
+    vote_witness = None if is_start else disk.vote_witness
+    if vote_witness is not None:
+        values[WITNESS_TOKENS_NAME] = tokens = vote_witness.prepare_tokens(compute_token(voter))
     if is_start or (voter.accepted_entry is not None and voter.accepted_entry.changes_members):
         index = find_identity_index(disk, database) or 0
         disk.renew_identity(1 - index)
@@ -107,6 +145,8 @@ def write_voter(
     if marker is not None and marker.incarnation == voter.incarnation and marker.sequence < voter.sequence:
         disk.write_site_marker(content)
     disk.write_marker(content)
+    if vote_witness is not None:
+        vote_witness.advance_record(tokens.current)
 
 
 def _list_unknown_markers(disk: Disk, database: Database) -> list[VoteWitness]:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.consensus.proposer import count_reboot_quorum
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.text import format_bytes, format_list
@@ -29,7 +30,8 @@ def check_unconfirmed_disks(view: PeerView) -> Iterator[Alert]:
     ]
     has_lost_model = bool(find_lost_voted_models(view))
     if names and (view.state_name == "no_quorum" or has_lost_model):
-        is_reboot = not has_lost_model and not any(report.is_replaced for report in reports.values())
+        replaced_count = sum(report.is_replaced for report in reports.values())
+        is_reboot = not has_lost_model and len(view.state.members) - replaced_count >= count_reboot_quorum(view.state)
         yield Alert(
             "unconfirmed_disks",
             f"rounds stall, and after a reboot or a copy nothing shows that the disks of {format_list(names)} are "
@@ -74,8 +76,8 @@ def _find_full_voters(view: PeerView) -> list[Key]:
     statuses = {key: observation.status for key, observation in view.get_online_members().items()}
     if directive is None or not view.has_quorum:
         return []
-    # If every member is online and no disk was replaced, an all-member ballot lets the rebooted ones vote.
-    if len(statuses) < len(members) or any(status.voter.is_replaced for status in statuses.values()):
+    # With a reboot quorum, an all-member ballot lets the rebooted ones vote.
+    if sum(not status.voter.is_replaced for status in statuses.values()) < count_reboot_quorum(view.state):
         statuses = {key: status for key, status in statuses.items() if view.can_vote(key) is not False}
     if len(statuses) == len(members):
         return []
