@@ -142,7 +142,7 @@ class Peer:
             stored.witnesses,
             stored.decisions,
             stored.fork,
-            self._create_environment(),
+            self._create_environment()._replace(has_vote_witness=disk.vote_witness is not None),
             self.now,
         )
         replica, detector = self.replica, self.replica.detector
