@@ -110,6 +110,11 @@ class FaultInjector:
     def inject_crash_all(self, site: Site) -> Iterator[None]:
         return self._stop_sites(list(self._study.active_sites), loses_power=True)
 
+    def inject_reboot_all(self, site: Site) -> Iterator[None]:
+        """Every site reboots, and only `site` stays down."""
+        list(self.inject_crash_all(site))
+        return self._stop_sites([site], loses_power=True)
+
     def inject_crash_in_disk_job(self, site: Site) -> Iterator[None]:
         remaining_count, loses_power = self._generator.randint(1, 20), self._generator.random() < 0.6
 
@@ -291,13 +296,14 @@ class FaultInjector:
     def inject_restore_snapshot(self, site: Site) -> Iterator[None]:
         """Roll the disk back to a block-level snapshot, and reboot. Mostly the operator does not declare it."""
         self._study.checker.counters["rollbacks with a reboot"] += 1
-        return self._replace_disk(site, self._backups[site], is_declared=self._generator.random() < 0.3)
+        is_declared = self._generator.random() < 0.3 or not self._study.record_rollback(site)
+        return self._replace_disk(site, self._backups[site], is_declared=is_declared)
 
     def inject_roll_back(self, site: Site) -> Iterator[None]:
         """Roll the disk back without a reboot, so that the marker survives."""
         snapshot = self._backups[site]
         site.stop_process(loses_power=False)
-        if self._study.record_damage(site):
+        if self._study.record_rollback(site) and self._study.record_damage(site):
             logger.info("%s is rolled back without a reboot", site.name)
             self._study.checker.counters["rollbacks without a reboot"] += 1
             snapshot.lose_power()
@@ -339,7 +345,7 @@ class FaultInjector:
         study.start_site(site)
         yield
         site.stop_process(loses_power=False)
-        if study.record_damage(site):
+        if study.record_rollback(site) and study.record_damage(site):
             study.checker.forgotten_positions.pop(site, None)
             site.disk, site.is_restored, original.capacity_bytes = original, was_restored, math.inf
         study.start_site(site)

@@ -21,6 +21,8 @@ LASTING_FAULT_KINDS = ("power_loss", "kill", "pause", "isolate", "one_way", "pai
 STALLING_FAULT_KINDS = ("wrong_hash", "idle_leader", "non_serving", "black_hole")
 STALLING_FAULT_SEEDS = range(400_000, 500_000)
 FIRST_COMPUTE_FAULT_SEED = 500_000
+ROLLBACK_LIMIT_SEEDS = range(700_000, 800_000)
+"""Their studies have a `max_rollback_count`, and all sites reboot at about the time of a rollback."""
 PHASES = ("promised", "sealed", "proposed", "voted", "chosen", "committed")
 
 _MEMBER_COUNT_WEIGHTS = {1: 3, 2: 9, 3: 50, 4: 17, 5: 13, 6: 3, 7: 2.5, 8: 1, 9: 0.7, 10: 0.3, 12: 0.5}
@@ -101,6 +103,7 @@ def create_schedule(seed: int) -> Schedule:
     generator = random.Random(seed)
     interval_seconds = _draw_weighted(generator, _INTERVAL_WEIGHTS)
     founder_count = min(_draw_weighted(generator, _MEMBER_COUNT_WEIGHTS), 3 if interval_seconds > 60 else 12)
+    founder_count += 2 * (seed in ROLLBACK_LIMIT_SEEDS and founder_count < 6 and interval_seconds <= 60)
     secure_generator = random.Random(f"{seed}/secure")
     is_secure = secure_generator.random() < 0.4
     if is_secure and founder_count > 5 and secure_generator.random() < 0.3:
@@ -161,7 +164,7 @@ def create_schedule(seed: int) -> Schedule:
         outlier_round_count=model_generator.choice((0, 0, 0, 3)),
         checkpoint_round_count=checkpoint_generator.choice((1, 1, 2)) if has_checkpoints else None,
     )
-    schedule = _add_compute_faults(schedule, window_seconds)
+    schedule = _add_compute_faults(_add_rollback_limit(schedule), window_seconds)
     return _add_stalling_faults(_add_weak_contributions(_add_evaluators(_add_saturated_link(schedule))), window_seconds)
 
 
@@ -181,6 +184,19 @@ def _add_stalling_faults(schedule: Schedule, window_seconds: float) -> Schedule:
     faults = [_draw_fault(generator, STALLING_FAULT_KINDS, window_seconds) for _ in range(generator.randint(1, 3))]
     lasting_fault = schedule.lasting_fault and _draw_fault(generator, STALLING_FAULT_KINDS, 1)
     return dataclasses.replace(schedule, faults=(*schedule.faults, *faults), lasting_fault=lasting_fault)
+
+
+def _add_rollback_limit(schedule: Schedule) -> Schedule:
+    if schedule.seed not in ROLLBACK_LIMIT_SEEDS:
+        return schedule
+    generator = random.Random(f"{schedule.seed}/rollbacks")
+    reboot = _draw_fault(generator, ("reboot_all",), 3 * min(schedule.settings["round_interval_seconds"], 10))
+    loss = dataclasses.replace(reboot, kind=generator.choice(("restore_snapshot", "wipe")), seed=reboot.seed + 1)
+    return dataclasses.replace(
+        schedule,
+        settings=schedule.settings | {"max_rollback_count": max(0, schedule.founder_count // 2 - 1)},
+        faults=(*schedule.faults, loss, dataclasses.replace(reboot, duration_seconds=generator.uniform(5, 20))),
+    )
 
 
 def _add_evaluators(schedule: Schedule) -> Schedule:

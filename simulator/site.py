@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 from collections.abc import Callable
+from pathlib import Path
 
 from nacl.signing import SigningKey
 
@@ -17,6 +18,7 @@ from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.peer.peer import Peer, PeerConfig
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.database import CorruptDatabaseError
+from swarmledger.storage.vote_witness import WitnessDirectory
 
 
 class Site:
@@ -36,6 +38,7 @@ class Site:
         self.seeds: tuple[str, ...] = ()
         self.is_restored = False
         """Whether the next start passes --restored."""
+        self.vote_witness_path: Path | None = None
         self.is_slow_evaluator = False
         self.has_injected_read_error = False
         """Whether a read of the database has failed, after which the peer may restart without corruption."""
@@ -56,6 +59,7 @@ class Site:
         if self.process is None and not self.is_retired:
             self.process, self.host.has_power = Process(self.name), True
             self.disk.dirty_limit_bytes = self.dirty_limit_bytes
+            self.disk.vote_witness = WitnessDirectory(self.vote_witness_path) if self.vote_witness_path else None
             self.disk.on_operation = self._record_disk_operation
             self.peer_task = self._fabric.loop.start_task(self.process, self._run_peer(self.process, genesis, on_start))
 

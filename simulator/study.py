@@ -5,6 +5,7 @@ import hashlib
 import logging
 import random
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 import safetensors.numpy
@@ -50,6 +51,7 @@ class Study:
         """The models of which a fault destroyed a copy."""
         self.has_moved_site = False
         self._has_copies = False
+        self._rolled_back_sites: set[Site] = set()
         initial_model = create_model(schedule.parameter_count)
         content = safetensors.numpy.save(initial_model)
         self.genesis = self._create_genesis(initial_model, content)
@@ -74,6 +76,12 @@ class Study:
 
     def start_site(self, site: Site) -> None:
         site.start_process(self.genesis, self._handle_start)
+
+    def set_vote_witness(self, site: Site, path: Path) -> None:
+        """Restart `site` with a witness, which is a real directory."""
+        site.stop_process(loses_power=False)
+        site.vote_witness_path = path
+        self.start_site(site)
 
     def restart_trainer(self, site: Site) -> None:
         if site.process is not None and site.peer is not None:
@@ -103,6 +111,14 @@ class Study:
         checker.damaged[site] = state.round + 1
         site.damage_count += 1
         self.destroyed_hashes.update(bytes.fromhex(name[:64]) for name in site.disk.list_files("models"))
+        return True
+
+    def record_rollback(self, site: Site) -> bool:
+        """Record that `site` may lose state without noticing, unless that exceeds `max_rollback_count`."""
+        sites = {site, *self._rolled_back_sites.intersection(self.checker.damaged)}
+        if (limit := self.genesis.settings.max_rollback_count) is not None and len(sites) > limit:
+            return False
+        self._rolled_back_sites = sites
         return True
 
     def record_copy(self) -> bool:

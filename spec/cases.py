@@ -91,8 +91,13 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
     "retention": Configuration(3, 3, 1, round2_ballots=1, copies=True, restores=True, retention=True),
     "retention_replace": Configuration(5, 3, 1, round2_ballots=2, next_members=3, retention=True),
     "clones_unsplit_2": Configuration(2, 2, 3, copies=True, restores=True, clones=True, skips=True),
-    "reboots_4": Configuration(4, 4, 2, copies=True, restores=True, wipes=True, skips=True, max_rollbacks=1),
-    "reboots_5": Configuration(5, 5, 2, copies=True, restores=True, max_rollbacks=1),
+    "reboots_4": Configuration(4, 4, 2, copies=True, restores=True, skips=True, max_rollbacks=1),
+    "reboots_mixed_4": Configuration(4, 4, 2, copies=True, restores=True, wipes=True, skips=True, max_rollbacks=1),
+    "reboots_5": Configuration(5, 5, 2, restores=True, skips=True, max_rollbacks=1),
+    "reboots_copies_5": Configuration(5, 5, 2, copies=True, restores=True, max_rollbacks=1),
+    "reboots_confirmed": Configuration(
+        3, 3, 2, copies=True, wipes=True, skips=True, confirmations=True, max_rollbacks=0
+    ),
     "reboots_ballots": Configuration(3, 3, 3, wipes=True, max_rollbacks=0),
     "reboots_backups": Configuration(4, 4, 2, wipes=True, backups=True, max_rollbacks=0),
     "reboots_wipes_5": Configuration(5, 5, 2, wipes=True, max_rollbacks=0),
@@ -114,7 +119,13 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
-LARGE_CONFIGURATIONS = {"clones_unsplit_2": 12_288, "vote_witness_3": 20_480}
+LARGE_CONFIGURATIONS = {
+    "clones_unsplit_2": 12_288,
+    "vote_witness_3": 20_480,
+    "reboots_mixed_4": 20_480,
+    "reboots_copies_5": 20_480,
+    "reboots_remove": 20_480,
+}
 
 # Rule in a model -> (configuration, property that must be violated without the rule).
 RULES = {
@@ -215,7 +226,7 @@ WITNESSES = {
     "COMMIT_BY_MEMBER_THAT_LOST_STATE": "disks_5",
     "COMMIT_AFTER_LOST_MODEL": "copies_4",
     "COMMIT_AFTER_HALF_VOTED": "copies_4",
-    "COMMIT_BY_REBOOT_BALLOT": "reboots_5",
+    "COMMIT_BY_REBOOT_BALLOT": "reboots_4",
     "COMMIT_BY_JOINER": "replace_two",
     "COMMIT_BY_RECORDED_INCARNATION": "recovery_1_2",
     "COMMIT_BY_MEMBER_WITHOUT_MODEL": "retention",

@@ -24,8 +24,8 @@ def find_quorum_incarnations(state, reports):
 
 
 class Scenario:
-    def __init__(self, member_count):
-        self.study = Study(member_count)
+    def __init__(self, member_count, **settings):
+        self.study = Study(member_count, **settings)
         self.state, self.keys = self.study.state, self.study.keys
         self.voters = [VoterState(member.incarnation) for member in self.state.members]
         self.lost_model_indices = set()

@@ -305,10 +305,12 @@ def test_readmitted_site_does_not_stay_removed_after_all_members_that_it_knows_w
     assert_scenario_passes(run_scenario, 3, 2, **SETTINGS)
 
 
-@pytest.mark.xfail(strict=True, reason="a rollback with a reboot cannot be told from a power loss")
-def test_founder_that_is_rolled_back_with_a_reboot_behind_a_partition_stalls():
+def test_founder_that_is_rolled_back_with_a_reboot_behind_a_partition_stalls(tmp_path):
+    """Without a vote witness, this cannot be told from a power loss."""
+
     async def run_scenario(study):
         (founder,) = study.active_sites
+        study.set_vote_witness(founder, tmp_path)
         await wait_for_more_rounds(study, 1)
         snapshot = founder.disk.create_snapshot()
         snapshot.lose_power()

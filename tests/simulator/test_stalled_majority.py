@@ -98,15 +98,6 @@ async def run_original_after_its_copy(study):
     study.start_site(moved)
 
 
-@pytest.mark.xfail(strict=True, reason="the copy and the absent member may have committed the round")
-def test_majority_with_the_original_of_a_copy_commits():
-    async def run_scenario(study):
-        await run_original_after_its_copy(study)
-        await wait_for_more_rounds(study, 1)
-
-    assert_scenario_passes(run_scenario, 3)
-
-
 def test_original_whose_copy_may_have_voted_is_reported_and_cannot_be_confirmed():
     async def run_scenario(study):
         trusted, moved, rebooted = study.sites
@@ -185,9 +176,9 @@ def test_leader_that_is_alone_in_its_group_owns_its_chunks():
     assert_scenario_passes(run_scenario, 8, max_group_size=4)
 
 
-@pytest.mark.xfail(strict=True, reason="a reboot cannot be told from a rollback, so it needs confirm-disk")
-def test_bare_majority_resumes_after_a_clean_reboot():
+def test_bare_majority_resumes_after_a_clean_reboot(tmp_path):
     async def run_scenario(study):
+        study.set_vote_witness(study.sites[1], tmp_path)
         study.sites[2].stop_process(loses_power=True)
         await wait_for_more_rounds(study, 2)
         reboot_site(study, study.sites[1])
@@ -196,9 +187,10 @@ def test_bare_majority_resumes_after_a_clean_reboot():
     assert_scenario_passes(run_scenario, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="the rebooted member may have voted for the lost model, and been rolled back")
-def test_all_members_resume_after_a_lost_voted_model_and_a_reboot():
+def test_all_members_resume_after_a_lost_voted_model_and_a_reboot(tmp_path):
     async def run_scenario(study):
+        for site in study.sites:
+            study.set_vote_witness(site, tmp_path)
         absent = await lose_voted_model(study, has_other_copy=False)
         committed_names = {get_model_name(model_hash) for model_hash in study.checker.history.model_hashes}
         for name in [name for name in absent.disk.files if name.startswith(("models/", "partial/"))]:

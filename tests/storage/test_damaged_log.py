@@ -1,6 +1,7 @@
 """Damage to a synced transaction in the write-ahead log is reported. What a crash or a writer leaves is not."""
 
 import itertools
+import json
 import random
 import secrets
 import shutil
@@ -9,8 +10,10 @@ import struct
 from contextlib import closing, suppress
 
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
+from swarmledger.cli.verification import verify_command
 from swarmledger.consensus.recovery import DistrustCause
 from swarmledger.errors import RequestError
 from swarmledger.site.directory import Site
@@ -316,10 +319,29 @@ def test_votes_of_a_running_peer_are_no_damage(tmp_path, monkeypatch):
         assert read_database_error(site) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only votes are recorded outside the database")
-def test_truncated_log_is_damage(tmp_path):
+def test_log_that_is_truncated_after_the_last_vote_only_lags(tmp_path):
+    """The other members have the lost entry, as if it had never arrived."""
     with SiteReader(create_crashed_site(tmp_path / "site", Study(), lambda log: log[:-FRAME_BYTES])) as reader:
-        assert reader.database_error is not None
+        assert (reader.database_error, reader.committed_round) == (None, 2)
+
+
+def test_damage_is_found_with_pages_of_64_kib(tmp_path):
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        connection.executescript("PRAGMA page_size=65536; PRAGMA journal_mode=WAL;")
+    with closing(Database(LocalDisk(tmp_path))) as database:
+        database.write({"value": 1})
+        files = read_database_files(tmp_path)
+    assert files[DATABASE_NAME][16:18] == b"\0\1"
+    assert find_damage(tmp_path, files, files[LOG_NAME]) is None
+    assert find_damage(tmp_path, files, flip_bit(files[LOG_NAME], 2000))
+
+
+def test_index_of_an_unknown_version_proves_no_damage(tmp_path, snapshots):
+    files, log = snapshots[3], flip_bit(snapshots[3][LOG_NAME], len(snapshots[3][LOG_NAME]) - 1)
+    for version, is_known in ((3007000, True), (3007001, False)):
+        header = struct.pack("=I", version) + files[INDEX_NAME][4:40]
+        header += struct.pack("=2I", *database_files._compute_checksum(header, "="))
+        assert bool(find_damage(tmp_path, files | {INDEX_NAME: header}, log)) == is_known
 
 
 def garble_salts(log):
@@ -337,10 +359,22 @@ def test_garbled_salts_are_damage_in_the_original_directory(tmp_path):
     assert stored.distrust_cause is DistrustCause.CORRUPT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of a running peer can have such a frame")
-def test_garbled_salts_are_damage_in_a_copy(tmp_path):
-    site = create_crashed_site(tmp_path / "site", Study(), garble_salts)
-    assert read_database_error(Site(shutil.copytree(site.path, tmp_path / "copy"))) is not None
+@pytest.mark.parametrize("damage_log", [lambda log: log[:-FRAME_BYTES], garble_salts])
+def test_verify_reports_a_copy_that_lacks_its_last_vote_until_the_loss_is_accepted(tmp_path, damage_log):
+    site = create_crashed_site(tmp_path / "site", study := Study(), damage_log, has_voted=True)
+    site = Site(shutil.copytree(site.path, tmp_path / "copy"))
+    arguments = LocalDisk(site.data_path), study.genesis, study.keys[0], secrets.token_bytes
+
+    def is_loss_reported():
+        problems = json.loads(CliRunner().invoke(verify_command, [str(site.path), "--json"]).stdout)["problems"]
+        return any("lacks the vote in data/last-vote" in problem for problem in problems)
+
+    assert is_loss_reported()
+    with pytest.raises(RequestError, match="--accept-vote-loss"):
+        confirm_data_directory(*arguments)
+    assert is_loss_reported()
+    confirm_data_directory(*arguments, accepts_vote_loss=True)
+    assert not is_loss_reported()
 
 
 @pytest.mark.parametrize("damage_log", [lambda log: log[:-FRAME_BYTES], garble_salts, None])

@@ -60,15 +60,18 @@ def test_complete_log_is_a_reboot_whatever_happened_to_the_last_vote(tmp_path, e
 def test_backup_with_a_later_vote_than_its_database_is_a_copy(tmp_path):
     study = lose_power_after_vote(tmp_path / "data", min)
     backup_path = shutil.copytree(tmp_path / "data", tmp_path / "backup")
-    assert load_state(backup_path, study).distrust_cause is DistrustCause.COPIED
+    assert load_state(backup_path, study).distrust_cause is DistrustCause.INCOMPLETE_COPY
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a backup of a running peer has the same bytes")
 def test_copy_of_a_truncated_log_cannot_be_confirmed(tmp_path):
     study = lose_power_after_vote(tmp_path / "data", min)
     disk = LocalDisk(shutil.copytree(tmp_path / "data", tmp_path / "copy"))
-    with pytest.raises(RequestError, match="known to have lost votes"):
-        confirm_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+    for _ in range(2):
+        with pytest.raises(RequestError, match=r"known to have lost votes.*--accept-vote-loss"):
+            confirm_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes)
+        remove_markers(tmp_path)
+    confirm_data_directory(disk, study.genesis, study.keys[0], secrets.token_bytes, accepts_vote_loss=True)
+    assert load_state(tmp_path / "copy", study).voter.confirmed_incarnation == study.records[0].incarnation
 
 
 def test_interrupted_start_keeps_the_evidence(tmp_path, monkeypatch):

@@ -3,10 +3,12 @@
 import errno
 import io
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from swarmledger.site.reader import SiteReader
+from swarmledger.storage import data_directory
 from swarmledger.storage.database import CorruptDatabaseError, Database
 from swarmledger.storage.disk import DATABASE_NAME, LocalDisk
 from tests.ledger.builders import Study
@@ -30,17 +32,9 @@ def inject_read_error(monkeypatch, damaged_path, offset):
     monkeypatch.setattr(Path, "open", open_file)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a transient error looks the same, and must discard nothing")
-@pytest.mark.parametrize(("name", "offset"), [(DATABASE_NAME, 0), (LOG_NAME, 0), (LOG_NAME, 8192)])
-def test_unreadable_sector_counts_as_lost_state(tmp_path, monkeypatch, name, offset):
-    study = Study()
-    site = create_crashed_site(tmp_path / "site", study, lambda log: log)
-    inject_read_error(monkeypatch, site.data_path / name, offset)
-    with SiteReader(site) as reader:
-        assert "the database is corrupt" in reader.database_error
-    stored = open_site(site, study)
-    stored.database.close()
-    assert stored.voter.has_lost_state
+@pytest.fixture(autouse=True)
+def skip_retry_delays(monkeypatch):
+    monkeypatch.setattr(data_directory, "_READ_RETRY_SECONDS", [0] * len(data_directory._READ_RETRY_SECONDS))
 
 
 def test_unreadable_index_is_replaced(tmp_path, monkeypatch):
@@ -79,16 +73,12 @@ def inject_page_error(monkeypatch, failure_count):
     monkeypatch.setattr(Database, "check_integrity", check_integrity)
 
 
-DISCARD_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a permanent error looks the same")
-
-
-@pytest.mark.parametrize("member_count", [1, pytest.param(3, marks=DISCARD_MARK)])
+@pytest.mark.parametrize("member_count", [1, 3])
 def test_transient_read_error_after_the_header_loses_no_state(tmp_path, monkeypatch, member_count):
     site = create_crashed_site(tmp_path / "site", study := Study(member_count), lambda log: log)
-    with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{DATABASE_NAME}"):
-        inject_read_error(patches, site.data_path / DATABASE_NAME, 8192)
-        inject_page_error(patches, 2)
-        open_site(site, study).database.close()
+    errors = [OSError(errno.EIO, "Input/output error")] * 3
+    monkeypatch.setattr(LocalDisk, "check_database_readable", mock.Mock(side_effect=[*errors, None, *errors, None]))
+    inject_page_error(monkeypatch, 2)
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)
@@ -107,19 +97,22 @@ def test_permanent_page_error_counts_as_lost_state(tmp_path, monkeypatch, member
     site = create_crashed_site(tmp_path / "site", study := Study(member_count), lambda log: log)
     if not is_readable:
         inject_read_error(monkeypatch, site.data_path / DATABASE_NAME, 8192)
-    inject_page_error(monkeypatch, 2)
+    inject_page_error(monkeypatch, 100)
     stored = open_site(site, study)
     stored.database.close()
     assert (stored.voter.has_lost_state, stored.history.state.round) == (True, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="nothing shows that another member can supply the ledger")
-def test_permanent_page_error_counts_as_lost_state_without_the_flag(tmp_path, monkeypatch):
-    """A directory of release 0.3.0 or of a finished study lacks `other-members`."""
-    site = create_crashed_site(tmp_path / "site", study := Study(3), lambda log: log)
-    LocalDisk(site.data_path).clear_other_members_flag()
-    inject_read_error(monkeypatch, site.data_path / DATABASE_NAME, 8192)
-    inject_page_error(monkeypatch, 2)
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_lasting_page_error_stops_the_start_without_the_flag(tmp_path, monkeypatch, member_count):
+    """A directory of a sole member, of release 0.3.0 or of a finished study lacks `other-members`."""
+    site = create_crashed_site(tmp_path / "site", study := Study(member_count), lambda log: log)
+    if member_count > 1:
+        LocalDisk(site.data_path).clear_other_members_flag()
+    with monkeypatch.context() as patches, pytest.raises(OSError, match=f"Input/output error.*{DATABASE_NAME}"):
+        inject_read_error(patches, site.data_path / DATABASE_NAME, 8192)
+        inject_page_error(patches, 100)
+        open_site(site, study).database.close()
     stored = open_site(site, study)
     stored.database.close()
-    assert stored.voter.has_lost_state
+    assert (stored.voter.has_lost_state, stored.history.state.round) == (False, 3)

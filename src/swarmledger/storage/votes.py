@@ -91,8 +91,9 @@ def check_vote_witness(
 
 def lacks_last_vote(disk: Disk, database: Database) -> bool:
     """The file is read before the database, so that a vote of a running peer is known."""
-    last_vote = read_last_vote(disk)
-    return last_vote is not None and last_vote.sequence > _read_sequence(database, last_vote.incarnation)
+    if (last_vote := read_last_vote(disk)) is None:
+        return False
+    return last_vote.witness.sequence > _read_sequence(database, last_vote.witness.incarnation)
 
 
 def build_known_sequences(disk: Disk, database: Database) -> dict[str, object]:
