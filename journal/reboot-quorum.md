@@ -13,7 +13,7 @@ With at most r undetected rollbacks, Q = max(m, n - m + min(r, m - 1) + 1) membe
 | Q promises, and the votes of any majority | A fork with 5 members and r = 0. A member promises the higher ballot, is wiped, and completes the lower ballot's certificate. |
 | Q promises, and a majority of disks that are not replaced, without the lists of named members | A fork with 5 members and r = 1: the same with a rollback. |
 | Q promises and Q votes | My first choice, and wrong. It was safe with 5 members (2.9 million states), and forked with 4 once votes could be skipped: the two quorums met only in the rolled-back member and a skipped vote. |
-| Q promises, a majority of disks that are not replaced, and the lists of named members | Chosen. It is safe in every configuration of spec/README.md. |
+| Q promises, a majority of disks that are not replaced, and the lists of named members | Chosen. It is safe in every `reboots_*` configuration of spec/cases.py except `reboots_remove`, whose search found no fork in 100.6 million states and then exceeded 20 GB. |
 
 Those lists existed already, against the original of a copy, and the model tracked them only with clones. An intact member of both quorums has promised the lower ballot first, so its promise tells the higher ballot which members had a new incarnation. Their earlier promises then do not count. So no message changed: the proposer has one more way to end phase 1.
 

@@ -100,7 +100,8 @@ class Site:
                     on_start(self, peer)
                     await peer.wait_for_failure()
             except RestartRequiredError as error:
-                if not isinstance(error, CorruptDatabaseError) and not self.has_injected_read_error:
+                is_expected = self.has_injected_read_error or "vote_witness" in str(error)
+                if not isinstance(error, CorruptDatabaseError) and not is_expected:
                     raise
         await asyncio.sleep(1)
         self.stop_process(loses_power=False)

@@ -59,7 +59,7 @@ class VolatileMarker:
             self._device = data_path.stat().st_dev.to_bytes(_DEVICE_BYTES)
             if legacy_path := _find_legacy_marker(data_path, incarnation):
                 content = legacy_path.read_bytes()[:_CONTENT_BYTES].ljust(_CONTENT_BYTES, b"\0")
-                self._legacy_path, self._legacy_header = legacy_path, content + self._device
+                self._legacy_path, self._legacy_header = legacy_path, content
             path = get_marker_path(data_path, key, study_id)
             if not read_only and not os.path.lexists(path):
                 # The first start takes over the marker of `init`.
@@ -133,7 +133,7 @@ class VolatileMarker:
         if self._legacy_path is None:
             return header
         return max(
-            self._legacy_header,
+            self._legacy_header + self._device,
             header,
             key=lambda data: (_decode_sequence(data), data[_CONTENT_BYTES:] != self._device),
         )
