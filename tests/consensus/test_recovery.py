@@ -30,8 +30,9 @@ def test_renewal_keeps_the_vote_and_only_an_unconfirmed_disk_keeps_its_state(cau
     expected = replace(
         voter,
         incarnation=NEW_INCARNATION,
-        has_lost_state=cause not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED),
-        is_copy=cause is DistrustCause.COPIED,
+        has_lost_state=cause not in (DistrustCause.UNCONFIRMED, DistrustCause.COPIED, DistrustCause.INCOMPLETE_COPY),
+        is_copy=cause in (DistrustCause.COPIED, DistrustCause.INCOMPLETE_COPY),
+        lacks_last_vote=cause is DistrustCause.INCOMPLETE_COPY,
     )
     assert renew_incarnation(voter, study.state, KEY, cause, NEW_INCARNATION) == expected
 
