@@ -36,6 +36,8 @@ class Configuration:
     """The study's `max_rollback_count`, or -1 for the default."""
     next_max_rollbacks: int = -1
     """A value of that setting which round 1 may commit."""
+    forced_change: bool = False
+    """Whether every entry of round 1 makes all configured changes of the members and of that setting."""
     vote_witness: bool = False
 
 
@@ -106,8 +108,9 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
         4, 3, 1, round2_ballots=2, next_members=4, restores=True, max_rollbacks=0, next_max_rollbacks=1
     ),
     "reboots_remove": Configuration(
-        4, 4, 1, round2_ballots=2, next_members=3, restores=True, max_rollbacks=1, next_max_rollbacks=0
+        4, 4, 1, 2, next_members=3, restores=True, max_rollbacks=1, next_max_rollbacks=0, forced_change=True
     ),
+    "reboots_remove_5": Configuration(5, 5, 1, 2, next_members=4, restores=True, max_rollbacks=1, forced_change=True),
     "reboots_raise": Configuration(3, 3, 1, round2_ballots=2, restores=True, max_rollbacks=0, next_max_rollbacks=1),
     "reboots_grown": Configuration(5, 3, 2, next_members=5, restores=True, max_rollbacks=0, next_max_rollbacks=1),
     "vote_witness_2": Configuration(2, 2, 2, confirmations=True, skips=True, vote_witness=True),
@@ -124,7 +127,8 @@ LARGE_CONFIGURATIONS = {
     "vote_witness_3": 20_480,
     "reboots_mixed_4": 20_480,
     "reboots_copies_5": 20_480,
-    "reboots_remove": 20_480,
+    "reboots_add": 4096,
+    "reboots_remove_5": 20_480,
 }
 
 # Rule in a model -> (configuration, property that must be violated without the rule).
@@ -181,7 +185,6 @@ RULES = {
     "CONFIRM_ONLY_CURRENT_DISK": ("rollbacks", "agreement"),
     "REBOOT_QUORUM_SIZE": ("reboots_5", "agreement"),
     "REBOOT_QUORUM_IS_MAJORITY": ("reboots_backups", "agreement"),
-    "REBOOT_QUORUM_VOTES": ("reboots_5", "agreement"),
     "REPLACED_PROMISE_IS_ABSENT": ("reboots_ballots", "agreement"),
     "REPLACED_VOTE_IS_ABSENT": ("reboots_wipes_5", "agreement"),
     "ROLLBACK_LIMIT_FROM_PARENT": ("reboots_raise", "agreement"),

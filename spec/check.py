@@ -115,7 +115,7 @@ def run_case(case: Case, with_trace: bool) -> Result:
 def print_result(case: Case, result: Result) -> None:
     verdict = "ok" if result.outcome == case.expected_outcome else f"FAILED, expected {case.expected_outcome}"
     print(
-        f"{case.name:33} {case.configuration_name:12} {result.outcome:20}"
+        f"{case.name:33} {case.configuration_name:19} {result.outcome:20}"
         f"{result.state_count:>11,} states {result.elapsed_seconds:5.1f} s  {verdict}",
         *(f"    {step}" for step in result.steps),
         sep="\n",

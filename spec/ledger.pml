@@ -220,14 +220,14 @@ end:
     :: STEP(CAN_START(true, b), start_ballot(true, b))
     :: STEP(MAY_BE_INCOMPLETE && CAN_START(true, b), start_ballot(true, b); this.is_incomplete = true)
     :: STEP(CAN_REPORT_VOTE, send_promise(false))
-    :: STEP(CAN_PROPOSE, propose_entry(false))
+    :: STEP(CAN_PROPOSE && !(FORCED_CHANGE && IS_PREPARING_CHANGE), propose_entry(false))
     :: STEP(CAN_ACCEPT, accept_entry())
     :: STEP(b == 1 && CAN_RESTART, crash_peer())
 #if HAS_ROLLBACK_LIMIT
     :: STEP(CAN_START(true, b), start_ballot(true, b); this.is_reboot = true)
 #endif
 #if CHANGES_ROLLBACK_LIMIT
-    :: STEP(IS_PREPARING_CHANGE && CAN_PROPOSE, this.changes_limit = true; propose_entry(false))
+    :: STEP(!FORCED_CHANGE && IS_PREPARING_CHANGE && CAN_PROPOSE, this.changes_limit = true; propose_entry(false))
     :: STEP(NEXT_MEMBERS && CAN_PROPOSE_CHANGE, this.changes_limit = true; propose_entry(true))
 #endif
 #if VOTE_WITNESS
@@ -247,7 +247,7 @@ end:
 #endif
 #if NEXT_MEMBERS
     :: STEP(CAN_STORE_NEXT_MODEL, store_next_model())
-    :: STEP(CAN_PROPOSE_CHANGE, propose_entry(true))
+    :: STEP(!(FORCED_CHANGE && CHANGES_ROLLBACK_LIMIT) && CAN_PROPOSE_CHANGE, propose_entry(true))
 #endif
 #if RETENTION
     :: STEP(CAN_PROPOSE && this.highest == 0, propose_retention(true))

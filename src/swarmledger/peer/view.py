@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmledger.consensus.acceptor import is_trusted_voter
+from swarmledger.consensus.proposer import count_reboot_quorum
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Fork
 from swarmledger.ledger.signing import Key
@@ -93,6 +94,10 @@ class PeerView:
     @property
     def state(self) -> StudyState:
         return self.history.state
+
+    @property
+    def reboot_quorum_size(self) -> int:
+        return count_reboot_quorum(self.state)
 
     def get_name(self, key: Key) -> str:
         members = self.state.members

@@ -21,6 +21,7 @@ from swarmledger.merge.schema import TensorSpec
 from swarmledger.site.addresses import check_address
 from swarmledger.site.directory import MEMBER_NAME, Site, read_joined_study_id
 from swarmledger.site.model_file import ModelDigest, ModelFile, ProgressCallback, ignore_progress
+from swarmledger.site.reader import SiteReader
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout
 
@@ -85,6 +86,12 @@ def describe_reused_key(member_path: Path, study_id: bytes = b"") -> str | None:
         f"{member_path} has the key and the disk of a site of the study {joined_id}, so it cannot vote in another "
         f"one; run `swarmledger init` for a new site directory, keep its new key, and use its {MEMBER_NAME}"
     )
+
+
+def is_founding_disk(site: Site, founder: Member) -> bool:
+    """Return whether the data directory of a site that has not started yet is the one that `founder` records."""
+    with SiteReader(site) as reader:
+        return reader.voter is not None and reader.voter.incarnation == founder.incarnation
 
 
 def join_study(

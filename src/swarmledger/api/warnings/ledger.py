@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 from swarmledger.api.warnings.alert import Alert
-from swarmledger.consensus.proposer import count_reboot_quorum
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.view import PeerView
 from swarmledger.text import format_bytes, format_list
@@ -31,7 +30,7 @@ def check_unconfirmed_disks(view: PeerView) -> Iterator[Alert]:
     has_lost_model = bool(find_lost_voted_models(view))
     if names and (view.state_name == "no_quorum" or has_lost_model):
         replaced_count = sum(report.is_replaced for report in reports.values())
-        is_reboot = not has_lost_model and len(view.state.members) - replaced_count >= count_reboot_quorum(view.state)
+        is_reboot = not has_lost_model and len(view.state.members) - replaced_count >= view.reboot_quorum_size
         yield Alert(
             "unconfirmed_disks",
             f"rounds stall, and after a reboot or a copy nothing shows that the disks of {format_list(names)} are "
@@ -77,7 +76,7 @@ def _find_full_voters(view: PeerView) -> list[Key]:
     if directive is None or not view.has_quorum:
         return []
     # With a reboot quorum, an all-member ballot lets the rebooted ones vote.
-    if sum(not status.voter.is_replaced for status in statuses.values()) < count_reboot_quorum(view.state):
+    if sum(not status.voter.is_replaced for status in statuses.values()) < view.reboot_quorum_size:
         statuses = {key: status for key, status in statuses.items() if view.can_vote(key) is not False}
     if len(statuses) == len(members):
         return []
