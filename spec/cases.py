@@ -60,7 +60,15 @@ class AttestationConfiguration:
     faulty_members: int
 
 
-CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConfiguration] = {
+@dataclass(frozen=True)
+class CommandConfiguration:
+    """Each field is a preprocessor parameter of commands.pml, with the name in upper case."""
+
+    source: ClassVar[str] = "commands.pml"
+    requests: int
+
+
+CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConfiguration | CommandConfiguration] = {
     "attestations": AttestationConfiguration(5, 1),
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
@@ -119,6 +127,7 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
     "files": StorageConfiguration(4),
     "corrupt_files": StorageConfiguration(3, corruption=True),
     "exports": StorageConfiguration(3, exports=True),
+    "commands": CommandConfiguration(4),
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
@@ -193,6 +202,8 @@ RULES = {
     "WITNESS_COVERS_VOTE": ("vote_witness_2", "agreement"),
     "WITNESS_COMPARE_AND_SET": ("vote_witness_2", "agreement"),
     "AHEAD_WITNESS_IS_LOST_STATE": ("vote_witness_grown", "agreement"),
+    "NEXT_SEQUENCE": ("commands", "order"),
+    "ANSWER_NEEDS_OWN_COMMAND": ("commands", "order"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),
     "ONE_LIST_PER_ROUND": ("decisions", "privacy"),
     "SEEDS_PER_ROUND": ("replace_two", "privacy"),

@@ -5,7 +5,7 @@
  */
 
 mtype = { NONE, NEXT_SEQUENCE, ANSWER_NEEDS_OWN_COMMAND };
-#define IS_ENABLED(name) (REMOVED_RULE != name)
+#define RULE(name) (REMOVED_RULE != name)
 
 bool order_violated;
 bit is_signed[(REQUESTS + 1) * (REQUESTS + 1)];
@@ -29,7 +29,7 @@ end:
         known_length < log_length ->
         if
         :: is_waiting && SIGNED(last_request, known_length) &&
-           (commands[known_length] == last_request || !IS_ENABLED(ANSWER_NEEDS_OWN_COMMAND)) ->
+           (commands[known_length] == last_request || !RULE(ANSWER_NEEDS_OWN_COMMAND)) ->
             answered_request = last_request; is_waiting = false;
             order_violated = !(commands[log_length - 1] == last_request);
             assert(!order_violated)
@@ -41,7 +41,7 @@ end:
         log_length <= REQUESTS ->
         select(request : 1 .. REQUESTS); select(sequence : 0 .. REQUESTS);
         if
-        :: SIGNED(request, sequence) && (sequence == log_length || !IS_ENABLED(NEXT_SEQUENCE)) ->
+        :: SIGNED(request, sequence) && (sequence == log_length || !RULE(NEXT_SEQUENCE)) ->
             /* Each request applies at most once, in order, and never after the answer to a later one. */
             order_violated = !(request > answered_request && (log_length == 0 || request > commands[log_length - 1]));
             assert(!order_violated);
