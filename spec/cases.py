@@ -118,7 +118,9 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
     "reboots_remove": Configuration(
         4, 4, 1, 2, next_members=3, restores=True, max_rollbacks=1, next_max_rollbacks=0, forced_change=True
     ),
-    "reboots_remove_5": Configuration(5, 5, 1, 2, next_members=4, restores=True, max_rollbacks=1, forced_change=True),
+    "reboots_remove_5": Configuration(
+        5, 5, 1, 2, next_members=4, restores=True, max_rollbacks=0, next_max_rollbacks=1, forced_change=True
+    ),
     "reboots_raise": Configuration(3, 3, 1, round2_ballots=2, restores=True, max_rollbacks=0, next_max_rollbacks=1),
     "reboots_grown": Configuration(5, 3, 2, next_members=5, restores=True, max_rollbacks=0, next_max_rollbacks=1),
     "vote_witness_2": Configuration(2, 2, 2, confirmations=True, skips=True, vote_witness=True),

@@ -130,6 +130,7 @@ def join_study(
             _write_seeds(site, list(dict.fromkeys([*site.config.seeds, *seeds])))
         if not has_genesis:
             write_file(site.genesis_path, encode_genesis(genesis))
+        site.update_member_file(study_id)
 
 
 def _write_seeds(site: Site, seeds: list[str]) -> None:
