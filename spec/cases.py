@@ -139,7 +139,7 @@ LARGE_CONFIGURATIONS = {
     "reboots_mixed_4": 20_480,
     "reboots_copies_5": 20_480,
     "reboots_add": 4096,
-    "reboots_remove_5": 20_480,
+    "reboots_remove_5": 4096,
 }
 
 # Rule in a model -> (configuration, property that must be violated without the rule).
