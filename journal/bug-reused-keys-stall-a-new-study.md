@@ -10,3 +10,5 @@ Founders copied `identity.key` and `member.json` of an earlier study into new si
 | Let `join` refuse a founder's record that another directory has written | Chosen. The documented restore copies only the key. |
 
 A founder who copies only the key, but sends the old record, still looks like a restore. `lost_majority` names that cause at round 0.
+
+Another fix was built and deleted. `join` wrote the study's ID into `member.json`, and refused a file with another ID. That missed a copy from before the first `join`, and changed a file that members send to each other.

@@ -128,9 +128,9 @@ def test_join_refuses_another_study_or_model(cli):
     assert "not the expected study" in cli.get_error("join", "a", "genesis.json", "--study-id", "0" * 64)
     assert "tensor 'weight' has shape [8]" in cli.get_error("join", "a", "genesis.json", "--model", "other.safetensors")
     assert not Path("a/genesis.json").exists()
-    cli.get_output(*GENESIS[:-1], "other.json", MEMBERS[0])
     cli.get_output("join", "a", "genesis.json")
     assert "already exists" in cli.get_error(*GENESIS, *MEMBERS)
+    cli.get_output(*GENESIS[:-1], "other.json", MEMBERS[0])
     assert "already belongs to the study" in cli.get_error("join", "a", "other.json")
     assert Path("a/genesis.json").read_bytes() == Path("genesis.json").read_bytes()
 

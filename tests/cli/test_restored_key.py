@@ -5,7 +5,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 from swarmledger.site.directory import read_member
-from tests.support.cluster import create_weights, run_command
+from tests.support.cluster import create_weights
 
 
 def found_study(cli):
@@ -32,23 +32,3 @@ def test_join_writes_a_restored_key_to_the_member_file(cli):
     old_member, new_member = found_study(cli)
     cli.get_output("join", "new", "g.json")
     assert read_member(Path("new/member.json")) == replace(new_member, key=old_member.key)
-
-
-def test_member_file_of_another_study_is_refused(cli):
-    safetensors.numpy.save_file(create_weights(), "initial.safetensors")
-    for directory in ("old", "new"):
-        cli.get_output("init", directory, "--name", "a", "--address", "127.0.0.1:7400")
-
-    def create_genesis(name):
-        Path("study.toml").write_text(f'name = "{name}"\n')
-        return run_command(
-            "genesis", "study.toml", "--model", "initial.safetensors", "--output", name, "old/member.json"
-        )
-
-    assert "Warning" not in create_genesis("first").stderr
-    cli.get_output("join", "old", "first")
-    assert "`swarmledger join` will refuse this founder: old/member.json" in create_genesis("second").stderr
-    for name in ("identity.key", "member.json"):
-        shutil.copy(f"old/{name}", "new")
-    assert "cannot vote in another one" in run_command("join", "new", "second", check=False).stderr
-    cli.get_output("join", "new", "first")

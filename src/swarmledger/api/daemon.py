@@ -16,7 +16,6 @@ from swarmledger.api.process_tuning import start_periodic_collection
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
-from swarmledger.ledger.encoding import hash_value
 from swarmledger.site.config import find_bind_error
 from swarmledger.site.directory import Site
 from swarmledger.site.studies import list_study_paths, mark_restored
@@ -36,11 +35,10 @@ def run_peer(site: Site, *, is_restored: bool, local_peer_count: int = 1) -> Non
     with site.lock():
         if cause := find_bind_error(site.config.api_listen):
             raise SwarmLedgerError(f"cannot listen on {site.config.api_listen} (api_listen in peer.toml): {cause}")
-        study_id = hash_value(site.read_genesis())
         try:
-            site.update_member_file(study_id)
+            site.update_member_key()
         except SwarmLedgerError as error:
-            logger.warning("cannot write the site's key and study to member.json: %s", error)
+            logger.warning("cannot make member.json match identity.key: %s", error)
         site.sync_files()
         if site.read_genesis().is_consortium:
             # Each study has its own connection to each member.

@@ -37,7 +37,6 @@ from swarmledger.site.founding import (
     check_study_id,
     create_consortium_genesis,
     create_genesis,
-    describe_reused_key,
     encode_genesis,
     join_study,
 )
@@ -143,8 +142,6 @@ def genesis_command(
         genesis = create_genesis(settings, founders, layout, digest)
     else:
         raise click.UsageError("pass --model with the initial model")
-    for reuse in filter(None, (describe_reused_key(path) for path in member_paths)):
-        click.echo(f"Warning: `swarmledger join` will refuse this founder: {reuse}", err=True)
     write_file(output_path, encode_genesis(genesis))
     print_study(genesis, as_json, link_mbit and link_mbit * 1e6 / 8, **other_fields)
     if not as_json:
@@ -176,7 +173,7 @@ def join_command(
     model = ModelFile(model_path) if model_path else None
     with show_progress("Storing the model", model.layout.data_size if model else 0) as advance:
         join_study(site, genesis, model, seeds, advance)
-    site.update_member_file(hash_value(genesis))
+    site.update_member_key()
     is_founder = any(founder.key == key for founder in genesis.founders)
     result = {"study_id": hash_value(genesis).hex(), "study": genesis.settings.name, "is_founder": is_founder}
     if as_json:

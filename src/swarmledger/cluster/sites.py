@@ -12,7 +12,6 @@ from pathlib import Path
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import PUBLIC_MODE, SECRET_MODE, open_atomically
-from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.members import split_address
 from swarmledger.site.addresses import join_address, parse_ip_address
@@ -74,7 +73,7 @@ def write_cluster(
         write_site(paths[0], new_sites[0])
         join_study(Site(paths[0]), genesis, model)
         on_progress(1)
-        write_sibling = partial(_write_sibling, paths[0], get_model_name(genesis.model_hash), hash_value(genesis))
+        write_sibling = partial(_write_sibling, paths[0], get_model_name(genesis.model_hash))
         # Processes, because threads would contend for the GIL; see journal/cluster-launcher.md.
         process_count = min(len(paths), _WRITER_PROCESS_COUNT)
         context = multiprocessing.get_context("fork")
@@ -100,12 +99,11 @@ def find_sites(directory: Path, host: str | None) -> list[Site]:
     return [site for site in sites if _get_host(site) == host]
 
 
-def _write_sibling(source_path: Path, model_name: str, study_id: bytes, path: Path, new_site: NewSite) -> None:
+def _write_sibling(source_path: Path, model_name: str, path: Path, new_site: NewSite) -> None:
     write_site(path, new_site)
     for name, mode in ((f"{DATA_NAME}/{model_name}", SECRET_MODE), (GENESIS_NAME, PUBLIC_MODE)):
         with (source_path / name).open("rb") as source, open_atomically(path / name, mode) as target:
             shutil.copyfileobj(source, target, _COPY_BYTES)
-    Site(path).update_member_file(study_id)
 
 
 def _get_host(site: Site) -> str | None:

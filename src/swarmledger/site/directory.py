@@ -13,7 +13,6 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from swarmledger.documents import convert_document
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.files import (
     MAX_GENESIS_BYTES,
@@ -50,12 +49,6 @@ _SEEDS_NAME = "seeds.txt"
 _FILE_NAMES = CONFIG_NAME, MEMBER_NAME, IDENTITY_KEY_NAME, API_TOKEN_NAME, READ_TOKEN_NAME, GENESIS_NAME
 
 
-class _JoinedStudy(msgspec.Struct):
-    """The field that `join` adds to member.json."""
-
-    joined_study_id: str | None = None
-
-
 class Site:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -87,16 +80,15 @@ class Site:
     def read_public_key(self) -> Key:
         return Ed25519PrivateKey.from_private_bytes(self.read_private_key()).public_key().public_bytes_raw()
 
-    def update_member_file(self, study_id: bytes) -> None:
-        """Write the study, and the key of a restored identity.key, to member.json. A peer needs no readable one."""
+    def update_member_key(self) -> None:
+        """Write the key of a restored identity.key to member.json. A peer needs no readable member.json."""
         path, key = self.path / MEMBER_NAME, self.read_public_key()
         try:
             member = read_json(path, parse_member)
         except SwarmLedgerError:
             return
-        if member.key != key or read_joined_study_id(path) is None:
-            document = format_member(msgspec.structs.replace(member, key=key)) | {"joined_study_id": study_id.hex()}
-            write_file(path, encode_json(document), overwrite=True)
+        if member.key != key:
+            write_file(path, encode_json(format_member(msgspec.structs.replace(member, key=key))), overwrite=True)
 
     def read_genesis(self) -> Genesis:
         if self.config.is_consortium_study and not self.genesis_path.exists():
@@ -199,14 +191,6 @@ def read_genesis(path: Path) -> Genesis:
 
 def read_member(path: Path) -> Member:
     return read_json(path, parse_new_member)
-
-
-def read_joined_study_id(path: Path) -> str | None:
-    """Return the study whose data directory has the incarnation of the member.json at `path`, if it names one."""
-    try:
-        return read_json(path, lambda document: convert_document(document, _JoinedStudy)).joined_study_id
-    except SwarmLedgerError:
-        return None
 
 
 def parse_new_member(document: dict[str, Any]) -> Member:

@@ -19,9 +19,8 @@ from swarmledger.ledger.state import create_initial_state
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.schema import TensorSpec
 from swarmledger.site.addresses import check_address
-from swarmledger.site.directory import MEMBER_NAME, Site, read_joined_study_id
+from swarmledger.site.directory import Site
 from swarmledger.site.model_file import ModelDigest, ModelFile, ProgressCallback, ignore_progress
-from swarmledger.site.reader import SiteReader
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout
 
@@ -75,25 +74,6 @@ def check_study_id(genesis: Genesis, expected_id: str | None, path: Path) -> Non
         raise SwarmLedgerError(f"{path} describes the study {study_id}, not the expected study {expected_id}")
 
 
-def describe_reused_key(member_path: Path, study_id: bytes = b"") -> str | None:
-    """Return why the site of a member.json could not vote in `study_id`, if it has joined another study.
-
-    A new data directory must not take over that file's incarnation, because a wiped one could then do the same.
-    """
-    if (joined_id := read_joined_study_id(member_path)) in (None, study_id.hex()):
-        return None
-    return (
-        f"{member_path} has the key and the disk of a site of the study {joined_id}, so it cannot vote in another "
-        f"one; run `swarmledger init` for a new site directory, keep its new key, and use its {MEMBER_NAME}"
-    )
-
-
-def is_founding_disk(site: Site, founder: Member) -> bool:
-    """Return whether the data directory of a site that has not started yet is the one that `founder` records."""
-    with SiteReader(site) as reader:
-        return reader.voter is not None and reader.voter.incarnation == founder.incarnation
-
-
 def join_study(
     site: Site,
     genesis: Genesis,
@@ -122,15 +102,12 @@ def join_study(
                 f"{site.path} already belongs to the study {installed_id.hex()}; "
                 "create a new site directory with `swarmledger init` for another study"
             )
-        if reuse := describe_reused_key(site.path / MEMBER_NAME, study_id):
-            raise SwarmLedgerError(reuse)
         if model is not None:
             model.install(ModelFiles(LocalDisk(site.data_path), layout), genesis.model_hash, on_progress)
         if not set(seeds) <= set(site.config.seeds):
             _write_seeds(site, list(dict.fromkeys([*site.config.seeds, *seeds])))
         if not has_genesis:
             write_file(site.genesis_path, encode_genesis(genesis))
-        site.update_member_file(study_id)
 
 
 def _write_seeds(site: Site, seeds: list[str]) -> None:

@@ -106,7 +106,7 @@ def check_directory_markers(disk: Disk, database: Database) -> tuple[bool, bool]
 
 def is_copy_without_last_vote(disk: Disk, database: Database, state: StudyState) -> bool:
     """Return whether the directory is a copy that lacks a vote, and is neither recorded nor confirmed."""
-    voter, key = read_voter(database), _read_stored_key(database) or b""
+    voter, key = read_voter(database), read_stored_key(database) or b""
     # A start overwrites data/last-vote, and keeps its evidence in the voter.
     is_recorded_in_voter = voter is not None and is_incomplete_copy(voter, state, key)
     return is_recorded_in_voter or (lacks_last_vote(disk, database) and not is_original_directory(disk))
