@@ -279,8 +279,9 @@ def test_full_disks_serve_the_model_from_its_difference_after_a_restart(writebac
         writeback.is_suspended = False
         for site in study.sites:
             site.stop_process(loses_power=True)
-            for name in site.disk.list_files("partial"):
-                site.disk.remove_file(f"partial/{name}")
+            # One released step of the reserve would hold this small model.
+            for name in [name for name in site.disk.files if name.startswith(("partial/", "reserve"))]:
+                site.disk.remove_file(name)
             site.disk.capacity_bytes = site.disk.get_used_bytes() + 4 * PARAMETER_COUNT - 1
             study.start_site(site)
         await asyncio.sleep(30)
