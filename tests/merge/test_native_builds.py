@@ -1,5 +1,6 @@
 """Builds of the native module that this CPU would not select, under the sanitizers, against the codec tests."""
 
+import itertools
 import os
 import platform
 import shutil
@@ -25,10 +26,15 @@ sys.exit(pytest.main(["-x", "-q", "-s", sys.argv[2]]))
 @pytest.mark.slow
 @pytest.mark.timeout(1200)
 @pytest.mark.skipif(not shutil.which("gcc") or platform.system() != "Linux", reason="needs GCC on Linux")
-@pytest.mark.parametrize("flags", [[], ["-DNO_DISPATCH"]], ids=["dispatch", "portable"])
-@pytest.mark.parametrize("test_name", ["codecs", "constraints", "delta", "int2", "ring"])
+@pytest.mark.parametrize(
+    ("test_name", "flag"),
+    [
+        *itertools.product(["codecs", "constraints", "delta", "int2", "ring"], ["", "NO_DISPATCH"]),
+        ("int2", "NO_AVX512"),
+    ],
+)
 @pytest.mark.long_running
-def test_kernels_pass_under_sanitizers(test_name, flags, tmp_path):
+def test_kernels_pass_under_sanitizers(test_name, flag, tmp_path):
     extensions = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["setuptools"]["ext-modules"]
     (extension,) = (item for item in extensions if item["name"] == "swarmledger.merge._native")
     module_path = tmp_path / "_native.so"
@@ -38,7 +44,7 @@ def test_kernels_pass_under_sanitizers(test_name, flags, tmp_path):
         "-fPIC",
         f"-I{sysconfig.get_path('include')}",
         *extension["extra-compile-args"],
-        *flags,
+        *([f"-D{flag}"] if flag else []),
     ]
     command += ["-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     subprocess.run([*command, *extension["sources"], "-o", module_path], cwd=ROOT, check=True)

@@ -80,7 +80,15 @@ INLINE double encode_values(uint8_t *restrict output, const double *differences,
     return (double)energy / (double)fold_terms(terms);
 }
 
+#ifdef HAS_AVX2_DISPATCH
+#include "int2_avx2.h"
+#endif
+
 INLINE void decode_values(double *restrict differences, const uint8_t *input, double scale, Int2Block block) {
+#ifdef HAS_AVX2_DISPATCH
+    if (block.count == INT2_BLOCK_SIZE && __builtin_cpu_supports("avx2"))
+        return decode_values_avx2(differences, input, scale, block);
+#endif
     _Alignas(64) float values[INT2_BLOCK_SIZE];
     const Uint32 *words = (const Uint32 *)input;
     int word_count = count_code_words(block.count);
@@ -95,7 +103,8 @@ INLINE void decode_values(double *restrict differences, const uint8_t *input, do
     for (int i = 0; i < block.count; i++) differences[i] = values[i] * scale;
 }
 
-#ifdef HAS_AVX2_DISPATCH
+/* Tests define NO_AVX512 to check the version for AVX2. */
+#if defined(HAS_AVX2_DISPATCH) && !defined(NO_AVX512)
 #include "int2_avx512.h"
 #define USES_AVX512(block) ((block).count == INT2_BLOCK_SIZE && __builtin_cpu_supports("avx512f"))
 #define DISPATCH_AVX512(function, block, ...) \

@@ -21,7 +21,7 @@
 #if defined(__x86_64__) && !defined(NO_DISPATCH)
 #define HAS_AVX2_DISPATCH
 #endif
-#if defined(HAS_AVX2_DISPATCH) && defined(__GLIBC__) && !defined(__clang__) && __GNUC__ >= 12
+#if defined(HAS_AVX2_DISPATCH) && defined(__GLIBC__) && !defined(__clang__) && __GNUC__ >= 12 && !defined(NO_AVX512)
 #define MULTIVERSION __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
 #elif defined(HAS_AVX2_DISPATCH) && defined(__GLIBC__) && !defined(__clang__)
 #define MULTIVERSION __attribute__((target_clones("avx2", "default")))
