@@ -1,5 +1,8 @@
 """The ledger's size in a secure study whose model has thousands of tensors."""
 
+import contextlib
+import hashlib
+import math
 import random
 
 import msgspec
@@ -7,9 +10,18 @@ import numpy as np
 import pytest
 
 from harness.reference_ring import reproduce_model
-from swarmledger.masking.sketches import ChunkSketch, encode_sketch, find_changed_matrices, list_equal_matrices
+from swarmledger.masking.sketches import (
+    ChunkSketch,
+    compute_chunk_sketches,
+    encode_sketch,
+    find_changed_matrices,
+    list_equal_matrices,
+)
+from swarmledger.merge import native
+from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.ring.scale import RingScale, decode_scale, encode_scale
-from swarmledger.merge.schema import SchemaError
+from swarmledger.merge.ring.segments import RingLayout
+from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError, TensorSpec
 from tests.peer.test_contributions import SETTINGS, load_model, submit_weights
 
 
@@ -53,3 +65,26 @@ def test_round_with_a_compressed_scale_is_reproduced(create_cluster):
     assert len(set(entry["ring_scale"]["steps"])) < 100 < len(entry["ring_scale"]["steps"])
     expected = reproduce_model(entry, base, [updates[item["member"]] for item in entry["updates"]])
     np.testing.assert_equal(load_model(cluster[0], 1), expected)
+
+
+@pytest.mark.parametrize("uses_numpy", [False, True])
+def test_sketch_equals_that_of_earlier_releases(uses_numpy):
+    specs = [TensorSpec(f"{name}.weight", name, (1100, 1000)) for name in ("F32", "BF16", "F16")]
+    layout = ModelLayout([*specs, TensorSpec("bias", "F32", (9000,)), TensorSpec("small", "F64", (3, 5))])
+    digests = []
+    for changed_names in ({spec.name for spec in layout.tensors}, {"bias"}):
+        chunks, bases = (create_chunks(layout, names) for names in (changed_names, ()))
+        with native.use_numpy_kernels() if uses_numpy else contextlib.nullcontext():
+            sketch = encode_sketch(compute_chunk_sketches(RingLayout(layout), chunks, bases).values())
+        digests.append(hashlib.sha256(sketch).hexdigest()[:16])
+    assert digests == ["858062b0c3e2a6a3", "72f2ebcf5ae32a86"]
+
+
+def create_chunks(layout, changed_names):
+    data = b"".join(
+        (np.arange(math.prod(spec.shape)) % (127 if spec.name in changed_names else 61) / 8)
+        .astype(NUMPY_DTYPES[spec.dtype])
+        .tobytes()
+        for spec in layout.tensors
+    )
+    return dict(enumerate(data[start : start + layout.chunk_size] for start in range(0, len(data), layout.chunk_size)))

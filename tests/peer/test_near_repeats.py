@@ -5,7 +5,7 @@ import pytest
 
 from swarmledger.masking.sketches import (
     MAX_REPEAT_DISTANCE,
-    compute_chunk_sketch,
+    compute_chunk_sketches,
     encode_sketch,
     estimate_relative_distance,
 )
@@ -20,10 +20,9 @@ BASE = {name: np.random.default_rng(0).normal(0, 0.1, (64, 64)).astype("f4") for
 def create_sketch(step):
     layout = ModelLayout([TensorSpec("weight", "F32", step.shape)])
     ring_layout, data, size = RingLayout(layout), step.astype("f4").tobytes(), layout.chunk_size
-    chunks = (data[start : start + size] for start in range(0, len(data), size))
-    return encode_sketch(
-        compute_chunk_sketch(ring_layout, index, chunk, bytes(len(chunk))) for index, chunk in enumerate(chunks)
-    )
+    chunks = dict(enumerate(data[start : start + size] for start in range(0, len(data), size)))
+    bases = {index: bytes(len(chunk)) for index, chunk in chunks.items()}
+    return encode_sketch(compute_chunk_sketches(ring_layout, chunks, bases).values())
 
 
 @pytest.mark.parametrize("shape", [(32, 32), (1, 512), (512,)])

@@ -9,8 +9,8 @@ _MAX_DIGEST_COUNT matrices, adjacent ones share a digest, so that the ledger's s
 import hashlib
 import math
 import zlib
-from collections.abc import Iterable
-from typing import Any, NamedTuple
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.masked_sums import UNRESOLVED_DEVIATION_LEVEL
 from swarmledger.ledger.signing import Signer
 from swarmledger.merge import native
+from swarmledger.merge.ring import rotation
 from swarmledger.merge.ring.segments import FloatArray, RingLayout
 from swarmledger.merge.schema import NUMPY_DTYPES, Buffer
 
@@ -33,6 +34,7 @@ _MAX_RUN_SAMPLE_COUNT = 4096
 _SUMS_SIZE = 4 * _SUM_COUNT
 _DIGEST_SIZE = 4
 _MAX_DIGEST_COUNT = 1024
+_ELEMENT_TYPES = {NUMPY_DTYPES[name]: index for index, name in enumerate(native.KERNEL_TYPES)}
 
 
 class ChunkSketch(NamedTuple):
@@ -43,16 +45,41 @@ class ChunkSketch(NamedTuple):
     vector_sums: FloatArray
 
 
-def compute_chunk_sketch(layout: RingLayout, index: int, chunk: Buffer, base: Buffer) -> ChunkSketch:
-    matrix_sums, vector_sums = {}, np.zeros(_SUM_COUNT)
+def compute_chunk_sketches(
+    layout: RingLayout, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]
+) -> dict[int, ChunkSketch]:
+    """The keys are chunk indices. One native call adds the samples of all runs."""
+    runs: list[tuple[int, str | None, slice, int]] = [
+        (index, run.name, run.byte_range, run.element_type) for index in chunks for run in layout.matrix_runs[index]
+    ]
+    runs += [
+        (index, None, run.byte_range, _ELEMENT_TYPES[run.dtype])
+        for index in chunks
+        for run in layout.vector_runs[index]
+        if run.vector is not None
+    ]
+    signed_sums, jobs = np.empty((len(runs), 2 * _SUM_COUNT)), []
+    for sums, (index, _, byte_range, element_type) in zip(signed_sums, runs, strict=True):
+        data, base = (memoryview(item[index])[byte_range] for item in (chunks, bases))
+        count = len(data) // NUMPY_DTYPES[native.KERNEL_TYPES[element_type]].itemsize
+        # An odd stride reaches every column of a matrix whose rows are a power of two long.
+        stride = -(-count // _MAX_RUN_SAMPLE_COUNT) | 1
+        # The elements of a real step are correlated, so each sample needs an independent sign and sum.
+        bins = hashlib.shake_128(f"sketch {index} {byte_range.start}".encode()).digest(-(-count // stride))
+        jobs.append(rotation.RunSampling(sums.data, data, base, element_type, stride, bins))
+    (native.kernels if native.is_enabled() else rotation).sample_runs(tuple(jobs))
+    sketches = {
+        index: ChunkSketch({}, _compute_matrix_checksums(layout, index, chunk), np.zeros(_SUM_COUNT))
+        for index, chunk in chunks.items()
+    }
     with np.errstate(all="ignore"):
-        for run in layout.matrix_runs[index]:
-            dtype = NUMPY_DTYPES[native.KERNEL_TYPES[run.element_type]]
-            matrix_sums[run.name] = _compute_run_sums(index, run.byte_range, dtype, chunk, base)
-        for vector_run in layout.vector_runs[index]:
-            if vector_run.vector is not None:
-                vector_sums += _compute_run_sums(index, vector_run.byte_range, vector_run.dtype, chunk, base)
-    return ChunkSketch(matrix_sums, _compute_matrix_checksums(layout, index, chunk), vector_sums)
+        for sums, job, (index, name, _, _) in zip(signed_sums, jobs, runs, strict=True):
+            run_sums = math.sqrt(job.stride) * (sums[:_SUM_COUNT] - sums[_SUM_COUNT:])
+            if name is None:
+                sketches[index].vector_sums[:] += run_sums
+            else:
+                sketches[index].matrix_sums[name] = run_sums
+    return sketches
 
 
 def _compute_matrix_checksums(layout: RingLayout, index: int, chunk: Buffer) -> dict[str, bytes]:
@@ -139,15 +166,3 @@ def _expand_digests(sketch: bytes, matrix_count: int) -> NDArray[np.uint32]:
 
 def _decode_digests(digests: bytes) -> NDArray[np.uint32]:
     return np.frombuffer(digests, f"<u{_DIGEST_SIZE}")
-
-
-def _compute_run_sums(index: int, byte_range: slice, dtype: np.dtype[Any], chunk: Buffer, base: Buffer) -> FloatArray:
-    values, base_values = (np.frombuffer(memoryview(data)[byte_range], dtype) for data in (chunk, base))
-    # An odd stride reaches every column of a matrix whose rows are a power of two long.
-    stride = -(-len(values) // _MAX_RUN_SAMPLE_COUNT) | 1
-    differences = np.subtract(values[::stride], base_values[::stride], dtype=np.float64)
-    # The elements of a real step are correlated, so each sample needs an independent sign and sum.
-    seed = f"sketch {index} {byte_range.start}".encode()
-    random_bytes = np.frombuffer(hashlib.shake_128(seed).digest(len(differences)), np.uint8)
-    added, subtracted = np.bincount(random_bytes % (2 * _SUM_COUNT), differences, 2 * _SUM_COUNT).reshape(2, -1)
-    return np.asarray(math.sqrt(stride) * (added - subtracted))

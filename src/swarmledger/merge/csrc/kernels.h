@@ -134,6 +134,9 @@ void decode_run(
 );
 void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits);
 void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
+void sum_samples(
+    Float64 *sums, size_t sum_count, const uint8_t *data, const uint8_t *base, ElementType type, size_t stride, Bytes bins
+);
 uint64_t sum_lanes(Bytes payload);
 void accumulate_payload(uint8_t *total, Bytes term, int sign);
 

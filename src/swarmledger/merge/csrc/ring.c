@@ -76,6 +76,14 @@ MULTIVERSION RunComparison compare_rows(
     return result;
 }
 
+void sum_samples(
+    Float64 *sums, size_t sum_count, const uint8_t *data, const uint8_t *base, ElementType type, size_t stride, Bytes bins
+) {
+    memset(sums, 0, sum_count * sizeof(double));
+    for (size_t i = 0, index = 0; i < bins.size; i++, index += stride)
+        sums[bins.data[i] % sum_count] += load_float(data, index, type) - load_float(base, index, type);
+}
+
 INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t size) {
     float norm = (float)sqrt(1.0 / (double)size);
     for (size_t i = 0; i < size; i++) values[i] *= signs[i] * norm;

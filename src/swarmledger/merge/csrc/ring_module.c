@@ -14,6 +14,7 @@ typedef struct {
     Py_buffer buffers[MAX_JOB_BUFFER_COUNT];
     int type, limit, code_bits, sign, changes_zeros;
     double factor, result;
+    Py_ssize_t stride;
     Rows rows;
     RunComparison comparison;
     Decoding decoding;
@@ -116,6 +117,25 @@ static PyObject *build_comparison(const Job *job) {
 
 static PyObject *call_compare_runs(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_comparison, run_comparison, build_comparison});
+}
+
+static int parse_sampling(PyObject *arguments, Job *job) {
+    Py_buffer *sums = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *bins = &job->buffers[3];
+    return PyArg_Parse(arguments, "(w*y*y*iny*)", sums, data, base, &job->type, &job->stride, bins) &&
+           check_arguments(
+               is_run_valid(data, base, job->type) && sums->len && sums->len % 8 == 0 && job->stride > 0 &&
+               bins->len == (base->len / get_width(job->type) - 1) / job->stride + 1
+           );
+}
+
+static void run_sampling(Job *job, void *scratch) {
+    Py_buffer *buffers = job->buffers;
+    Bytes bins = get_bytes(&buffers[3]);
+    sum_samples(buffers[0].buf, buffers[0].len / 8, buffers[1].buf, buffers[2].buf, job->type, job->stride, bins);
+}
+
+static PyObject *call_sample_runs(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_sampling, run_sampling, build_none});
 }
 
 static int parse_encoding(PyObject *arguments, Job *job) {
@@ -249,6 +269,7 @@ static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
 PyMethodDef ring_methods[] = {
     {"measure_runs", call_measure_runs, METH_O, NULL},
     {"compare_runs", call_compare_runs, METH_O, NULL},
+    {"sample_runs", call_sample_runs, METH_O, NULL},
     {"encode_runs", call_encode_runs, METH_O, NULL},
     {"pack_payloads", call_pack_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},

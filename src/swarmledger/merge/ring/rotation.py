@@ -47,6 +47,17 @@ class RunFigures(NamedTuple):
     max_magnitude: float
 
 
+class RunSampling(NamedTuple):
+    """Asks for float64 `sums` of every `stride`-th difference. Its byte of `bins`, modulo their count, selects one."""
+
+    sums: memoryview
+    data: Buffer
+    base: Buffer
+    element_type: int
+    stride: int
+    bins: bytes
+
+
 class RunEncoding(NamedTuple):
     """Asks for the int32 `codes` of `(data - base + dither) * factor`, rotated, rounded and limited to ±`limit`.
 
@@ -114,6 +125,15 @@ def compare_runs(runs: tuple[RunComparison, ...], /) -> list[RunFigures]:
         max_magnitude = abs(float(values[np.argmax(bits << 1)]))
         results.append(RunFigures(*measurement, has_negative, has_negative_base, max_magnitude))
     return results
+
+
+def sample_runs(runs: tuple[RunSampling, ...], /) -> list[None]:
+    for output, data, base, element_type, stride, bins in runs:
+        sums, samples = np.frombuffer(output), (_view_values(item, element_type)[::stride] for item in (data, base))
+        with np.errstate(all="ignore"):
+            differences = np.subtract(*samples, dtype=np.float64)
+        sums[:] = np.bincount(np.frombuffer(bins, np.uint8) % len(sums), differences, len(sums))
+    return [None] * len(runs)
 
 
 def encode_runs(runs: tuple[RunEncoding, ...], /) -> list[float]:

@@ -16,7 +16,7 @@ from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.secret_sharing import SECRET_SIZE
 from swarmledger.masking.seeds import Keyring, Mask, round_up_distance
-from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketch, encode_sketch
+from swarmledger.masking.sketches import ChunkSketch, compute_chunk_sketches, encode_sketch
 from swarmledger.masking.weight_decay import find_undecayed_matrices
 from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import LaneSecrets
@@ -182,7 +182,7 @@ class StagedSubmission(Submission):
             for (index, item), payload, digest in zip(measured.items(), payloads, hash_chunks(payloads), strict=True):
                 figures = self._compute_figures(index, chunks[index], bases[index], item.squared_distance)
                 results[index] = ComputedChunk(EncodedChunk(payload, digest), (item.measurement, figures))
-                self._record_privacy_figures(index, chunks[index], bases[index])
+            self._record_privacy_figures(selected, bases)
             return results
 
         check = self._check if masked is None else self._masking_check
@@ -193,12 +193,14 @@ class StagedSubmission(Submission):
                 masked.store_payloads({index: cast(bytearray, item.chunk.data) for index, item in results.items()})
         return {index: item.details for index, item in results.items()}
 
-    def _record_privacy_figures(self, index: int, chunk: Buffer, base: Buffer) -> None:
+    def _record_privacy_figures(self, chunks: Mapping[int, Buffer], bases: Mapping[int, Buffer]) -> None:
         """No merged value is computed from these, so they are computed once."""
-        if index not in self._sketches:
-            arguments = get_ring_layout(self._layout), index, chunk, base
-            self._sketches[index] = compute_chunk_sketch(*arguments)
-            self._undecayed_names.update(find_undecayed_matrices(*arguments, self._step_count))
+        layout = get_ring_layout(self._layout)
+        if chunks := {index: chunk for index, chunk in chunks.items() if index not in self._sketches}:
+            for index, chunk in chunks.items():
+                names = find_undecayed_matrices(layout, index, chunk, bases[index], self._step_count)
+                self._undecayed_names.update(names)
+            self._sketches.update(compute_chunk_sketches(layout, chunks, bases))
 
 
 class UpdatePublisher:
