@@ -34,6 +34,9 @@ With eight cores per site that is 3.5 s on Zen 5, and 7 s on the older machine. 
 | The kernel expands the noise itself, and checksums and sums run without the GIL | None in CPU time on Zen 5, where the `blake3` package has a vector kernel for that. It is meant for CPUs without AVX-512. |
 | Masks with AES-NI, for CPUs without AVX-512 | 3.3 to 4.2 GB/s per mask on Zen 5, against 11.6 with VAES, and one call per batch instead of two per mask and chunk |
 | An owner unmasks, decodes and hashes a batch at once | Not timed alone |
+| A sketch's samples are added natively, with the same result | 1.5 to 1.2 ns per element, most of which is the CRC |
+| The kernels convert 16-bit values and bytes in loops of their own, in tiles | Compiled for AVX2: decoding 4.9 to 2.9 ns per element, and encoding 4.3 to 3.6. Tiles alone gained nothing. |
+| Explicit vectors for the noise | Within the variation between runs, and removed |
 
 **A wrong guess** was that CPU times on Zen 5 predict the other machine. After the first three changes they suggested 8 to 10 s, and it took about 50: its peers used only two cores each.
 

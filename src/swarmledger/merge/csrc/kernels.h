@@ -178,13 +178,17 @@ INLINE double load_float(const uint8_t *array, int index, ElementType type) {
     return type == BF16 ? BIT_CAST(uint32_t, float, bits << 16) : widen_float16(bits);
 }
 
-/* Rounds once, to nearest with ties to even. `value` must be within the finite range of `type`, BF16 or F16. */
-INLINE uint16_t narrow_to_16_bits(double value, ElementType type) {
+/* Rounds once, to nearest with ties to even. `magnitude` must be within the finite range of `type`, BF16 or F16. */
+INLINE double round_to_16_bits(double magnitude, ElementType type) {
     /* Adding a power of two whose unit in the last place is the target's spacing discards exactly the lower bits. */
-    double magnitude = fabs(value), min_normal = type == BF16 ? 0x1p-126 : 0x1p-14;
+    double min_normal = type == BF16 ? 0x1p-126 : 0x1p-14;
     uint64_t exponent = BIT_CAST(double, uint64_t, magnitude < min_normal ? min_normal : magnitude) >> 52;
     double addend = BIT_CAST(uint64_t, double, (exponent + 52 - (type == BF16 ? 7 : 10)) << 52);
-    double rounded = magnitude + addend - addend;
+    return magnitude + addend - addend;
+}
+
+INLINE uint16_t narrow_to_16_bits(double value, ElementType type) {
+    double rounded = round_to_16_bits(fabs(value), type);
     uint32_t bits = BIT_CAST(float, uint32_t, (float)copysign(type == BF16 ? rounded : rounded * 0x1p-112, value));
     return (uint16_t)(type == BF16 ? bits >> 16 : (bits >> 13 & 0x7FFF) | (bits >> 16 & 0x8000));
 }

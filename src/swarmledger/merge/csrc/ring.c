@@ -2,7 +2,7 @@
 #include "hadamard.h"
 #include "noise.h"
 
-enum { SUM_COUNT = 32 };
+enum { SUM_COUNT = 32, TILE_SIZE = 1024 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
 #define DITHER_UNIT ((1 - 0x1p-16) / 0x1p32)
 
@@ -103,15 +103,19 @@ INLINE float widen_16_bits(uint32_t bits, ElementType type) {
     return type == BF16 ? BIT_CAST(uint32_t, float, bits << 16) : widen_float16(bits);
 }
 
-/* `type` is BF16 or F16. The gap between two of their values is exact in float32. */
+/* Handles one tile of the noise. `type` is BF16 or F16. The gap between two of their values is exact in float32. */
 INLINE void scale_dithered_differences(
     float *restrict values, const uint8_t *data, const uint8_t *base, const int32_t *noise, int count, double factor,
     ElementType type
 ) {
+    float site_values[NOISE_TILE_WORD_COUNT], base_values[NOISE_TILE_WORD_COUNT], spacings[NOISE_TILE_WORD_COUNT];
     for (int i = 0; i < count; i++) {
-        uint32_t magnitude = ((const Uint16 *)data)[i] & 0x7FFF;
-        double spacing = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
-        double difference = load_float(data, i, type) - load_float(base, i, type) + noise[i] * DITHER_UNIT * spacing;
+        uint32_t bits = ((const Uint16 *)data)[i], magnitude = bits & 0x7FFF;
+        site_values[i] = widen_16_bits(bits, type), base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
+        spacings[i] = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
+    }
+    for (int i = 0; i < count; i++) {
+        double difference = (double)site_values[i] - base_values[i] + noise[i] * DITHER_UNIT * spacings[i];
         values[i] = (float)clamp_magnitude(difference * factor, MAX_SCALED_DIFFERENCE);
     }
 }
@@ -155,27 +159,27 @@ INLINE uint32_t is_zero(const uint8_t *array, int index, ElementType type) {
     return type == F32 ? (((const Uint32 *)array)[index] << 1) == 0 : (((const Uint16 *)array)[index] & 0x7FFF) == 0;
 }
 
-/* The conditions are integer masks, because the compiler does not vectorize a selection between doubles by bytes. */
+/* Handles at most TILE_SIZE elements. No loop has both bytes and doubles, which would need more vector registers. */
 INLINE void scale_sums(
-    Float64 *restrict differences, uint8_t *restrict is_unchanged, const float *values, const uint8_t *base, int count,
-    Decoding decoding, ElementType type
+    Float64 *restrict differences, uint8_t *restrict is_unchanged, float *restrict values, const uint8_t *base,
+    int count, Decoding decoding, ElementType type
 ) {
     uint32_t keeps_zeros = decoding.keeps_zeros, is_non_negative = decoding.is_non_negative;
     for (int i = 0; i < count; i++) {
         uint32_t is_kept = (keeps_zeros & is_zero(base, i, type)) | (is_unchanged[i] != 0);
-        uint32_t bits = BIT_CAST(float, uint32_t, values[i]) & (is_kept - 1);
-        differences[i] = BIT_CAST(uint32_t, float, bits) * decoding.factor;
+        values[i] = BIT_CAST(uint32_t, float, BIT_CAST(float, uint32_t, values[i]) & (is_kept - 1));
     }
+    for (int i = 0; i < count; i++) differences[i] = values[i] * decoding.factor;
     if (get_width(type) != 2 || !decoding.removes_dither) return;
+    float base_values[TILE_SIZE];
+    for (int i = 0; i < count; i++) base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
     for (int i = 0; i < count; i++) {
-        uint32_t base_bits = ((const Uint16 *)base)[i];
-        double base_value = widen_16_bits(base_bits, type);
-        double value = clamp_magnitude(base_value + differences[i], type == BF16 ? 0x1.FEp127 : 0x1.FFCp15);
-        uint32_t bits = narrow_to_16_bits(value, type);
-        differences[i] = widen_16_bits(bits, type) - base_value;
-        uint32_t is_equal = (bits == base_bits) | (((bits | base_bits) & 0x7FFF) == 0);
-        is_unchanged[i] |= is_equal & ~(is_non_negative & (base_bits > 0x8000));
+        double value = clamp_magnitude(base_values[i] + differences[i], type == BF16 ? 0x1.FEp127 : 0x1.FFCp15);
+        double rounded = copysign(round_to_16_bits(fabs(value), type), value);
+        differences[i] = rounded - base_values[i], values[i] = (float)rounded;
     }
+    for (int i = 0; i < count; i++)
+        is_unchanged[i] |= (values[i] == base_values[i]) & ~(is_non_negative & (base_values[i] < 0));
 }
 
 /* `values` is scratch memory for one float per element. */
@@ -190,7 +194,11 @@ MULTIVERSION void decode_run(
         multiply_signs(values + start, signs + start, size);
         if (!start) break;
     }
-    DISPATCH_FLOAT(type, scale_sums, differences, is_unchanged, values, base.data, (int)count, decoding);
+    for (size_t i = 0; i < count; i += TILE_SIZE) {
+        int tile_count = count - i < TILE_SIZE ? (int)(count - i) : TILE_SIZE;
+        const uint8_t *base_tile = base.data + i * get_width(type);
+        DISPATCH_FLOAT(type, scale_sums, differences + i, is_unchanged + i, values + i, base_tile, tile_count, decoding);
+    }
 }
 
 INLINE void pack_lanes(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
