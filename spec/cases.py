@@ -68,7 +68,18 @@ class CommandConfiguration:
     requests: int
 
 
-CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConfiguration | CommandConfiguration] = {
+@dataclass(frozen=True)
+class UpgradeConfiguration:
+    """Each field is a preprocessor parameter of upgrades.pml, with the name in upper case."""
+
+    source: ClassVar[str] = "upgrades.pml"
+    peers: int
+    entries: int
+
+
+CONFIGURATIONS: dict[
+    str, Configuration | StorageConfiguration | AttestationConfiguration | CommandConfiguration | UpgradeConfiguration
+] = {
     "attestations": AttestationConfiguration(5, 1),
     "ballots": Configuration(3, 3, 4, unmasking=True),
     "restarts": Configuration(3, 3, 2, prune=False, ballot_reuse=True, copies=True, restores=True),
@@ -130,6 +141,7 @@ CONFIGURATIONS: dict[str, Configuration | StorageConfiguration | AttestationConf
     "corrupt_files": StorageConfiguration(3, corruption=True),
     "exports": StorageConfiguration(3, exports=True),
     "commands": CommandConfiguration(4),
+    "upgrades": UpgradeConfiguration(4, 4),
 }
 
 # Configuration that is searched only if it is named -> its memory limit in megabytes.
@@ -204,6 +216,10 @@ RULES = {
     "WITNESS_COVERS_VOTE": ("vote_witness_2", "agreement"),
     "WITNESS_COMPARE_AND_SET": ("vote_witness_2", "agreement"),
     "AHEAD_WITNESS_IS_LOST_STATE": ("vote_witness_grown", "agreement"),
+    "LEADER_WRITES_STATE_FORMAT": ("upgrades", "compatibility"),
+    "UPGRADE_HAS_OLD_FORMAT": ("upgrades", "compatibility"),
+    "STOP_BEFORE_UPGRADE": ("upgrades", "compatibility"),
+    "DIRECTORY_FOLLOWS_LEDGER": ("upgrades", "compatibility"),
     "NEXT_SEQUENCE": ("commands", "order"),
     "ANSWER_NEEDS_OWN_COMMAND": ("commands", "order"),
     "RELEASE_AFTER_COMMIT": ("ballots", "privacy"),

@@ -9,10 +9,12 @@ from swarmledger.api.warnings.site import check_proposals
 from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.records import ChangeApprovals
 from swarmledger.ledger.encoding import hash_value
+from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.formats.rules import get_format_rules
 from swarmledger.ledger.governance import Proposal, SetSettings, compute_proposal_id
 from swarmledger.peer.approvals import approve_all_proposals, approve_proposal, list_proposals, withdraw_approval
 from swarmledger.peer.view import create_view
+from swarmledger.replica import entry_builder
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds
 from tests.simulator.test_corrections import list_approved_changes
 from tests.simulator.test_proposal_requests import (
@@ -114,7 +116,7 @@ def test_withdrawal_of_a_change_that_was_applied_under_its_other_id_is_refused()
 
 
 def use_format_3_entries():
-    return mock.patch("swarmledger.replica.entry_builder.LEDGER_FORMAT_VERSION", 3)
+    return mock.patch.object(entry_builder, "Entry", lambda **fields: Entry(**fields | {"format_version": 3}))
 
 
 def test_pending_second_revert_keeps_its_model_after_the_upgrade():
