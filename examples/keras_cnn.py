@@ -14,7 +14,7 @@ from safetensors.numpy import save_file
 
 from swarmledger import Client
 from swarmledger.demo.model import compute_auc
-from swarmledger.demo.scans import SCAN_SIZE, create_site_profile, generate_dataset
+from swarmledger.demo.scans import SCAN_SIZE, create_site_profile, generate_dataset, get_site_name
 
 os.environ.setdefault("KERAS_BACKEND", "torch")
 # The network is small, and a trial runs several trainers on one machine.
@@ -74,7 +74,7 @@ def load_dataset(site_name, split):
 
 
 def train_site(arguments):
-    site_name = arguments.site_directory.resolve().name
+    site_name = get_site_name(arguments.site_directory)
     scans, labels = load_dataset(site_name, "train")
     validation_scans, validation_labels = load_dataset(site_name, "validation")
     model = create_model()

@@ -14,7 +14,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from swarmledger.demo.model import compute_auc
-from swarmledger.demo.scans import create_site_profile, generate_dataset
+from swarmledger.demo.scans import create_site_profile, generate_dataset, get_site_name
 from swarmledger.lightning import SwarmCallback  # swarm
 from swarmledger.torch import save_model  # swarm
 
@@ -58,7 +58,7 @@ def load_dataset(site_name, split):
 
 
 def train_site(arguments):
-    site_name = arguments.site_directory.resolve().name
+    site_name = get_site_name(arguments.site_directory)
     dataset, validation_set = load_dataset(site_name, "train"), load_dataset(site_name, "validation")
     model = TumorDetector(positive_weight=float(1 / dataset.tensors[1].mean() - 1))
 

@@ -15,6 +15,7 @@ from monai.losses import DiceCELoss
 from monai.metrics import compute_dice
 from monai.networks.nets import UNet
 
+from swarmledger.demo.scans import get_site_name
 from swarmledger.torch import SwarmCallback, save_model  # swarm
 
 
@@ -31,7 +32,7 @@ def load_dataset(site_name, split, scan_count):
 
 
 def train_site(arguments):
-    site_name = arguments.site_directory.resolve().name
+    site_name = get_site_name(arguments.site_directory)
     dataset = load_dataset(site_name, "train", 64)
     validation_batch = next(iter(DataLoader(load_dataset(site_name, "validation", 32), batch_size=32)))
     loader = DataLoader(dataset, batch_size=8, shuffle=True)

@@ -18,7 +18,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from swarmledger import Client
-from swarmledger.demo.scans import create_site_profile, generate_dataset
+from swarmledger.demo.scans import create_site_profile, generate_dataset, get_site_name
 from swarmledger.torch import SwarmCallback, save_model
 
 SCAN_COUNT = 2000
@@ -67,7 +67,7 @@ def train_site(arguments):
     step_count = read_step_count(step_log_path, arguments)
     if step_count >= arguments.max_steps:
         raise SystemExit(f"the privacy budget of {arguments.max_steps} steps is spent; see {step_log_path}")
-    dataset = load_dataset(arguments.site_directory.resolve().name, "train")
+    dataset = load_dataset(get_site_name(arguments.site_directory), "train")
     loader = DataLoader(dataset, batch_size=BATCH_SIZE)
     noise_multiplier = get_noise_multiplier(
         target_epsilon=arguments.epsilon,

@@ -12,7 +12,7 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from swarmledger.demo.model import compute_auc
-from swarmledger.demo.scans import create_site_profile, generate_dataset
+from swarmledger.demo.scans import create_site_profile, generate_dataset, get_site_name
 from swarmledger.torch import SwarmCallback, save_model  # swarm
 
 
@@ -38,7 +38,7 @@ def load_dataset(site_name, split):
 
 
 def train_site(arguments):
-    site_name = arguments.site_directory.resolve().name
+    site_name = get_site_name(arguments.site_directory)
     dataset = load_dataset(site_name, "train")
     validation_scans, validation_labels = load_dataset(site_name, "validation").tensors
     loader = DataLoader(dataset, batch_size=16, shuffle=True, drop_last=True)

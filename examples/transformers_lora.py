@@ -14,6 +14,7 @@ import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForSequenceClassification, AutoTokenizer, Trainer, TrainingArguments
 
+from swarmledger.demo.scans import get_site_name
 from swarmledger.torch import save_model  # swarm
 from swarmledger.transformers import SwarmCallback  # swarm
 
@@ -43,7 +44,7 @@ def load_dataset(tokenizer, site_name, split, report_count):
 
 
 def train_site(arguments):
-    site_name = arguments.site_directory.resolve().name
+    site_name = get_site_name(arguments.site_directory)
     tokenizer = AutoTokenizer.from_pretrained(MODEL_NAME)
     dataset = load_dataset(tokenizer, site_name, "train", 96)
     validation_batch = tokenizer.pad(load_dataset(tokenizer, site_name, "validation", 48), return_tensors="pt")

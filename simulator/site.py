@@ -19,6 +19,8 @@ from swarmledger.peer.peer import Peer, PeerConfig
 from swarmledger.storage.data_directory import initialize_data_directory
 from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.vote_witness import WitnessDirectory
+from swarmledger.transfer.sharing import SharedLink
+from swarmledger.transport.network import Traffic
 
 
 class Site:
@@ -45,6 +47,9 @@ class Site:
         self.is_retired = False
         """Whether the machine is gone permanently."""
         self.damage_count = self.reboot_count = self.copy_count = 0
+        self.traffic: Traffic | None = None
+        self.shared_link: SharedLink | None = None
+        """Both are set if the machine runs further studies."""
         self.process: Process | None = None
         self.peer: Peer | None = None
         self.peer_task: asyncio.Task[None] | None = None
@@ -87,7 +92,9 @@ class Site:
         config = PeerConfig(self.member.name, self.private_key, self.host.address, self.seeds, self.is_restored)
         runtime = SimulatedRuntime(loop, self.hardware, self.generator)
         try:
-            peer = Peer(config, genesis, runtime, self.disk, SimulatedNetwork(self._fabric, self.host, process))
+            network = SimulatedNetwork(self._fabric, self.host, process)
+            network.traffic = self.traffic or network.traffic
+            peer = Peer(config, genesis, runtime, self.disk, network, shared_link=self.shared_link)
         except Exception as error:
             if not is_injected_error(error) and not isinstance(error, CorruptDatabaseError):
                 raise

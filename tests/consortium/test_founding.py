@@ -186,6 +186,15 @@ def test_invalid_requests_name_their_cause(create_consortium):
     assert consortium.get_states(consortium[0]).keys() == {"first"}
 
 
+def test_site_downloads_the_initial_model_of_a_sweep_once(create_consortium):
+    consortium, weights = create_consortium(2), create_weights(500_000)
+    proposal_id = consortium.propose_study("cv", "--sweep", "training.fold=0,1,2,3", weights=weights)
+    consortium.approve_proposal(proposal_id, consortium[1:])
+    for fold in range(4):
+        consortium.get_study(f"cv-{fold}").wait_for_round(0)
+    assert 1 < consortium[1].get_status()["bytes_received"] / weights["weight"].nbytes < 2
+
+
 def test_successor_continues_from_a_round(create_consortium):
     consortium = create_consortium(2)
     study = consortium.create_study("first", max_rounds=2)

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from simulator.loop import VirtualLoop
-from swarmledger.transfer.pacer import Pacer
+from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer, TokenBucket
 from swarmledger.transport.rpc import BulkReply
 
 CAPACITY_BYTES_PER_SECOND = 1_000_000
@@ -66,3 +66,35 @@ def test_replies_leave_by_rank_and_then_in_the_order_of_their_requests():
 def test_pace_follows_the_actual_size_of_the_replies(expected_bytes):
     times = measure_send_times([(0, expected_bytes, 100_000)] * 101)
     assert 10 / (times[-1] - times[0]) == pytest.approx(1.25, rel=0.01)
+
+
+def measure_send_order(create_replies):
+    """`create_replies` gets three pacers, of which the last knows no capacity, and returns the replies."""
+    links, order = SimpleNamespace(round_trip_seconds=0.06, by_key={}), []
+
+    async def send_reply(pacer, name, rank, byte_count, delay_seconds=0):
+        await asyncio.sleep(delay_seconds)
+        await pacer.acquire_send_budget(rank, byte_count)
+        order.append(name)
+
+    async def send_replies():
+        bucket, capacities = TokenBucket(), (CAPACITY_BYTES_PER_SECOND, CAPACITY_BYTES_PER_SECOND, 0)
+        pacers = (Pacer(SimpleNamespace(capacity=value), links, bucket) for value in capacities)
+        await asyncio.gather(*(send_reply(*reply) for reply in create_replies(*pacers)))
+
+    VirtualLoop().run_simulation(send_replies())
+    return "".join(order)
+
+
+def test_studies_get_equal_shares_and_the_backfill_the_rest():
+    def create_replies(first, second, third):
+        return 8 * [(first, "a", 0, 50_000)] + 4 * [(second, "b", 9, 100_000)] + [(third, "c", BACKFILL_RANK, 1)]
+
+    assert measure_send_order(create_replies) == "abaabaabaabac"
+
+
+def test_study_that_was_idle_goes_first_for_a_bounded_number_of_bytes():
+    def create_replies(first, second, _):
+        return 20 * [(first, "a", 0, 1_000_000)] + 8 * [(second, "b", 9, 1_000_000, 7.6)]
+
+    assert measure_send_order(create_replies) == 10 * "a" + 6 * "b" + "abab" + 8 * "a"

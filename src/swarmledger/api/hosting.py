@@ -23,6 +23,7 @@ from swarmledger.runtime.threads import ThreadRuntime
 from swarmledger.site.directory import Site
 from swarmledger.storage.data_directory import StoredState, open_data_directory
 from swarmledger.storage.disk import LocalDisk
+from swarmledger.transfer.sharing import SharedLink
 from swarmledger.transport.dispatch import ConnectionDispatcher
 from swarmledger.transport.tls import TlsNetwork
 
@@ -78,6 +79,7 @@ class PeerHost:
         self.dispatcher = ConnectionDispatcher(network)
         self.api_listener = ApiListener()
         self._max_model_bytes = 0
+        self._shared_link = SharedLink()
 
     @contextlib.asynccontextmanager
     async def run_peer(
@@ -110,7 +112,8 @@ class PeerHost:
             databases = stack.enter_context(contextlib.ExitStack())
             stack.push_async_callback(asyncio.to_thread, runtime.close)
             genesis, stored = await runtime.run_blocking(open_directory)
-            peer = Peer(config, genesis, runtime, disk, self.dispatcher.create_network(hash_value(genesis)), stored)
+            network = self.dispatcher.create_network(hash_value(genesis))
+            peer = Peer(config, genesis, runtime, disk, network, stored, self._shared_link)
             runtime.add_compute_threads(peer.layout.data_size)
             self._max_model_bytes = max(self._max_model_bytes, peer.layout.data_size)
             tune_process(self._max_model_bytes)

@@ -35,8 +35,9 @@ from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.model_copy_count import decode_missing_rounds
 from swarmledger.runtime.tasks import Signal
 from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
+from swarmledger.site.model_file import ModelFile
 from swarmledger.site.studies import delete_models, has_database
-from swarmledger.storage.models import create_layout
+from swarmledger.storage.models import ModelFiles, create_layout, get_model_name
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +47,8 @@ _POLL_SECONDS = 1.0
 _START_TIMEOUT_SECONDS = 20.0
 _RESTART_DELAY_RANGE_SECONDS = 1.0, 60.0
 _MAX_SEED_COUNT = 8
+_MODEL_TIMEOUT_SECONDS = 10.0
+_MODEL_POLL_SECONDS = 0.1
 
 
 class StudySummary(msgspec.Struct):
@@ -69,11 +72,16 @@ class StudyRunner:
         self._reconciler: MemberReconciler | None = None
         self._active_at = self._resumed_at = -math.inf
         """When this site, and when another one, last needed the peer."""
+        self._model_source: StudyRunner | None = None
         self._scored_position = 0, -1
         self._changed = Signal()
         self._stack = contextlib.ExitStack()
         self.endpoint = self._stack.enter_context(host.api_listener.open_endpoint(site, self._wait_for_peer))
         self._task = asyncio.create_task(self._run_with_restarts())
+
+    @property
+    def has_failed(self) -> bool:
+        return self._error is not None
 
     async def stop(self) -> None:
         with self._stack:
@@ -87,9 +95,11 @@ class StudyRunner:
                 return proposal, index
         return None
 
-    def handle_founding(self) -> None:
-        self._is_founded = True
-        self._changed.notify()
+    def handle_founding(self, model_source: "StudyRunner | None" = None) -> None:
+        """`model_source` is another study of the sweep, which downloads the same initial model."""
+        if not self._is_founded:
+            self._is_founded, self._model_source = True, model_source
+            self._changed.notify()
 
     def handle_record(self, proposal: StudyProposal, study: StudyRecord) -> None:
         """A former member resumes, so that it learns of its readmission."""
@@ -177,6 +187,7 @@ class StudyRunner:
         """Return once the study is suspended or deleted."""
         site, host, root = self.site, self._host, self._root
         disk, is_restored = await asyncio.to_thread(self._open_directory)
+        await self._copy_initial_model(disk)
         async with host.run_peer(site, is_restored=is_restored, disk=disk, seeds=self._list_seeds()) as hosted:
             peer = hosted.peer
             if is_restored:
@@ -221,6 +232,30 @@ class StudyRunner:
             site.resolve_vote_witness(),
         )
         return disk, (site.path / RESTORED_NAME).exists()
+
+    async def _copy_initial_model(self, disk: StudyDisk) -> None:
+        """The proposer's link would otherwise carry the model once per study and site.
+
+        This waits only while the other study's download progresses. Otherwise this study's peer downloads its own.
+        """
+        source, self._model_source, progressed_at = self._model_source, None, self._root.now
+        if source is None:
+            return
+        genesis = await asyncio.to_thread(self.site.read_genesis)
+        files, path = (
+            ModelFiles(disk, create_layout(genesis)),
+            source.site.data_path / get_model_name(genesis.model_hash),
+        )
+        while (
+            not await asyncio.to_thread(files.list_models) and self._root.now < progressed_at + _MODEL_TIMEOUT_SECONDS
+        ):
+            if (peer := source.peer) is not None and genesis.model_hash in peer.store.held:
+                with contextlib.suppress(SwarmLedgerError, OSError):
+                    await asyncio.to_thread(lambda: ModelFile(path).install(files, genesis.model_hash))
+                return
+            if peer is not None and peer.history.state.round == 0 and peer.data.catch_up.is_progressing:
+                progressed_at = self._root.now
+            await asyncio.sleep(_MODEL_POLL_SECONDS)
 
     def _list_seeds(self) -> list[str]:
         """The founders may have left or moved, and the consortium's ledger has the current addresses."""

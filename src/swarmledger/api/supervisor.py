@@ -33,6 +33,7 @@ from swarmledger.transport.frames import Hello
 
 logger = logging.getLogger(__name__)
 
+_SCAN_SECONDS = 30.0
 _POLL_SECONDS = 2.0
 _BUSY_POLL_SECONDS = 0.25
 
@@ -143,7 +144,15 @@ class StudySupervisor:
                 if is_recovered:
                     await self._update_directories()
             self.drafts.release_drafts()
+            scan_at = self.root.now + _SCAN_SECONDS
             await self._wait_for_change(catalog, _POLL_SECONDS if is_recovered else _BUSY_POLL_SECONDS)
+            while is_recovered and self._is_settled() and get_catalog(self.root) is catalog and self.root.now < scan_at:
+                await self._wait_for_change(catalog, _POLL_SECONDS)
+
+    def _is_settled(self) -> bool:
+        """Return whether only the ledger, or the loss of a suspended study's directory, can call for a change."""
+        is_founded = self.runners.keys() <= self._founded_names
+        return is_founded and not self._errors and not any(runner.has_failed for runner in self.runners.values())
 
     async def _wait_for_change(self, catalog: object, timeout_seconds: float) -> None:
         await self.root.stepper.wait_until(lambda: get_catalog(self.root) is not catalog, timeout_seconds)
@@ -156,6 +165,8 @@ class StudySupervisor:
             return
         for name in self.runners.keys() - names:
             await self._stop_study(name)
+        for name in self.runners.keys() & self._founded_names:
+            self.runners[name].handle_founding()
         for name in sorted(names - self.runners.keys()):
             with self._record_error(name):
                 await self._host_study(name)
@@ -190,7 +201,8 @@ class StudySupervisor:
         await asyncio.to_thread(self._write_genesis, proposal, index, draft)
         self._founded_names.add(study.name)
         if runner := self.runners.get(study.name):
-            runner.handle_founding()
+            is_founder = any(consent.key == self.root.key for consent in proposal.consents[: proposal.founder_count])
+            runner.handle_founding(self.runners.get(proposal.studies[0].name) if index and is_founder else None)
         else:
             await self._host_study(study.name)
         self._changed.notify()

@@ -8,6 +8,7 @@ artifact. A positive scan also has a round lesion, which is about as bright as a
 import hashlib
 import math
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
 import numpy as np
@@ -44,6 +45,12 @@ class Dataset:
 def create_generator(*keys: object) -> np.random.Generator:
     """Return a generator that is the same in every process for the same `keys`."""
     return np.random.default_rng(int.from_bytes(hashlib.sha256(repr(keys).encode()).digest()))
+
+
+def get_site_name(site_directory: Path) -> str:
+    """Return the name that selects a site's synthetic data. A consortium's study is in SITE/studies/NAME."""
+    path = site_directory.resolve()
+    return path.parents[1].name if path.parent.name == "studies" else path.name
 
 
 def create_site_profile(name: str) -> SiteProfile:

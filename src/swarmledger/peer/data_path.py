@@ -45,6 +45,7 @@ from swarmledger.transfer.health import LinkHealth, create_probe_reply
 from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer, compute_rank
 from swarmledger.transfer.probe import LinkProbe
 from swarmledger.transfer.scheduler import TransferScheduler
+from swarmledger.transfer.sharing import SharedLink
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
 from swarmledger.transport.rpc import BulkReply, Rpc, RpcError
@@ -64,7 +65,9 @@ class DataPath:
         router: Router,
         traffic: Traffic,
         context: TaskContext,
+        shared_link: SharedLink,
     ) -> None:
+        self.shared_link = shared_link
         self._history = history
         self._detector = detector
         self._router = router
@@ -77,7 +80,7 @@ class DataPath:
         self.probe = LinkProbe(rpc, traffic, bandwidth, layout.data_size)
         self.health = LinkHealth(history, rpc, router, context)
         self.client = client = DataClient(rpc, router, self.health, context.get_timeout_seconds)
-        scheduler = TransferScheduler(layout, router, traffic, bandwidth, context)
+        scheduler = TransferScheduler(layout, router, traffic, bandwidth, context, shared_link)
         self.kernel_health = KernelHealth(signer.key, lambda: history.state.settings, context)
         decoder = ChunkDecoder(layout)
         download_services = DownloadServices(store, scheduler, decoder, context, self.kernel_health.record_model)
@@ -93,7 +96,7 @@ class DataPath:
             downloader=self.downloader,
             scheduler=scheduler,
             client=client,
-            pacer=Pacer(bandwidth, router.links),
+            pacer=Pacer(bandwidth, router.links, shared_link.bucket),
             bandwidth=bandwidth,
             kernel_health=self.kernel_health,
             context=context,
@@ -160,6 +163,7 @@ class DataPath:
     def close(self) -> None:
         self.session.close(None, has_next_merge=False)
         self._services.scheduler.close()
+        self.shared_link.training_studies.pop(self.bandwidth, None)
 
     def record_submission(self, round_number: int, update_hash: bytes, seconds: float) -> None:
         self.submit_seconds, self.submitted_hashes[round_number] = seconds, update_hash
@@ -216,6 +220,9 @@ class DataPath:
         else:
             aggregation = PlainAggregation(state, update_bytes, inputs, services)
         self.bandwidth.update_bytes = aggregation.update_bytes
+        self.shared_link.training_studies.pop(self.bandwidth, None)
+        if state.is_training and self._links.key in state.members:
+            self.shared_link.training_studies[self.bandwidth] = None
         return RoundSession(state, aggregation, inputs, services)
 
     def _avoid_busy_relays(self, directive: Directive | None) -> None:

@@ -61,6 +61,7 @@ from swarmledger.storage.database import CorruptDatabaseError
 from swarmledger.storage.disk import Disk, is_disk_full
 from swarmledger.storage.history import discard_snapshot
 from swarmledger.storage.models import ModelFiles, create_layout
+from swarmledger.transfer.sharing import SharedLink
 from swarmledger.transport.dialer import Dialer
 from swarmledger.transport.links import Links
 from swarmledger.transport.network import Network
@@ -120,6 +121,7 @@ class Peer:
         disk: Disk,
         network: Network,
         stored: StoredState | None = None,
+        shared_link: SharedLink | None = None,
     ) -> None:
         signer = Signer(config.private_key, create_initial_state(genesis).study_id)
         stored = stored or open_data_directory(
@@ -172,7 +174,16 @@ class Peer:
             self._index_history,
         )
         self.data: DataPath = DataPath(
-            signer, history, self.store, detector, disk, rpc, self.router, network.traffic, context
+            signer,
+            history,
+            self.store,
+            detector,
+            disk,
+            rpc,
+            self.router,
+            network.traffic,
+            context,
+            shared_link or SharedLink(),
         )
         self.maintenance = DiskMaintenance(
             history,

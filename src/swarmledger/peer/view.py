@@ -222,7 +222,7 @@ def get_training_seconds(peer: Peer) -> float | None:
     data, state = peer.data, peer.history.state
     if not state.is_training or peer.key not in state.members:
         return None
-    upload_seconds = data.bandwidth.estimate_upload_seconds(data.session.update_bytes)
+    upload_seconds = data.shared_link.estimate_upload_seconds(data.bandwidth, data.session.update_bytes)
     lead_seconds = compute_lead_seconds(
         state.settings,
         peer.layout.data_size,

@@ -3,11 +3,15 @@
 Left to TCP, some owners would get their chunks several times later than others, and the gather waits for the last.
 The pace falls while more bytes are unacknowledged than the path holds. Otherwise a long upload keeps the router's queue
 full, and a connection whose retransmissions are lost in it stays silent for longer than the failure timeout.
+
+A site's studies share one token bucket. The waiting study that has sent the fewest bytes is next, so the studies get
+equal shares, and a small one never queues behind a large one's rows.
 """
 
 import asyncio
 import heapq
 import itertools
+import math
 import sys
 
 from swarmledger import tuning
@@ -18,6 +22,12 @@ from swarmledger.transport.network import Payload
 from swarmledger.transport.rpc import BulkReply
 
 BACKFILL_RANK = sys.maxsize
+# A study's connections count toward the backlog for this long after its last reply.
+_BACKLOG_SECONDS = 1.0
+# Replaces PACER_QUEUE_SECONDS while several studies send. Each message of a small round waits in the large one's queue.
+_SHARED_QUEUE_SECONDS = tuning.QUEUE_SECONDS / 2
+# A study that was idle sends this much before the others, so that a small model's round hardly waits for a large one's.
+_MAX_CREDIT_BYTES = 4 * tuning.MIB
 
 
 def compute_rank(position: int, members: MemberSet) -> int:
@@ -29,25 +39,24 @@ def compute_rank(position: int, members: MemberSet) -> int:
 
 
 class Pacer:
-    """A token bucket whose waiters are ordered by rank. It passes everything while the capacity is unknown."""
+    """One study's waiters, ordered by rank. It passes everything while the link's capacity is unknown."""
 
-    def __init__(self, bandwidth: BandwidthEstimator, links: Links) -> None:
-        self._links = links
-        self._bandwidth = bandwidth
+    def __init__(self, bandwidth: BandwidthEstimator, links: Links, bucket: "TokenBucket | None" = None) -> None:
+        self.links = links
+        self.bandwidth = bandwidth
+        self.waiters: list[tuple[int, int, int, asyncio.Future[None]]] = []
+        self.sent_byte_count = 0
+        """That of a study which was idle is advanced to within `_MAX_CREDIT_BYTES` of the others'."""
+        self.used_at = -math.inf
+        self._bucket = bucket or TokenBucket()
         self._loop = asyncio.get_running_loop()
-        self._waiters: list[tuple[int, int, int, asyncio.Future[None]]] = []
         self._arrival_numbers = itertools.count()
-        self._free_at = self._rate = self._rate_expires_at = 0.0
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = 0.0
-        self._reply_bytes = 0
 
     async def acquire_send_budget(self, rank: int, byte_count: int) -> None:
-        if self._bandwidth.capacity:
+        if self.bandwidth.capacity or self._bucket.is_used_by_other(self):
             future = self._loop.create_future()
-            heapq.heappush(self._waiters, (rank, next(self._arrival_numbers), byte_count, future))
-            if self._timer is None:
-                self._release_waiters()
+            heapq.heappush(self.waiters, (rank, next(self._arrival_numbers), byte_count, future))
+            self._bucket.add_waiter(self)
             await future
 
     async def pace_reply(self, reply: BulkReply, rank: int, expected_bytes: int) -> BulkReply:
@@ -56,12 +65,35 @@ class Pacer:
 
         async def produce_reply() -> tuple[object, Payload]:
             header, payload = await reply.produce()
-            self._correct_budget(len(payload) - expected_bytes)
+            self._bucket.correct_budget(len(payload) - expected_bytes)
             return header, payload
 
         return BulkReply(produce_reply)
 
-    def _correct_budget(self, byte_count: int) -> None:
+
+class TokenBucket:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._pacers: dict[Pacer, None] = {}
+        """Those that wait, or whose bytes may still be unacknowledged."""
+        self._byte_count = 0
+        """The highest `sent_byte_count` at which a study was served."""
+        self._capacity = self._free_at = self._rate = self._rate_expires_at = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = 0.0
+        self._reply_bytes = 0
+
+    def is_used_by_other(self, pacer: Pacer) -> bool:
+        """Return whether another study, which knows the capacity, is sending."""
+        return any(other is not pacer and other.waiters and other.bandwidth.capacity for other in self._pacers)
+
+    def add_waiter(self, pacer: Pacer) -> None:
+        self._pacers[pacer] = None
+        pacer.sent_byte_count = max(pacer.sent_byte_count, self._byte_count - _MAX_CREDIT_BYTES)
+        if self._timer is None:
+            self._release_waiters()
+
+    def correct_budget(self, byte_count: int) -> None:
         """Charge `byte_count` more bytes. A refund advances the timer, so that a high estimate leaves no idle time."""
         if self._rate:
             self._free_at += byte_count / self._rate
@@ -69,27 +101,38 @@ class Pacer:
             self._timer.cancel()
             self._release_waiters()
 
-    def _compute_rate(self) -> float:
+    def _compute_rate(self, now: float) -> float:
         """A reply is queued whole, so one reply beside the path's bytes is no sign of congestion."""
-        capacity, links = self._bandwidth.capacity, self._links
-        path_bytes = capacity * (links.round_trip_seconds + tuning.PACER_QUEUE_SECONDS) + self._reply_bytes
-        backlog_bytes = sum(
-            link.connection.count_unacknowledged_bytes() for link in links.by_key.values() if link.is_live
-        )
+        pacers = [pacer for pacer in self._pacers if pacer.waiters or now < pacer.used_at + _BACKLOG_SECONDS]
+        self._pacers = dict.fromkeys(pacers)
+        capacity = self._capacity = max((pacer.bandwidth.capacity for pacer in pacers), default=0.0) or self._capacity
+        round_trip_seconds = max((pacer.links.round_trip_seconds for pacer in pacers), default=0.0)
+        queue_seconds = _SHARED_QUEUE_SECONDS if len(pacers) > 1 else tuning.PACER_QUEUE_SECONDS
+        path_bytes = capacity * (round_trip_seconds + queue_seconds) + self._reply_bytes
+        links = (link for pacer in pacers for link in pacer.links.by_key.values() if link.is_live)
+        backlog_bytes = sum(link.connection.count_unacknowledged_bytes() for link in links)
         min_gain, max_gain = tuning.PACING_GAIN_RANGE
         return capacity * min(max(path_bytes / max(backlog_bytes, 1), min_gain), max_gain)
+
+    def _find_next_pacer(self) -> Pacer | None:
+        waiting = (pacer for pacer in self._pacers if pacer.waiters)
+        return min(
+            waiting, key=lambda pacer: (pacer.waiters[0][0] == BACKFILL_RANK, pacer.sent_byte_count), default=None
+        )
 
     def _release_waiters(self) -> None:
         now = self._loop.time()
         if now >= self._rate_expires_at:
-            self._rate, self._rate_expires_at = self._compute_rate(), now + tuning.QUEUE_SECONDS
+            self._rate, self._rate_expires_at = self._compute_rate(now), now + tuning.QUEUE_SECONDS
         self._timer, self._free_at = None, max(self._free_at, now - tuning.QUEUE_SECONDS)
-        while self._waiters and self._free_at <= now + tuning.QUEUE_SECONDS / 2:
-            _, _, byte_count, future = heapq.heappop(self._waiters)
+        while (pacer := self._find_next_pacer()) and self._free_at <= now + tuning.QUEUE_SECONDS / 2:
+            _, _, byte_count, future = heapq.heappop(pacer.waiters)
             if not future.done():
                 future.set_result(None)
+                self._byte_count = max(self._byte_count, pacer.sent_byte_count)
+                pacer.sent_byte_count, pacer.used_at = pacer.sent_byte_count + byte_count, now
                 self._reply_bytes = byte_count
                 self._free_at += byte_count / self._rate
-        if self._waiters:
+        if pacer is not None:
             self._timer_at = self._free_at
             self._timer = self._loop.call_at(self._free_at, self._release_waiters)

@@ -25,6 +25,7 @@ from swarmledger.protocol.messages import get_max_request_chunks
 from swarmledger.runtime.context import TaskContext
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 from swarmledger.transfer.bandwidth import BandwidthEstimator
+from swarmledger.transfer.sharing import SharedLink
 from swarmledger.transfer.windows import BackfillWindow, compute_request_bytes, compute_window_bytes, is_transfer_tail
 from swarmledger.transport.network import Traffic
 from swarmledger.transport.router import Router
@@ -160,10 +161,12 @@ class TransferScheduler:
         traffic: Traffic,
         bandwidth: BandwidthEstimator,
         context: TaskContext,
+        shared_link: SharedLink,
     ) -> None:
         self.is_backfill_suspended = False
         """Set while a catch-up needs the link, also between its requests."""
         self._backfill_window = BackfillWindow(tuning.MIN_REQUEST_BYTES)
+        self._shared_link = shared_link
         self._layout = layout
         self._router = router
         self._traffic = traffic
@@ -180,6 +183,10 @@ class TransferScheduler:
         """How long a healthy peer takes at most to start its reply over an idle link."""
         return self._router.links.round_trip_seconds + tuning.SCHEDULER_TICK_SECONDS
 
+    @property
+    def is_downloading(self) -> bool:
+        return any(lane.bytes_in_flight for lane in self._lanes[: Priority.BACKFILL])
+
     def assign_chunks(self, transfer: Transfer, sources: Mapping[int, Key | None]) -> None:
         """Replace the missing chunks of `transfer`. They are requested from each source in the order of `sources`."""
         transfer.missing, transfer.queues, transfer.progressed_at = dict(sources), {}, self._context.get_time()
@@ -189,7 +196,7 @@ class TransferScheduler:
         transfer.holders = transfer.find_holders()
         if source_count := len({*sources.values()} - {None} or transfer.holders):
             transfer.chunks_per_source = len(sources) / source_count
-        self._lanes[transfer.priority].transfers[transfer] = None
+        self._lanes[transfer.priority].transfers[transfer] = self._shared_link.downloads[self] = None
         self._timer = self._timer or self._context.tasks.loop.call_later(
             tuning.SCHEDULER_TICK_SECONDS, self._check_requests
         )
@@ -239,7 +246,7 @@ class TransferScheduler:
         for lane in self._lanes:
             if lane is not self._lanes[Priority.BACKFILL]:
                 lane_bytes = max(window_bytes - used_bytes, tuning.MIN_LANE_WINDOW_FRACTION * window_bytes)
-            elif used_bytes or self.is_backfill_suspended:
+            elif used_bytes or self.is_backfill_suspended or (lane.transfers and self._shared_link.is_downloading):
                 lane_bytes = 0
             else:
                 lane_bytes = min(window_bytes, self._backfill_window.byte_count)
@@ -404,5 +411,6 @@ class TransferScheduler:
             self._schedule_issue()
         else:
             self._timer = None
+            self._shared_link.downloads.pop(self, None)
             for lane in self._lanes:
                 lane.sources = {key: source for key, source in lane.sources.items() if key in links.by_key}
