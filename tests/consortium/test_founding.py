@@ -1,5 +1,6 @@
 """From the first key to running studies, on real peer processes."""
 
+import shutil
 import threading
 
 import numpy as np
@@ -59,7 +60,7 @@ def test_five_folds_from_the_first_key(tmp_path):
         proposal_id = run_json_command("study", "create", paths[0], sites.study_path, *options)["proposal_id"]
 
         listing = run_command("proposal", "list", paths[1]).stdout
-        assert proposal_id[:16] in listing and "1 | 2 | 3 | 4 | 5" in listing
+        assert proposal_id[:16] in listing and "1 | 2 | 3 | 4 | 5" in listing and "every later member" in listing
         assert "is waiting for bern" in run_command("status", paths[1]).stdout
         states = [run_json_command("proposal", "approve", path, proposal_id[:12])["state"] for path in paths[1:]]
         assert states == ["pending", "applied"]
@@ -165,6 +166,7 @@ def test_invalid_requests_name_their_cause(create_consortium):
     for arguments, expected in [
         (lambda: list_arguments("First"), "already has a study named 'first'"),
         (lambda: list_arguments("first", max_rounds=3), "already has a study named 'first'"),
+        (lambda: list_arguments("first", "--members", "site-0000,site-0001"), "also invites every later member"),
         (lambda: list_arguments(".hidden"), "invalid study name"),
         (lambda: list_arguments("other", "--members", "site-0001"), "must include the proposer"),
         (lambda: list_arguments("other", "--members", "site-0000,nobody"), "'nobody' is not a member"),
@@ -193,6 +195,15 @@ def test_site_downloads_the_initial_model_of_a_sweep_once(create_consortium):
     for fold in range(4):
         consortium.get_study(f"cv-{fold}").wait_for_round(0)
     assert 1 < consortium[1].get_status()["bytes_received"] / weights["weight"].nbytes < 2
+
+
+def test_proposer_that_lost_the_only_draft_repeats_its_command(create_consortium):
+    consortium = create_consortium(2)
+    lost_id = consortium.propose_study("study")
+    shutil.rmtree(consortium[0].path / "studies")
+    wait_until(lambda: any("has lost its proposal" in item for item in consortium[0].get_status()["warnings"]))
+    assert "site-0000 must repeat" in get_error("proposal", "approve", consortium[1].path, lost_id)
+    consortium.create_study("study").wait_for_round(0)
 
 
 def test_successor_continues_from_a_round(create_consortium):

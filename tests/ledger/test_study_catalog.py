@@ -43,6 +43,10 @@ def create_operation(generator, catalog):
     )
 
 
+def count_deletions(catalog):
+    return sum(proposal.studies[0].is_deleted for proposal in catalog)
+
+
 def check_transition(previous, proposal, members):
     study, keys = proposal.studies[0], [consent.key for consent in proposal.consents if not consent.has_left]
     assert len(set(keys)) == len(keys) and all(key in members and proposal.is_invited(key) for key in keys)
@@ -58,8 +62,8 @@ def check_transition(previous, proposal, members):
         assert current[: len(recorded)] == recorded
         assert study.is_deleted >= previous.studies[0].is_deleted
         if study.is_deleted > previous.studies[0].is_deleted:
-            voter_keys = set(study.final_keys) & set(members.keys)
-            assert 2 * len(voter_keys.intersection(study.deletion_keys)) > len(voter_keys)
+            is_unanimous = set(study.final_keys) & set(members.keys) <= set(study.deletion_keys)
+            assert is_unanimous or 2 * len(study.deletion_keys) > len(study.final_keys)
 
 
 def test_random_commands_and_member_changes_keep_the_invariants():
@@ -71,6 +75,7 @@ def test_random_commands_and_member_changes_keep_the_invariants():
             if generator.random() < 0.05:
                 members = MemberSet(sites := generator.sample(SITES, generator.randint(3, 7)), 64)
                 catalog = studies.follow_members(catalog, members, ())
+                assert count_deletions(catalog) == count_deletions(previous)
             else:
                 members, operation = MemberSet(sites, 64), create_operation(generator, catalog)
                 catalog = studies.apply_study_operation(catalog, members, generator.choice(sites), operation)
@@ -81,7 +86,7 @@ def test_random_commands_and_member_changes_keep_the_invariants():
         state = CommandState(studies=catalog)
         assert msgspec.msgpack.decode(encode_value(state), type=CommandState) == state
         founded_count += sum(proposal.founder_count > 0 for proposal in catalog)
-        deleted_count += sum(proposal.studies[0].is_deleted for proposal in catalog)
+        deleted_count += count_deletions(catalog)
     assert founded_count > 30 and deleted_count > 0
 
 

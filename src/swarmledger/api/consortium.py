@@ -61,7 +61,7 @@ async def create_studies(request: web.Request) -> web.Response:
         drafts = [
             await asyncio.to_thread(parse_draft, await _read_bytes(request, size), consortium_id) for size in sizes
         ]
-        await supervisor.consent.check_proposal(drafts)
+        await supervisor.consent.check_proposal(drafts, query.invites_all)
         await _receive_model(request, drafts[0], model_path)
     except BaseException as error:
         model_path.unlink(missing_ok=True)

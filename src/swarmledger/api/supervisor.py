@@ -14,7 +14,13 @@ from swarmledger.api.study_runner import StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium import views
 from swarmledger.consortium.budget import SiteBudget, StudyUsage, estimate_initial_reservation, measure_directory_bytes
-from swarmledger.consortium.consent import StudyConsent, commit_barrier, get_catalog, is_invitation_open
+from swarmledger.consortium.consent import (
+    StudyConsent,
+    commit_barrier,
+    get_catalog,
+    is_invitation_open,
+    list_unshared_proposals,
+)
 from swarmledger.consortium.drafts import DraftStore
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
@@ -96,6 +102,11 @@ class StudySupervisor:
         """Return the warnings that no study's own status shows."""
         root, key = self.root, self.root.key
         alerts = [Alert("study_failed", f"study {name}: {error}", [name]) for name, error in self._errors.items()]
+        # A runner is also absent while its directory is being written again.
+        for proposal in () if self.consent.lock.locked() else list_unshared_proposals(root):
+            for name in (study.name for study in proposal.studies if study.name not in self.runners):
+                message = f"study {name}: this site has lost its proposal; repeat `swarmledger study create`"
+                alerts.append(Alert("study_failed", message, [name]))
         waiting = [
             (proposal.proposal_id, f"create {format_list([study.name for study in proposal.studies])}")
             for proposal in views.list_open_creations(root)

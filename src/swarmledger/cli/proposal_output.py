@@ -69,7 +69,10 @@ def _print_study_settings(proposal_id: str, change: dict[str, Any]) -> None:
         f"Proposal {proposal_id[:_ID_PREFIX_LENGTH]} of {change['proposer']} ({change['proposer_fingerprint']}):"
     )
     model = f"{first['parameter_count']:,} parameters, {format_bytes(first['model_bytes'])}, {first['model_hash']}"
-    rows = [["  invited:", ", ".join(change["members"])], ["  model:", model]]
+    rows = [
+        ["  invited:", ", ".join(change["members"]) + ", and every later member" * change["invites_later_members"]],
+        ["  model:", model],
+    ]
     tables = [dict(flatten_table(study["settings"])) for study in change["studies"]]
     for key in dict.fromkeys(key for table in tables for key, value in table.items() if value is not None):
         texts = [json.dumps(table.get(key), ensure_ascii=False) for table in tables]

@@ -29,7 +29,7 @@ from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import require_membership, require_quorum
 from swarmledger.site.directory import DATA_NAME, Site
 from swarmledger.site.model_file import ModelFile
-from swarmledger.site.studies import has_genesis, prepare_consent
+from swarmledger.site.studies import has_genesis, prepare_consent, read_draft_content
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout
 from swarmledger.text import format_list
@@ -43,6 +43,12 @@ def is_invitation_open(root: Peer, proposal: StudyProposal) -> bool:
     """Return whether this site can consent to `proposal` now."""
     is_invited = root.key in root.history.state.members and proposal.is_invited(root.key)
     return is_invited and not proposal.is_finished and proposal.find_consent(root.key) is None
+
+
+def list_unshared_proposals(root: Peer) -> list[StudyProposal]:
+    """Return this site's proposals that no other site has approved, and whose drafts only this site stores."""
+    unfounded = (proposal for proposal in get_catalog(root) if not proposal.founder_count)
+    return [proposal for proposal in unfounded if [consent.key for consent in proposal.consents] == [root.key]]
 
 
 async def submit_operation(root: Peer, operation: Operation, is_obsolete: Callable[[], bool] = lambda: False) -> None:
@@ -74,7 +80,7 @@ class StudyConsent:
         self._budget = budget
         self._host_study = host_study
 
-    async def check_proposal(self, drafts: Sequence[Draft]) -> None:
+    async def check_proposal(self, drafts: Sequence[Draft], invites_all: bool) -> None:
         """Refuse what can be refused before the model's upload."""
         require_membership(self._root)
         require_quorum(self._root)
@@ -84,7 +90,8 @@ class StudyConsent:
         )
         if len({(draft.template.model_hash, draft.template.founders) for draft in drafts}) > 1:
             raise RequestError("invalid_proposal", "the studies of a proposal need the same initial model and members")
-        if await self._find_repeated_proposal(drafts) is None:
+        await self._withdraw_lost_proposal(names)
+        if await self._find_repeated_proposal(drafts, invites_all) is None:
             self._check_members(drafts[0])
             await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in drafts])
 
@@ -93,8 +100,8 @@ class StudyConsent:
         root = self._root
         async with self.lock:
             await commit_barrier(root)
-            await self.check_proposal(drafts)
-            if (proposal := await self._find_repeated_proposal(drafts)) is not None:
+            await self.check_proposal(drafts, invites_all)
+            if (proposal := await self._find_repeated_proposal(drafts, invites_all)) is not None:
                 await self._approve_proposal(proposal)
                 for study, draft in zip(proposal.studies, drafts, strict=True):
                     if not study.final_keys:
@@ -175,13 +182,24 @@ class StudyConsent:
             message = f"min_updates is {min_updates}, but only {len(invited)} sites are invited"
             raise RequestError("invalid_proposal", message)
 
-    async def _find_repeated_proposal(self, drafts: Sequence[Draft]) -> StudyProposal | None:
+    async def _withdraw_lost_proposal(self, names: Sequence[str]) -> None:
+        """Nobody can approve a proposal whose only draft this site has lost, so its repetition replaces it."""
+        for proposal in list_unshared_proposals(self._root):
+            if any(study.name in names for study in proposal.studies):
+                paths = {self._site.studies_path / study.name: study.draft_hash for study in proposal.studies}
+                if not await asyncio.to_thread(all, map(read_draft_content, paths, paths.values())):
+                    await submit_operation(self._root, DeclineStudies(proposal.proposal_id))
+
+    async def _find_repeated_proposal(self, drafts: Sequence[Draft], invites_all: bool) -> StudyProposal | None:
         """Raise if another proposal has one of the names."""
         root, names = self._root, [draft.name for draft in drafts]
         if (conflict := rules.find_creation_conflict(get_catalog(root), root.history.state.members, names)) is None:
             return None
         for proposal in get_catalog(root):
             if [study.name for study in proposal.studies] == names and proposal.is_invited(root.key):
+                if not (invites_all or proposal.invited_keys):
+                    message = f"the proposal of {format_list(names)} also invites every later member, unlike --members"
+                    raise RequestError("invalid_proposal", message)
                 invited_keys = {item.key for item in proposal.list_invited_members(root.history.state.members)}
                 is_repeated = all(map(is_same_request, await self._drafts.load_drafts(proposal), drafts))
                 if is_repeated and invited_keys == {member.key for member in drafts[0].template.founders}:

@@ -70,5 +70,6 @@ class DraftStore:
                     return content
         raise RequestError(
             "catching_up",
-            f"no site that has approved the study {study.name!r} has sent its settings; one of them must be online",
+            f"no site that has approved the study {study.name!r} has sent its settings; one of them must be online, "
+            f"or {proposal.consents[0].name} must repeat `swarmledger study create` if it has lost its disk",
         )

@@ -6,7 +6,12 @@ import msgspec
 
 from swarmledger.consortium.consent import get_catalog, is_invitation_open
 from swarmledger.consortium.founding import Draft
-from swarmledger.ledger.commands.studies import compute_deletion_id, iterate_studies, list_deletion_voters
+from swarmledger.ledger.commands.studies import (
+    compute_deletion_id,
+    count_required_deletions,
+    iterate_studies,
+    list_deletion_voters,
+)
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.members import Member
 from swarmledger.ledger.signing import Key, format_fingerprint
@@ -52,6 +57,7 @@ def describe_creation(root: Peer, proposal: StudyProposal, drafts: list[Draft], 
         "proposer": proposer.name,
         "proposer_fingerprint": format_fingerprint(proposer.key),
         "members": [member.name for member in invited],
+        "invites_later_members": not proposal.invited_keys,
         "studies": list(map(_describe_draft, drafts)),
     }
     approver_keys = {consent.key for consent in proposal.consents if not consent.has_left}
@@ -66,7 +72,12 @@ def describe_deletion(root: Peer, study: StudyRecord) -> dict[str, Any]:
         {"type": "delete_study", "names": [study.name]},
     )
     return _describe_approvals(
-        root, compute_deletion_id(study), change, voters, set(study.deletion_keys), len(voters) // 2 + 1
+        root,
+        compute_deletion_id(study),
+        change,
+        voters,
+        set(study.deletion_keys),
+        count_required_deletions(study, root.history.state.members),
     )
 
 

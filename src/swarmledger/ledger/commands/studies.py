@@ -7,7 +7,7 @@
 | `DeclineStudies` | The signer is invited, and is no participant of founded studies |
 | `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
 | `RecordFinish` | The signer has consented to the study |
-| `SetDeletionApproval` | The signer is a member of the finished study. A majority of those that remain deletes it. |
+| `SetDeletionApproval` | The signer is a member of the finished study. `count_required_deletions` delete it. |
 """
 
 import unicodedata
@@ -100,6 +100,11 @@ def list_deletion_voters(study: StudyRecord, members: MemberSet) -> list[Member]
     return [members.get_member(key) for key in study.final_keys if key in members]
 
 
+def count_required_deletions(study: StudyRecord, members: MemberSet) -> int:
+    """A majority of the study's members must approve, or all of them that remain in the consortium."""
+    return min(len(study.final_keys) // 2 + 1, len(list_deletion_voters(study, members)))
+
+
 def apply_study_operation(catalog: Catalog, members: MemberSet, signer: Member, operation: StudyOperation) -> Catalog:
     """`signer` has the site's current address."""
     if not isinstance(operation, ProposeStudies):
@@ -129,7 +134,7 @@ def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Propo
         consents = [item if item.key in members else replace(item, has_left=True) for item in proposal.consents]
         if proposal.founder_count or not consents[0].has_left:
             remaining = (item for item in consents if proposal.founder_count or not item.has_left)
-            studies = tuple(_decide_deletion(study, members) for study in proposal.studies)
+            studies = tuple(_end_deletion(study, members) for study in proposal.studies)
             proposals.append(
                 replace(proposal, studies=studies, invited_keys=tuple(invited_keys), consents=tuple(remaining))
             )
@@ -183,12 +188,12 @@ def _apply_to_study(
         return study
     other_keys = tuple(item for item in study.deletion_keys if item != key)
     deletion_keys = (*other_keys, key) if operation.is_approved else other_keys
-    return _decide_deletion(replace(study, deletion_keys=deletion_keys), members)
-
-
-def _decide_deletion(study: StudyRecord, members: MemberSet) -> StudyRecord:
-    if study.is_deleted or not study.deletion_keys:
-        return study
-    deletion_keys = tuple(key for key in study.deletion_keys if key in members)
-    is_deleted = len(deletion_keys) > len(list_deletion_voters(study, members)) // 2
+    is_deleted = operation.is_approved and len(deletion_keys) >= count_required_deletions(study, members)
     return replace(study, deletion_keys=deletion_keys, is_deleted=is_deleted)
+
+
+def _end_deletion(study: StudyRecord, members: MemberSet) -> StudyRecord:
+    """A departure must not complete a deletion, so it ends the proposal if the leaver approves or it would pass."""
+    has_leaver = any(key not in members for key in study.deletion_keys)
+    is_ended = has_leaver or len(study.deletion_keys) >= count_required_deletions(study, members)
+    return replace(study, deletion_keys=()) if is_ended and not study.is_deleted else study
