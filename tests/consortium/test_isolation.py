@@ -1,5 +1,6 @@
 """Failures, limits and the end of one study, and the loss of a site's disks."""
 
+import re
 import shutil
 import sys
 
@@ -127,6 +128,9 @@ def test_finished_study_is_suspended_resumes_on_demand_and_can_be_deleted(create
     consortium = create_consortium(3, start=False)
     for peer in consortium.peers:
         peer.command = SHORT_IDLE_COMMAND
+    # No hello can reach a site that only dials out.
+    config_path = consortium[1].path / "peer.toml"
+    config_path.write_text(re.sub(r"(?m)^(address|listen) = .*", "", config_path.read_text()))
     consortium.start()
     study = consortium.create_study("study", max_rounds=2)
     study.start_trainers()

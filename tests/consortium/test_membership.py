@@ -27,6 +27,16 @@ def start_newcomer(consortium, name=None):
     return newcomer
 
 
+def replace_key(consortium, peer, approvers):
+    """Return the site's new peer, once it has approved every study."""
+    peer.kill()
+    newcomer = consortium.add_site(peer.name)
+    newcomer.start()
+    apply_change(consortium, approvers, "replace", peer.name, newcomer.path / "member.json")
+    wait_until(lambda: newcomer.request("POST", "/v1/proposals/all/approve")["proposal_ids"], "the consent")
+    return newcomer
+
+
 def test_admission_and_removal_reach_every_study(create_consortium):
     consortium = create_consortium(3)
     studies = {
@@ -113,4 +123,25 @@ def test_removal_from_one_study_is_final(create_consortium):
     study.start_trainers(study[:2])
     study.wait_for_more_rounds(3, study[:2])
     assert study[0].request("GET", "/v1/proposals")["proposals"] == []
+
+    newcomer = replace_key(consortium, consortium[2], consortium[:2])
+    new_key = consortium.add_study_peer(study, "study", newcomer)
+    study.wait_for_more_rounds(3, study[:2])
+    assert study[0].request("GET", "/v1/proposals")["proposals"] == []
     assert len(study[0].get_status()["members"]) == 2
+    site_id = consortium[0].request("GET", "/v1/members")["members"][2]["site_id"]
+    for peer in study[:2]:
+        run_command("member", "add", peer.path, new_key.path / "member.json", "--site-id", site_id)
+    wait_for_members(study[0], consortium[:3])
+
+
+def test_new_key_of_a_founder_joins_before_the_first_sum_of_a_secure_sweep(create_consortium):
+    consortium = create_consortium(4)
+    proposal_id = consortium.propose_study("cv", "--sweep", "training.fold=0,1", secure_aggregation=True)
+    consortium.approve_proposal(proposal_id, consortium[1:])
+    study = consortium.get_study("cv-0")
+    study.wait_for_round(0)
+    joiner = consortium.add_study_peer(study, "cv-0", replace_key(consortium, consortium[3], consortium[:3]))
+    study.start_trainers([*study[:3], joiner])
+    round_number = wait_until(lambda: joiner.get_status()["last_merged_round"], "the first merge")
+    assert len(joiner.get_entry(round_number)["updates"]) == 4

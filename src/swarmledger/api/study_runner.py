@@ -1,8 +1,8 @@
 """Runs one study of a consortium, and restarts it after any error, which therefore stops no other study.
 
 A study that has nothing left to do is *suspended*: its peer is stopped, and a file has its last status. A request
-with its token resumes it, and so does the hello of a member. A peer that was resumed by a hello is *passive*. Its own
-hellos resume nobody, so the members cannot keep each other running.
+with its token resumes it, and so does a member's hello, or its `ResumeRequest` if this site cannot be dialed. A peer
+that another member has resumed is *passive*. It resumes nobody, so the members cannot keep each other running.
 """
 
 import asyncio
@@ -32,6 +32,7 @@ from swarmledger.ledger.encoding import hash_value
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_own_records
 from swarmledger.peer.view import create_view, get_peer_state
+from swarmledger.protocol.messages import ResumeRequest
 from swarmledger.protocol.model_copy_count import decode_missing_rounds
 from swarmledger.runtime.tasks import Signal
 from swarmledger.site.directory import DELETED_NAME, RESTORED_NAME, SUSPENSION_NAME, Site
@@ -279,12 +280,21 @@ class StudyRunner:
             if has_work or _is_needed_by_member(peer):
                 self._resumed_at = now
             peer.links.is_passive = now > self._active_at + IDLE_SECONDS
+            if not peer.links.is_passive:
+                self._resume_outbound_members(peer)
             if now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
                 await self.update_scores()
                 if self._active_at < now:
                     self._is_suspended = True
                     return
             await asyncio.sleep(_POLL_SECONDS)
+
+    def _resume_outbound_members(self, peer: Peer) -> None:
+        root, found = self._root, self.find_study()
+        for key in found[0].studies[found[1]].final_keys if found else ():
+            is_outbound_only = key in root.history.state.members and not root.pending.has_address(key)
+            if is_outbound_only and key != root.key and peer.router.find_route(key) is None:
+                root.tasks.start_task(root.rpc.call(key, ResumeRequest(peer.history.state.study_id), bytes))
 
     def _has_work(self, peer: Peer) -> bool:
         state_name = get_peer_state(peer)

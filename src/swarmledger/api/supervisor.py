@@ -31,6 +31,7 @@ from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
+from swarmledger.protocol.messages import ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
@@ -61,7 +62,7 @@ class StudySupervisor:
     @contextlib.asynccontextmanager
     async def host_studies(self) -> AsyncIterator[None]:
         """Enter this before the API's port opens, so that no trainer's token is unknown meanwhile."""
-        self.root.serve_draft = self.drafts.serve_draft
+        self.root.serve_consortium = self._serve_request
         self._host.dispatcher.handle_stopped_study = self._handle_hello
         for path in self.site.studies_path.glob(TEMPORARY_NAME_PATTERN):
             path.unlink()
@@ -131,6 +132,12 @@ class StudySupervisor:
             for name, runner in sorted(self.runners.items())
             for alert in runner.find_warnings()
         ]
+
+    async def _serve_request(self, source: Key, request: ConsortiumRequest) -> bytes:
+        if isinstance(request, DraftRequest):
+            return await self.drafts.serve_draft(source, request)
+        self._handle_hello(source, Hello(0, request.study_id))
+        return b""
 
     def _handle_hello(self, key: Key, hello: Hello) -> bool:
         """A site that is linked in the consortium has the right release and consortium, and needs no diagnosis."""

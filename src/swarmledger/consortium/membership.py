@@ -5,7 +5,7 @@
 | A site has consented after the founding | Its admission, in place of the member that it has replaced, if any |
 | A member of the study has been removed | Its removal |
 
-A consent admits its site once, so the study's own removal of a member is final. The study's ledger has every change
+A site that the study itself has removed is not admitted again, under any key. The study's ledger has every change
 with its approvals, and so verifies without the consortium's.
 """
 
@@ -37,13 +37,23 @@ def plan_changes(consortium: History, study: History, proposal: StudyProposal, i
     """`index` is that of `study` in `proposal`."""
     removed = {member.key: member for member in list_removed_members(consortium, study)}
     changes: list[MembershipChange] = []
-    # Only a complete history has the site IDs. See `first_sums.py` for the other condition.
-    if consortium.is_complete and not study.state.needs_first_updates:
+    if consortium.is_complete:
+        get_site_id = consortium.scoreboard.index.sites.get_site_id
+        founder_ids = {get_site_id(consent.key) for consent in proposal.consents[: proposal.founder_count]}
         for consent in proposal.consents[proposal.founder_count :]:
-            if not consent.has_left and consent.key not in study.state.members:
+            # The first sum must be from the founders' sites (`first_sums.py`).
+            may_join = not study.state.needs_first_updates or get_site_id(consent.key) in founder_ids
+            if may_join and not consent.has_left and consent.key not in study.state.members:
                 if change := _plan_admission(consortium, study, proposal, consent, index, removed):
                     changes.append(change)
-    return changes + [RemoveMember(member.name, member.key) for member in removed.values()]
+    return changes + [RemoveMember(member.name, member.key, follows_consortium=True) for member in removed.values()]
+
+
+def _is_removed_by_study(study: History, key: Key) -> bool:
+    """Return whether the last removal of the former member `key` was the study's own decision."""
+    find_generation, name = study.state.configuration.find_applied_generation, study.departures[key].name
+    own_generation, other_generation = (find_generation(RemoveMember(name, key, flag)) for flag in (False, True))
+    return own_generation is not None and (other_generation is None or other_generation < own_generation)
 
 
 def _plan_admission(
@@ -56,16 +66,17 @@ def _plan_admission(
 ) -> JoinChange | None:
     """A member that the admission replaces is taken out of `removed`."""
     member, get_site_id = consent.create_member(index), consortium.scoreboard.index.sites.get_site_id
-    if member.key in study.departures:
-        has_returned = any(other.key == member.key and other.has_left for other in proposal.consents)
-        is_used = study.state.configuration.find_applied_generation(AddMember(member)) is not None
-        return AddMember(member) if has_returned and not is_used else None
     site_keys = [
         other.key
         for other in proposal.consents
         if get_site_id(other.key) == get_site_id(member.key)
         if other.key in study.state.members or other.key in study.departures
     ]
+    if site_keys and all(key in study.departures for key in site_keys):
+        if _is_removed_by_study(study, max(site_keys, key=lambda key: study.departures[key].round)):
+            return None
+    if member.key in study.departures:
+        return AddMember(member)
     replaced_key: Key | None = next((key for key in site_keys if key in removed), member.key)
     replaced_keys = dict(consortium.replaced_keys)
     while replaced_key is not None and replaced_key not in removed:
@@ -122,7 +133,14 @@ class MemberReconciler:
 
     def describe_delay(self) -> str | None:
         """Return why the study's members differ from the consortium's, unless the open round will resolve that."""
-        return self.find_update_hold(self._peer.history.state.round + 1 + bool(self.obstacle))
+        state = self._peer.history.state
+        if state.needs_first_updates and state.is_training and len(state.members) < state.min_updates:
+            return (
+                f"the first merge needs all {state.min_updates} founders, and one has left; its new key can approve "
+                "the study, or a majority can run `swarmledger study set STUDY_DIR min_first_updates=` if no other "
+                "secure study with this initial model has merged, and do so in all of them"
+            )
+        return self.find_update_hold(state.round + 1 + bool(self.obstacle))
 
     async def _reconcile_study(self) -> None:
         root, peer = self._root, self._peer
@@ -156,8 +174,12 @@ class MemberReconciler:
         root, peer, found = self._root, self._peer, self._find_study()
         changes = plan_changes(root.history, peer.history, *found) if found else []
         if root.key not in root.history.state.members:
-            changes = [RemoveMember(peer.history.find_name(peer.key) or "", peer.key)] if has_left_study(root) else []
+            changes = (
+                [RemoveMember(peer.history.find_name(peer.key) or "", peer.key, True)] if has_left_study(root) else []
+            )
         approved = [proposal.change for proposal in peer.pending.select_approved_by(peer.key).values()]
+        # An operator's own removal of that member, such as one that accepts a model loss, must not be replaced.
+        approved += [RemoveMember(item.name, item.key, True) for item in approved if isinstance(item, RemoveMember)]
         return [change for change in changes if change not in approved]
 
     def _list_obsolete_ids(self) -> list[bytes]:

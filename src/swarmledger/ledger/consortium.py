@@ -21,7 +21,8 @@ def check_requested_change(history: History, change: Change) -> None:
     if history.genesis.is_consortium and isinstance(change, SetSettings):
         check_consortium_settings(change.values)
     if history.genesis.origin is not None and isinstance(change, JoinChange):
-        if change.member.key not in history.departures and change.member.key not in history.state.members:
+        known_keys = {*history.departures, *history.state.members.keys}
+        if change.member.key not in known_keys and change.site_id not in known_keys:
             raise LedgerError(
                 f"{change.member.name!r} joins a consortium's study by approving it; if it is no member of the "
                 "consortium yet, repeat this command with SITE_DIR instead of the study's directory"

@@ -26,6 +26,8 @@ class AddMember(Record, frozen=True, tag="add_member"):
 class RemoveMember(Record, frozen=True, tag="remove_member"):
     name: str
     key: Key
+    follows_consortium: bool = False
+    """Whether the site has left the study's consortium. Otherwise the study itself has decided to remove it."""
 
 
 class ReplaceMember(Record, frozen=True, tag="replace_member"):

@@ -37,10 +37,10 @@ from swarmledger.peer.stepper import Stepper, StepResult
 from swarmledger.peer.trainer import TrainerTracker
 from swarmledger.protocol.changes import select_changes
 from swarmledger.protocol.messages import (
+    ConsortiumRequest,
     DataProgress,
     DataStatus,
     DeferralRequest,
-    DraftRequest,
     ForwardedRequest,
     ModelCopiesRequest,
     ModelSurveyRequest,
@@ -229,7 +229,7 @@ class Peer:
         self._maintained_round = history.state.round
         self._maintained_at = -math.inf
         self._stepped_at = math.inf
-        self.serve_draft: Callable[[Key, DraftRequest], Awaitable[bytes]] | None = None
+        self.serve_consortium: Callable[[Key, ConsortiumRequest], Awaitable[bytes]] | None = None
 
     @property
     def now(self) -> float:
@@ -521,10 +521,10 @@ class Peer:
         match request:
             case DeferralRequest():
                 return self.list_deferred_ids()
-            case DraftRequest():
-                if self.serve_draft is None:
+            case _ if isinstance(request, ConsortiumRequest):
+                if self.serve_consortium is None:
                     raise RpcError("this peer runs no consortium")
-                return await self.serve_draft(source, request)
+                return await self.serve_consortium(source, request)
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():

@@ -423,6 +423,15 @@ class DraftRequest(Record, frozen=True, tag=70):
     draft_hash: bytes
 
 
+class ResumeRequest(Record, frozen=True, tag=71):
+    """Resumes a consortium's suspended study at a site that cannot be dialed. The reply is empty."""
+
+    study_id: bytes
+
+
+ConsortiumRequest = DraftRequest | ResumeRequest
+
+
 class ModelCopiesRequest(Record, frozen=True, tag=40):
     """Asks a member which of `rounds` it holds, with an entry and a model that it read at most this long ago.
 
@@ -530,7 +539,7 @@ ReplicaRequest = RoundRequest | AcceptedValueRequest
 Request = (
     ReplicaRequest
     | DeferralRequest
-    | DraftRequest
+    | ConsortiumRequest
     | DataRequest
     | ForwardedRequest
     | ModelCopiesRequest
