@@ -31,3 +31,42 @@ None of the rejected options was built.
 - **First sums.** See `consortium/first_sums.py`. Requiring all founders in every secure study is simpler, but one site without a trainer would then block a study that shares its model with nothing.
 - **`min_updates`.** Its default follows the member count. Three founders of five invited sites would have merged two updates, which nobody consented to, so the genesis then states the value.
 - **Suspension.** If every running peer resumed the others, they would never all stop. The hello of a peer that has no request or work of its own is marked as passive, and resumes nobody.
+
+## What the first independent test found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A member that had declined a deletion lost its models by leaving. | The majority was counted over the remaining members, in the entry that removed it. | Only a command decides a deletion. |
+| A suspended study never resumed at an outbound-only site. | Only a hello resumed it. | A request on the root's link does too. |
+| A new key undid a study's removal of its site. | The rule compared keys. | It compares sites, and the reconciler marks its own removals. |
+| A secure sweep stalled after a founder's new key. | Nobody could join before the first sum. | A founder's site can. |
+
+## Sharing the link
+
+The studies share one token bucket (`transfer/pacer.py`). These figures are from `benchmarks.simulated_studies` at 100 Mbit/s, where processing takes no time and no packet is lost. One run each.
+
+| Variant | Last commit of 8 studies of 20 MB, in link times (6 sites, rounds 1 and 2) | 5 MB beside 48 or 64 MB, in times of its round alone (8 sites) |
+|---|---|---|
+| A pacer per study | 1.26, 1.19 | 3.4, 3.1, 2.1 |
+| One bucket with equal shares | 1.06, 1.02 | 3.3, 3.0 |
+| The same, with the download window divided among the studies | 1.09, 1.03 | Not measured |
+| One bucket, and 4 MiB of credit for a study that was idle | Not measured | 3.2, 2.9, 2.6 |
+| One bucket, and 10 ms of queue instead of 40 while several studies send | Not measured | 2.7, 2.5, 2.8 |
+| One bucket with both (chosen) | 1.09, 1.08 | 2.5, 1.8, 1.7, 2.0 |
+
+I expected the small study to lack bandwidth, but the credit alone gained almost nothing. Its round is a chain of messages, and each waited about 60 ms in the queues that the large study kept full. With 4 sites, the chosen variant still took 2.5 to 3.2 times as long. Dividing the window gained nothing, so it was not kept.
+
+A sweep's initial model crossed the proposer's link once per study and site. A founder now downloads it for the first study and copies it for the others.
+
+## Idle and finished studies
+
+`benchmarks.many_studies idle --sites 3` with 100 studies, on a machine whose load was about five times its cores: an idle study took 0.8 MB and 3.8 ms of CPU per second. That misses the target of 1 ms. In a profile of 30 studies, 60% of the samples were the peers' own ticks, largely their heartbeats. A finished study kept 1.0 MB, and took 0.17 ms per second while the directories were still scanned every 2 s, which is now 30 s.
+
+## What remains
+
+- An idle study should send fewer heartbeats, or take its members' liveness from the root's link. Why a suspended study's memory is not returned is unexamined.
+- The simulator runs several studies only on shared links. The supervisor uses real files, so creation and member changes under faults are tested on real peers (`tests/consortium/test_faults.py`), and not by `checker/`.
+- Traffic is counted per site, so a study's token sees the site's total.
+- Until a second site holds an initial model, only the proposer serves it.
+- A study's invited sites cannot be extended, and `study upgrade` on a site upgrades only the root.
+- `study list` needs a running peer. A new disk does not recover a deleted study's ledger.
