@@ -106,6 +106,8 @@ def test_records_of_an_entry_survive_a_checkpoint_and_a_restart():
         study.start_site(joiner)
         await wait_until(study, lambda: joiner.peer, "the restart")
         assert not joiner.peer.pending.proposals and not site.peer.pending.proposals
+        command_state = joiner.peer.history.state.command_state
+        assert command_state.next_sequences and command_state == site.peer.history.state.command_state
         study.fabric.unblock_paths(paths)
 
     assert_scenario_passes(run_scenario, 3, joiner_count=1, checkpoint_round_count=2)

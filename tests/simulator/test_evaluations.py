@@ -22,6 +22,18 @@ from tests.simulator.scenarios import (
 )
 
 
+def count_score_holders(study, site, value):
+    """Count the running peers that have the score `value` of `site` in their log or in their stored vote."""
+
+    def has_stored_score(peer):
+        voted_value = peer.replica.voter.current.accepted_value
+        evaluations = list_evaluations(voted_value.commands if voted_value else ())
+        scores = create_scoreboard(peer).copy_with_evaluations(evaluations).get_values(1, "auc")
+        return scores.get(site.key) == (40, value)
+
+    return sum(has_stored_score(other.peer) for other in study.sites if other.peer is not None)
+
+
 def test_score_that_only_leavers_have_stored_is_recorded():
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)
@@ -109,14 +121,9 @@ def test_restarted_site_reports_a_score_with_a_bare_majority():
 
 @pytest.mark.parametrize("offline_indices", [(), (0, 1), (0, 4), (2, 3), (1, 5)])
 def test_majority_of_a_study_with_small_groups_stores_each_acknowledged_score(offline_indices):
-    def has_stored_score(peer, site):
-        voted_value = peer.replica.voter.current.accepted_value
-        evaluations = list_evaluations(voted_value.commands if voted_value else ())
-        return site.key in create_scoreboard(peer).copy_with_evaluations(evaluations).get_values(1, "auc")
-
     async def report_and_count_holders(study, site):
         await report_score(site, 0.9)
-        return sum(has_stored_score(other.peer, site) for other in study.sites if other.peer is not None)
+        return count_score_holders(study, site, 0.9)
 
     async def run_scenario(study):
         await wait_for_more_rounds(study, 2)

@@ -15,6 +15,7 @@ from swarmledger.ledger.commands import approvals as approval_table
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.governance import AddMember, RemoveMember, ReplaceMember, Revert, SetLifecycle, SetSettings
 from swarmledger.peer import approvals
+from swarmledger.peer.commands import CommandSubmitter
 from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.messages import EntriesRequest
 from tests.simulator.scenarios import (
@@ -393,18 +394,20 @@ def keep_contradicting_approvals():
     approval_table.is_contradiction = lambda *arguments: False
 
 
-def acknowledge_without_a_commit():
-    approve = approvals._approve_if_compatible
+def acknowledge_before_the_commit():
+    """A request is acknowledged once its command was sent, so only a fault can lose it."""
+    send_batch = CommandSubmitter.send_batch
 
-    async def skip_training_changes(peer, proposal):
-        is_skipped = isinstance(proposal.change, SetSettings) and "training.first" in proposal.change.values
-        return {} if is_skipped else await approve(peer, proposal)
+    def send_and_acknowledge(submitter):
+        send_batch(submitter)
+        for request in submitter._batch:
+            request.is_committed = True
 
-    approvals._approve_if_compatible = skip_training_changes
+    CommandSubmitter.send_batch = send_and_acknowledge
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("plant_bug", [keep_contradicting_approvals, acknowledge_without_a_commit])
+@pytest.mark.parametrize("plant_bug", [keep_contradicting_approvals, acknowledge_before_the_commit])
 def test_random_requests_expose_a_planted_bug(plant_bug):
     def run_with_bug(seed):
         plant_bug()

@@ -16,7 +16,7 @@ from swarmledger.peer.view import create_view, get_peer_state
 from swarmledger.protocol.messages import EntriesRequest
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 from tests.simulator.test_catch_up import intercept_requests
-from tests.simulator.test_evaluations import report_score
+from tests.simulator.test_evaluations import count_score_holders, report_score
 from tests.simulator.test_proposal_requests import send_request
 
 
@@ -45,6 +45,7 @@ def test_majority_of_a_group_does_not_acknowledge_a_score():
         group = members.get_group(members.get_group_index(site.key))
         others = [item for item in study.sites if item.key not in group]
         assert "metrics" in await send_request(study, site, submit_evaluation, 1, 40, {"auc": 0.1})
+        assert count_score_holders(study, site, 0.1) >= members.majority
         await asyncio.sleep(1)
         assert sum(get_score(item.peer, site) == 0.1 for item in study.sites) >= members.majority
         for item in others:

@@ -11,6 +11,7 @@ from swarmledger.peer.evaluations import submit_evaluation
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     wait_for_more_rounds,
+    wait_for_phase,
     wait_until,
     withhold_decisions,
 )
@@ -54,7 +55,8 @@ def test_leader_that_missed_the_scores_gets_them_before_it_applies_a_policy():
 
 
 @pytest.mark.parametrize("is_correction", [True, False], ids=["correction", "missing_score"])
-def test_score_that_is_acknowledged_in_the_last_round_of_its_timeout_keeps_the_model(is_correction):
+@pytest.mark.parametrize("is_during_vote", [False, True])
+def test_score_that_is_sent_in_the_last_round_of_its_timeout_keeps_the_model(is_correction, is_during_vote):
     async def run_scenario(study):
         timeout_merges = keep_best.SCORE_TIMEOUT_MERGES if is_correction else keep_best.MAX_SCORE_TIMEOUT_MERGES
 
@@ -73,8 +75,11 @@ def test_score_that_is_acknowledged_in_the_last_round_of_its_timeout_keeps_the_m
             await report_score(1, 0.1)
         await set_policy(study)
         await wait_until(study, lambda: count_later_merges() == timeout_merges - 1, "the timeout's last round", 1000)
+        while is_during_vote and not (await wait_for_phase(study, "proposed")).peer.replica.election.directive.entry:
+            pass
         await report_score(1, 0.9)
-        assert count_later_merges() <= timeout_merges and 1 in study.checker.history.retained.model_hashes
+        assert count_later_merges() == timeout_merges - 1 + is_during_vote
+        assert 1 in study.checker.history.retained.model_hashes
         await wait_for_more_rounds(study, 6)
         assert {0, 1} & study.checker.history.retained.model_hashes.keys() == {1}
 

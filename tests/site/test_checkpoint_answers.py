@@ -9,6 +9,7 @@ from swarmledger.api.metrics import PeerCollector
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.governance import AddMember
 from swarmledger.ledger.history import History
+from swarmledger.peer.peer import Peer
 from swarmledger.site.successor import describe_missing_consent
 from tests.ledger.builders import Study
 from tests.ledger.test_secure_mode import turn_off_in_format_4
@@ -56,3 +57,14 @@ def test_site_that_joins_after_format_4_turned_secure_aggregation_off_has_not_co
     study.commit_change(AddMember(study.records[3]), has_commands=True)
     assert [UnmaskingConsent(study.history).is_missing(key) for key in study.keys[:4]] == [False, False, False, True]
     assert "unmasked updates of site-3, who did not approve" in describe_missing_consent(study.history, study.state)
+
+    def find_unmet_requirement(key, require_secure_aggregation):
+        config = SimpleNamespace(
+            require_secure_aggregation=require_secure_aggregation, find_unmet_requirement=lambda state: None
+        )
+        peer = SimpleNamespace(key=key, config=config, history=study.history, consent=UnmaskingConsent(study.history))
+        return Peer.find_unmet_requirement(peer)
+
+    assert "without this site's approval" in find_unmet_requirement(study.keys[3], None)
+    assert find_unmet_requirement(study.keys[3], False) is None
+    assert find_unmet_requirement(study.keys[0], None) is None
