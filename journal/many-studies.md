@@ -39,6 +39,8 @@ None of the rejected options was built.
 | A member that had declined a deletion lost its models by leaving. | The majority was counted over the remaining members, in the entry that removed it. | Only a command decides a deletion. |
 | A suspended study never resumed at an outbound-only site. | Only a hello resumed it. | A request on the root's link does too. |
 | A new key undid a study's removal of its site. | The rule compared keys. | It compares sites, and the reconciler marks its own removals. |
+| An approval was acknowledged, and an earlier withdrawal then committed. | A repeated approval sent no command. | It commits an empty one first. |
+| A site that was down missed the scores after the finish. | Nothing resumed its study. | A peer records its number of decisions in the root before it suspends. |
 | A secure sweep stalled after a founder's new key. | Nobody could join before the first sum. | A founder's site can. |
 
 ## Sharing the link
@@ -60,11 +62,11 @@ A sweep's initial model crossed the proposer's link once per study and site. A f
 
 ## Idle and finished studies
 
-`benchmarks.many_studies idle --sites 3` with 100 studies, on a machine whose load was about five times its cores: an idle study took 0.8 MB and 3.8 ms of CPU per second. That misses the target of 1 ms. In a profile of 30 studies, 60% of the samples were the peers' own ticks, largely their heartbeats. A finished study kept 1.0 MB, and took 0.17 ms per second while the directories were still scanned every 2 s, which is now 30 s.
+`benchmarks.many_studies idle --sites 3` with 100 studies, on a machine whose load was about five times its cores: an idle study took 0.8 MB and 3.8 ms of CPU per second. That misses the target of 1 ms. In a profile of 30 studies, 60% of the samples were the peers' own ticks, largely their heartbeats. A finished study kept 1.0 MB, and took 0.17 ms per second while the directories were still scanned every 2 s, which is now 30 s. The memory was a leak: aiohttp's cache of middlewares held each stopped peer, with four descriptors.
 
 ## What remains
 
-- An idle study should send fewer heartbeats, or take its members' liveness from the root's link. Why a suspended study's memory is not returned is unexamined.
+- An idle study should send fewer heartbeats, or take its members' liveness from the root's link.
 - The simulator runs several studies only on shared links. The supervisor uses real files, so creation and member changes under faults are tested on real peers (`tests/consortium/test_faults.py`), and not by `checker/`.
 - Traffic is counted per site, so a study's token sees the site's total.
 - Until a second site holds an initial model, only the proposer serves it.

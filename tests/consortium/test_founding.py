@@ -206,6 +206,17 @@ def test_proposer_that_lost_the_only_draft_repeats_its_command(create_consortium
     consortium.create_study("study").wait_for_round(0)
 
 
+def test_repeated_approval_needs_a_majority_because_a_withdrawal_may_be_in_flight(create_consortium):
+    consortium = create_consortium(3)
+    path = f"/v1/proposals/{consortium.propose_study('study', min_updates=3)}"
+    consortium[1].request("POST", f"{path}/approve")
+    for peer in (consortium[0], consortium[2]):
+        peer.pause()
+    for decision in ("withdraw", "approve"):
+        with pytest.raises(HttpStatusError, match="majority"):
+            consortium[1].request("POST", f"{path}/{decision}", timeout_seconds=60)
+
+
 def test_successor_continues_from_a_round(create_consortium):
     consortium = create_consortium(2)
     study = consortium.create_study("first", max_rounds=2)

@@ -143,9 +143,14 @@ def test_finished_study_is_suspended_resumes_on_demand_and_can_be_deleted(create
     assert "[study]" not in consortium[0].log_path.read_text().rpartition("stopped")[2]
 
     # A score needs a majority, and so does a new disk. The other members resume for both.
+    consortium[2].stop()
     study[0].request("PUT", "/v1/rounds/2/evaluation", {"metrics": {"auc": 0.75}}, timeout_seconds=30)
     wait_for_suspension(study)
-    assert consortium[0].request("GET", "/v1/studies/dashboard")["studies"][0]["scores"]["auc"] == [[2, 0.75]]
+    consortium.start(consortium[2:])
+    wait_until(
+        lambda: consortium[2].request("GET", "/v1/studies/dashboard")["studies"][0]["scores"].get("auc") == [[2, 0.75]]
+    )
+    wait_for_suspension(study)
     consortium[2].kill()
     shutil.rmtree(consortium[2].path / "studies")
     consortium.start(consortium[2:])

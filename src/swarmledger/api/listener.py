@@ -9,7 +9,7 @@ import hashlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
-from aiohttp import web
+from aiohttp import web, web_app
 from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
@@ -62,6 +62,7 @@ class StudyEndpoint:
             if self._requests:
                 await asyncio.wait(self._requests, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
             await runner.cleanup()
+            _release_applications()
 
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
@@ -144,6 +145,12 @@ class ApiListener:
             return create_json_response({"error": "bad_request", "message": message}, 417)
         endpoint = self._endpoints.get(hashlib.sha256(get_token(request) or b"").digest())
         return await (endpoint or next(iter(self._endpoints.values()))).handle_request(request)
+
+
+def _release_applications() -> None:
+    """aiohttp caches each application with its middlewares, which would keep every stopped peer and its files."""
+    with contextlib.suppress(AttributeError):
+        web_app._cached_build_middleware.cache_clear()
 
 
 def _redact_request_text(record: logging.LogRecord) -> bool:

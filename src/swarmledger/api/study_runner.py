@@ -22,12 +22,12 @@ from swarmledger.api.server import RouteOverrides
 from swarmledger.api.warnings import find_warnings
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.consortium.budget import Reservation, SiteBudget, StudyDisk, StudyUsage, estimate_reservation
-from swarmledger.consortium.consent import get_catalog
+from swarmledger.consortium.consent import get_catalog, submit_operation
 from swarmledger.consortium.membership import MemberReconciler
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import encode_json, sync_directory, write_file
 from swarmledger.ledger.commands.studies import iterate_studies
-from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
+from swarmledger.ledger.commands.study_records import RecordFinish, StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.queries import has_own_records
@@ -56,6 +56,7 @@ class StudySummary(msgspec.Struct):
     study_id: str | None
     state: str
     committed_round: int | None = None
+    decision_count: int = 0
     scores: dict[str, list[tuple[int, float]]] = {}
 
 
@@ -103,11 +104,17 @@ class StudyRunner:
             self._changed.notify()
 
     def handle_record(self, proposal: StudyProposal, study: StudyRecord) -> None:
-        """A former member resumes, so that it learns of its readmission."""
+        """A former member resumes to learn of its readmission, and a member to fetch the scores that it missed."""
         if study.study_id.hex() == self._summary.study_id:
             self._is_deleted |= study.is_deleted
             if self._summary.state == "removed" and not study.final_keys and proposal.find_consent(self._root.key):
                 self._is_suspended = False
+            if (
+                self._is_suspended
+                and self._root.key in study.final_keys
+                and study.decision_count > self._summary.decision_count
+            ):
+                self._active_at, self._is_suspended = self._root.now, False
             self._changed.notify()
 
     def handle_hello(self) -> None:
@@ -154,11 +161,15 @@ class StudyRunner:
             raise RequestError("recovering", f"the study {self.name!r} does not run yet: {cause}")
         was_passive, peer.links.is_passive = peer.links.is_passive, False
         if (was_suspended or was_passive) and request.method != "GET":
-            # The other members resume at the first hello, and accept the next connection.
-            quorum, timeout_seconds = peer.replica.quorum, peer.replica.detector.timeout_seconds
             await peer.stepper.wait_until(
-                lambda: quorum.has_caught_up and quorum.thin_since is None, 3 * timeout_seconds
+                functools.partial(self._are_members_resumed, peer), 3 * peer.replica.detector.timeout_seconds
             )
+
+    def _are_members_resumed(self, peer: Peer) -> bool:
+        """They resume at the first hello, and accept the next connection. The wait for them counts as activity."""
+        self._active_at = self._root.now
+        keys = self._root.replica.detector.online.keys() & set(peer.get_neighbors())
+        return peer.replica.quorum.has_caught_up and keys <= peer.replica.detector.online.keys()
 
     async def _run_with_restarts(self) -> None:
         STUDY_NAME.set(self.name)
@@ -206,8 +217,8 @@ class StudyRunner:
                 try:
                     is_deleted = self._changed.wait_until(lambda: self._is_deleted)
                     await hosted.run_until_failure(reconciler.run(), self._wait_until_idle(peer), is_deleted)
-                    self._summary = self.get_summary()
                 finally:
+                    self._summary.committed_round = peer.history.state.round
                     self.peer = self._reconciler = None
         self._usage.reservation = Reservation()
         await asyncio.to_thread(self._write_suspension)
@@ -284,10 +295,28 @@ class StudyRunner:
                 self._resume_outbound_members(peer)
             if now > max(self._active_at, self._resumed_at) + IDLE_SECONDS:
                 await self.update_scores()
-                if self._active_at < now:
-                    self._is_suspended = True
+                if await self._report_decisions(peer) and self._active_at < now and peer.history.state is state:
+                    self._summary = msgspec.structs.replace(self.get_summary(), decision_count=len(state.decisions))
+                    # A request from now on waits for the next peer.
+                    self.peer, self._is_suspended = None, True
                     return
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def _report_decisions(self, peer: Peer) -> bool:
+        """Return whether the consortium's ledger tells the suspended and offline members of this peer's decisions."""
+        state, root = peer.history.state, self._root
+
+        def is_reported() -> bool:
+            if not state.is_finished or (found := self.find_study()) is None or not found[0].find_consent(root.key):
+                return True
+            return found[0].studies[found[1]].decision_count >= len(state.decisions)
+
+        if not is_reported():
+            with contextlib.suppress(RequestError):
+                await submit_operation(
+                    root, RecordFinish(state.study_id, state.members.keys, len(state.decisions)), is_reported
+                )
+        return is_reported()
 
     def _resume_outbound_members(self, peer: Peer) -> None:
         root, found = self._root, self.find_study()
@@ -306,6 +335,8 @@ class StudyRunner:
             return True
         if peer.key not in peer.history.state.members:
             return peer.key in final_keys
+        if len(peer.history.state.decisions) < proposal.studies[index].decision_count:
+            return True
         return not (peer.history.is_complete and has_own_records(peer)) or bool(
             set(peer.store.missing.values()) - peer.model_replicas.lost_hashes
         )

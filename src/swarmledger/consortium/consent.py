@@ -210,7 +210,10 @@ class StudyConsent:
         root = self._root
         self._check_invitation(proposal)
         if proposal.find_consent(root.key) is not None:
-            return
+            # The withdrawal of a failed request may be in flight.
+            await commit_barrier(root)
+            if (proposal := self._get_proposal(proposal.proposal_id)).find_consent(root.key) is not None:
+                return
         if proposal.is_finished:
             raise RequestError("finished", f"the studies of proposal {proposal.proposal_id.hex()} have finished")
         require_quorum(root)

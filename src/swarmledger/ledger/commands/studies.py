@@ -182,8 +182,15 @@ def _apply_to_study(
     if study.study_id != operation.study_id or study.is_deleted:
         return study
     if isinstance(operation, RecordFinish):
-        is_valid = proposal.find_consent(key) and not study.final_keys
-        return replace(study, final_keys=operation.final_keys) if is_valid else study
+        final_keys, decision_count = (
+            study.final_keys or operation.final_keys,
+            max(study.decision_count, operation.decision_count),
+        )
+        return (
+            replace(study, final_keys=final_keys, decision_count=decision_count)
+            if proposal.find_consent(key)
+            else study
+        )
     if key not in study.final_keys:
         return study
     other_keys = tuple(item for item in study.deletion_keys if item != key)

@@ -19,6 +19,8 @@ class StudyRecord(Record, frozen=True):
     deletion_keys: tuple[Key, ...] = ()
     """The members that approve the deletion of its models."""
     is_deleted: bool = False
+    decision_count: int = 0
+    """The most decisions after the finish that a member has reported. A suspended peer with fewer must catch up."""
 
 
 class Consent(Record, frozen=True):
@@ -104,6 +106,7 @@ class FoundStudies(Record, frozen=True, tag=23):
 class RecordFinish(Record, frozen=True, tag=24):
     study_id: bytes
     final_keys: tuple[Key, ...]
+    decision_count: int = 0
 
 
 class SetDeletionApproval(Record, frozen=True, tag=25):
