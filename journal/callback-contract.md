@@ -2,7 +2,7 @@
 
 **Problem.** The callbacks guessed why a module had changed, from stack frames and from the fraction of changed values. Each guess had a counterexample with an expected failure. The worst: a checkpoint that early stopping had restored was merged into every site's model.
 
-**Decision.** Outside steps, forward passes and `modify_model`, shared tensors keep their checksum (`torch/model_guard.py`). Tensor access is behind `TensorAccess`: export, load and checksum. The load of a merged model still uses `TensorSelection.load_file`, which a sharded trainer must replace too.
+**Decision.** Outside steps, forward passes and `modify_model`, shared tensors keep their checksum (`torch/model_guard.py`). Each rank checks [its own shards](sharded-trainers.md).
 
 ## Where a plain loop's step begins
 
@@ -29,6 +29,27 @@ A finalizer first removed an abandoned callback's hook. It ran while Dynamo trac
 | 2 layers, steps below 1 ms | 4 | 7%, 11% | 9%, 10% |
 
 The expectation was 0.3 microseconds per tensor and checksum, and the measurement gave 1 or more, hence the subset. It always includes parameters that the round's first step has changed, because an arbitrary subset could hold only a frozen backbone. A fixed cost of up to about 0.4 ms remains, so steps below about 40 ms miss the target of 1%. `ContinuityCheck` no longer samples in every step; that gain was not measured.
+
+### Cheaper samples, and full comparisons
+
+After a step the caches are cold, and `torch.cat` and `torch.equal` took most of the check's time. The samples of CPU tensors are now NumPy views, which are joined into one `bytes`. `Tensor.numpy` would make the storage unresizable, so the views are made from the address. With SGD, one run each on a loaded machine:
+
+| Convolutional network | Step | Check |
+|---|---|---|
+| Before | About 20 ms | 1.9% |
+| Samples as bytes | 17.8 ms | 0.17 ms, 0.95% |
+| And 8 instead of 16 small tensors per group | 13.1 ms | 0.11 ms, 0.86% |
+
+Samples miss a change of a few values, such as a clamp after `on_batch_end`.
+
+| Option | Result |
+|---|---|
+| A full checksum at each submission | Not built. A submission follows its step directly, so there is no earlier checksum to compare with. |
+| A full checksum after every step | Not built. From the figures below, two passes cost 3 to 5% of a large model's step. |
+| Version counters | Not built. They miss writes to `.data`, and cannot tell a change from a swap that was undone. |
+| **A full checksum after steps 1, 2, 4 and so on, and every 256th** | 0.01 to 0.05% of the steps' time, and 0.25 to 0.5% with tiny layers. It finds a change that the loop repeats, usually at its first occurrence. |
+
+A single change of a few values can still pass as training. Together, the checks cost 0.07 to 0.9% in the first five rows above, and 8% of a step of 0.2 ms.
 
 ## Choices inside the contract
 
