@@ -1,6 +1,6 @@
 # Why `test_simultaneous_failures.py` depends on its seed
 
-Its first two tests cut the power of six of 32 members at the instant of the seal. They expect one new list, or a commit within 3.75 s. With seeds 0 to 29, they failed 6 and 7 times.
+The first two tests of that file cut the power of six of 32 members at the instant of the seal. They expect one new list, or a commit within 3.75 s. With seeds 0 to 29, they failed 6 and 7 times.
 
 In all 13 runs the round committed with the 26 surviving updates, after at most 6.4 virtual seconds. The base timeout is 12.5 s. So the failed members' chunks moved as promised.
 
@@ -9,3 +9,7 @@ In 12 of the 13, some live members lacked the seal a second after the failure. T
 The 13th run failed only the check of the lists, and committed after 3.5 s, which was not examined further. The tests' limits are thus stricter than the promise. Neither they nor the product were changed.
 
 All 12 cases of the file later ran with seeds 1 to 20. Eight of the 240 runs failed, all in the same two cases with six power losses.
+
+## A member no longer needs the directive to start its pings
+
+A later change of the frames' order made seed 0 fail three cases: 10 of 31 members had neither the predicted nor the sealed list when the leader lost power, and the commit took 4.85 s. With `close_early`, a member now also counts the round as closing once its whole group has announced. All 12 cases pass with seed 0. With seeds 1 to 12, the two cases with six power losses fail 1 of 24 runs, against 13 of 60 before.

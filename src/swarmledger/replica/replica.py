@@ -56,6 +56,7 @@ from swarmledger.protocol.messages import (
     ReportRequest,
     RoundReportRequest,
     Status,
+    TrainerState,
     get_head_prefix,
 )
 from swarmledger.protocol.phases import log_phase
@@ -341,9 +342,19 @@ class Replica:
         settings = self.history.state.settings
         if directive and (directive.sealed_updates or (directive.predicted_updates and settings.close_early)):
             return True
+        if settings.close_early and self._has_group_submitted():
+            return True
         lead_seconds = get_margin_seconds(settings) + self.detector.heartbeat_seconds
         is_near_deadline = -lead_seconds < now - self.clock.deadline < self.detector.timeout_seconds
         return is_near_deadline and self.history.state.is_training
+
+    def _has_group_submitted(self) -> bool:
+        """With several groups, the leader or a relay may fail before this peer gets the directive with the list."""
+        members, current = self.history.state.members, self.table.current
+        if members.group_count == 1 or self.key not in self.table.submitters:
+            return False
+        statuses = filter(None, map(current.get, members.get_group(members.get_group_index(self.key))))
+        return all(status.announcement or status.trainer_state is not TrainerState.TRAINING for status in statuses)
 
     def _handle_heartbeat(self, source: Key, heartbeat: Heartbeat, now: float) -> bool:
         if (report := self.detector.find_report(source, heartbeat)) is None:
