@@ -15,10 +15,10 @@ from swarmledger.replica.actions import ValidateRecords, ValidateValue
 from tests.ledger import builders
 
 
-def perform_action(action, own_key):
+def perform_action(action, own_key, validated=None):
     driver = Driver.__new__(Driver)
     runtime = mock.Mock(run_blocking=asyncio.to_thread, random=random.Random(0))
-    vars(driver).update(_context=mock.Mock(runtime=runtime), _replica=mock.Mock(key=own_key), _validated=None)
+    vars(driver).update(_context=mock.Mock(runtime=runtime), _replica=mock.Mock(key=own_key), _validated=validated)
     return asyncio.run(driver._perform_action(action))
 
 
@@ -38,6 +38,18 @@ def test_one_forged_signature_among_500_is_refused():
     certificate = replace(committed.certificate, votes=((0, bytes(64)), *committed.certificate.votes[1:]))
     with pytest.raises(LedgerError, match="the certificate has an invalid signature"):
         perform_action(ValidateRecords(state, [replace(committed, certificate=certificate)], key), key)
+
+
+def test_validated_proposal_does_not_stand_for_an_equal_entry_with_another_encoding():
+    study = builders.Study()
+    state, key = study.state, study.keys[0]
+    committed = study.certify_entry(study.create_entry([study.create_update(0, metrics={"loss": 0.0})]))
+    proposal = ValidateValue(state, committed.entry)
+    validated = proposal, perform_action(proposal, key)
+    assert perform_action(ValidateRecords(state, [committed], key), key, validated)[0] is validated[1]
+    changed_entry = replace(committed.entry, updates=(replace(committed.entry.updates[0], metrics={"loss": -0.0}),))
+    with pytest.raises(LedgerError, match="the certificate has an invalid signature"):
+        perform_action(ValidateRecords(state, [replace(committed, entry=changed_entry)], key), key, validated)
 
 
 @pytest.fixture(scope="module")

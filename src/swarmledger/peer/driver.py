@@ -8,7 +8,7 @@ from swarmledger import tuning
 from swarmledger.archive.model_store import ModelStore
 from swarmledger.consensus.proposer import VoterReport
 from swarmledger.errors import RestartRequiredError, SwarmLedgerError
-from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, encode_value
+from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION, LedgerError, encode_value, hash_value
 from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Decision, Entry, check_certificate
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, Segment, create_segment, find_fork, validate_records
@@ -226,10 +226,11 @@ class Driver:
     def _validate_records(self, state: StudyState, records: Sequence[Committed]) -> list[StudyState]:
         """The proposal that this peer has validated needs only its certificate checked."""
         validated, self._validated = self._validated, None
-        if validated and len(records) == 1 and validated[0].state is state and validated[0].value == records[0].value:
-            next_state = validated[1]
-            check_certificate(state.study_id, state.members, next_state.head_hash, records[0].certificate)
-            return [next_state]
+        # Equal values can have different hashes, because 0.0 == -0.0.
+        if validated and len(records) == 1 and validated[0].state is state:
+            if (next_state := validated[1]).head_hash == hash_value(records[0].value):
+                check_certificate(state.study_id, state.members, next_state.head_hash, records[0].certificate)
+                return [next_state]
         return validate_records(state, records)
 
     def _write_state(self, write: Write) -> None:
