@@ -265,10 +265,9 @@ MAX_BACKFILL_DOWNLOAD_COUNT = 16
 SCRUB_BYTES_PER_SECOND = 1e5
 SCRUB_INTERVAL_RANGE_SECONDS = 5.0, 300.0
 
-# A leader waits this long for each member that has sent no command, so that concurrent requests share a decision.
-COMMAND_DELAY_SECONDS_PER_MEMBER = 0.001
-# It stops waiting once no command has arrived for this fraction of that time, so that a single request is fast.
-COMMAND_QUIET_FRACTION = 0.1
+# A leader collects commands until none has arrived for the gap, or the first has waited for the maximum delay.
+COMMAND_GAP_SECONDS_PER_MEMBER = 0.0003
+MAX_COMMAND_DELAY_SECONDS_PER_MEMBER = 0.005
 # While a list is sealed, commands wait this long for its entry. A decision in flight would delay that entry.
 SEALED_COMMAND_DELAY_TIMEOUTS = 0.5
 # A command waits while the members vote on an entry, which needs their downloads. The client's timeout is 30 s.

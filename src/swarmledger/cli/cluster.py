@@ -1,5 +1,6 @@
 """`cluster init`, `cluster up` and `cluster approve`."""
 
+import resource
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -29,8 +30,9 @@ from swarmledger.site.founding import create_consortium_genesis, create_genesis
 from swarmledger.site.model_file import ModelFile
 from swarmledger.site.study_file import read_consortium_settings, read_study_settings
 
-# Concurrent approvals share one decision. Each needs a socket, and a process can often open only 1,024 files.
-_APPROVAL_THREAD_COUNT = 700
+# On a machine that the rounds of 1,000 peers saturate, a decision can take longer than the default timeout.
+_APPROVAL_TIMEOUT_SECONDS = 120
+_RESERVED_FILE_COUNT = 16
 
 _directory_argument = click.argument("directory", metavar="DIR", type=DIRECTORY)
 _host_option = click.option("--host", help="Only the sites that `cluster init --hosts` assigned to this host.")
@@ -129,13 +131,17 @@ def approve_on_cluster(
 
     def request_approval(site_directory: Path) -> str | None:
         try:
-            response = ApiConnection.from_site(site_directory).request_json("POST", path)
+            response = ApiConnection.from_site(site_directory).request_json(
+                "POST", path, None, _APPROVAL_TIMEOUT_SECONDS
+            )
             skipped_ids.update(response.get("skipped_proposal_ids", ()))
         except SwarmLedgerError as error:
             return str(error)
         return None
 
-    with ThreadPoolExecutor(_APPROVAL_THREAD_COUNT) as executor:
+    # Concurrent approvals share one decision. Each has one open file at a time.
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ThreadPoolExecutor(max(1, min(len(sites), soft_limit - _RESERVED_FILE_COUNT))) as executor:
         errors = list(executor.map(request_approval, [site.path for site in sites]))
     failures = {site.config.name: error for site, error in zip(sites, errors, strict=True) if error}
     if len(failures) == len(sites):

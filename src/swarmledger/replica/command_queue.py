@@ -63,9 +63,12 @@ class CommandQueue:
     def get_due_time(self) -> float:
         """A decision costs each peer time in proportion to the members, and so does the wait for more commands."""
         first_arrival, member_count = self.get_first_arrival(), len(self._history.state.members)
-        delay_seconds = (member_count - len(self._batches)) * tuning.COMMAND_DELAY_SECONDS_PER_MEMBER
-        quiet_at = max(first_arrival, self._last_added_at) + tuning.COMMAND_QUIET_FRACTION * delay_seconds
-        return min(first_arrival + delay_seconds, quiet_at)
+        if len(self._batches) == member_count:
+            return first_arrival
+        return min(
+            first_arrival + member_count * tuning.MAX_COMMAND_DELAY_SECONDS_PER_MEMBER,
+            max(first_arrival, self._last_added_at) + member_count * tuning.COMMAND_GAP_SECONDS_PER_MEMBER,
+        )
 
     def select_commands(self, now: float) -> tuple[Command, ...]:
         """Return the oldest batches that fit in a decision or an entry. They stay queued until they are committed."""
