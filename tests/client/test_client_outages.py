@@ -125,10 +125,8 @@ def test_lease_carries_data_so_that_a_proxy_keeps_it_open(peer):
         connection.open_response("POST", "/v1/trainer/lease") as unnamed_lease,
         connection.open_response("POST", "/v1/trainer/lease", {"X-Lease": "named"}) as named_lease,
     ):
-        assert named_lease.read(2) == b"\n\n"
+        assert named_lease.read(2) == unnamed_lease.read(2) == b"\n\n"
         lease.renew()
-        # A client of release 0.3.0 would take data for the end of its lease.
-        assert not select.select([unnamed_lease], [], [], 0)[0]
     assert lease._request is request and peer.get_status()["trainer"] == "training"
     lease.close()
     wait_for_trainer_state(peer, "lost")

@@ -74,7 +74,8 @@ def test_peer_exits_when_its_directory_is_deleted_and_recovers_at_the_next_start
 def test_both_ends_name_an_incompatible_protocol_version(cluster):
     old, new = cluster.create_site("old"), cluster.create_site("new")
     cluster.found_study()
-    new.start(command=create_patched_command("import swarmledger.transport.frames as f\nf.PROTOCOL_VERSION += 1"))
+    patch = "import swarmledger.versions as v\nv.MIN_PROTOCOL_VERSION = v.PROTOCOL_VERSION = v.PROTOCOL_VERSION + 1"
+    new.start(command=create_patched_command(patch))
     old.start()
     cause = f"uses protocol version {PROTOCOL_VERSION + 1}, and this release uses version {PROTOCOL_VERSION}"
     wait_for_warning(old, "incompatible", "connect to new", cause)

@@ -1,12 +1,17 @@
 """A score that is acknowledged around a change of the members is on a majority of the next members."""
 
 import asyncio
+import functools
+import math
+from unittest import mock
 
 import pytest
 
-from swarmledger.ledger.governance import AddMember
+from swarmledger.ledger.commands.records import list_evaluations
+from swarmledger.ledger.governance import AddMember, RemoveMember
 from swarmledger.protocol.changes import select_changes
 from swarmledger.replica import entry_builder
+from swarmledger.replica.command_queue import CommandQueue
 from tests.simulator.scenarios import assert_scenario_passes, wait_until
 from tests.simulator.test_changed_majority import delay_vote_on_members
 from tests.simulator.test_evaluations import report_score
@@ -23,6 +28,13 @@ def ignore_proposed_entries(study, site, seconds):
             handle_directive(directive, now)
 
     election.handle_directive = handle_unless_proposed
+
+
+def has_stored_score(peer, scorer):
+    """A voter has stored a decision before it learns of the commit."""
+    decision = peer.replica.voter.state.accepted_decision
+    accepted = list_evaluations(decision.commands) if decision else ()
+    return get_score(peer, scorer) == 0.3 or any(item.signer == scorer.key for item in accepted)
 
 
 async def propose_additions(study):
@@ -62,7 +74,37 @@ def test_score_between_the_proposal_and_the_votes_is_on_the_next_majority(
             site.stop_process(loses_power=False)
         await asyncio.wait_for(request, 60)
         await wait_until(study, lambda: len(study.members) == len(study.sites), "the additions")
-        await asyncio.sleep(1)
-        assert sum(get_score(site.peer, scorer) == 0.3 for site in study.sites if site.peer) >= 4
+        assert sum(has_stored_score(site.peer, scorer) for site in study.sites if site.peer) >= 4
 
     assert_scenario_passes(run_scenario, 3, joiner_count=3, outbound_only_indices=outbound_only_indices)
+
+
+@pytest.mark.parametrize("is_scorer_removed", [False, True])
+def test_score_in_the_entry_of_a_change_is_acknowledged_once_the_next_majority_has_it(is_scorer_removed):
+    async def run_scenario(study):
+        await open_round(study)
+        founders, joiners, scorer = study.sites[:3], study.sites[3:], study.sites[2]
+        entry_builder.select_changes = functools.partial(select_changes, allows_membership=False)
+        for joiner in joiners:
+            await propose_at_sites(study, founders, AddMember(joiner.member))
+            start_joiner(study, joiner)
+        if is_scorer_removed:
+            await propose_at_sites(study, founders, RemoveMember(scorer.name, scorer.key))
+        await asyncio.sleep(10)
+        await open_round(study)
+
+        def select_after_score(history, pending, online, **options):
+            has_score = any(site.peer.replica.commands.select_commands(study.loop.now) for site in founders)
+            return select_changes(history, pending, online, **options | {"allows_membership": has_score})
+
+        # No decision is due, so only the entry can carry the score.
+        entry_builder.select_changes = select_after_score
+        with mock.patch.object(CommandQueue, "get_due_time", return_value=math.inf):
+            await study.loop.start_task(scorer.process, report_score(scorer, 0.3))
+        entry = scorer.peer.history.last_entry
+        assert entry.changes_members and entry.commands
+        members = scorer.peer.history.state.members
+        holders = [site for site in study.sites if site.key in members and get_score(site.peer, scorer) == 0.3]
+        assert len(holders) >= members.majority
+
+    assert_scenario_passes(run_scenario, 3, joiner_count=3)

@@ -15,7 +15,7 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.commands.machine import CommandChecker
 from swarmledger.ledger.commands.records import Command, Operation, sign_command
 from swarmledger.ledger.encoding import LedgerError, encode_value
-from swarmledger.ledger.entry import Decision, Entry
+from swarmledger.ledger.entry import Decision, Entry, Position
 from swarmledger.ledger.signing import Signer
 from swarmledger.ledger.state import StudyState, apply_decision
 from swarmledger.peer.stepper import Stepper
@@ -32,6 +32,8 @@ class _Request:
     create_operation: OperationFactory
     is_import: bool
     is_committed: bool = False
+    handover: tuple[Position, float] | None = None
+    """If the command's entry changes the members, the position after it, and the time of its commit."""
     error: RequestError | None = None
 
 
@@ -56,13 +58,13 @@ class CommandSubmitter:
         *,
         is_import: bool = False,
     ) -> None:
-        """Return once this peer has committed the command, or `is_obsolete`. After an error it may still commit."""
+        """Return once a majority of the members has the command, or `is_obsolete`. After an error it may commit."""
         request, started_at = _Request(create_operation, is_import), self._get_time()
         self._requests[request] = None
         self._stepper.wake()
         try:
             while not await self._stepper.wait_until(
-                lambda: request.is_committed or is_obsolete() or request.error, self._replica.detector.tick_seconds
+                lambda: self._is_durable(request) or is_obsolete() or request.error, self._replica.detector.tick_seconds
             ):
                 self._check_timeout(self._get_time() - started_at)
         finally:
@@ -79,6 +81,8 @@ class CommandSubmitter:
             signatures = {command.signature for command in commands}
             for request in [request for request, command in self._batch.items() if command.signature in signatures]:
                 request.is_committed = True
+                if isinstance(value, Entry) and value.changes_members:
+                    request.handover = (value.round + 1, 0), self._get_time()
                 del self._batch[request]
                 self._requests.pop(request, None)
 
@@ -97,6 +101,21 @@ class CommandSubmitter:
                 self._rpc.send_message([leader], message)
             elif replica.handle_message(leader, message, now):
                 self._stepper.wake()
+
+    def _is_durable(self, request: _Request) -> bool:
+        """The voters of an entry that changes the members can be a minority of the next members.
+
+        A majority of those has the entry once a leader has completed the next phase 1. A former member gets no
+        directive, and relies on a member that has a quorum.
+        """
+        if request.handover is None:
+            return request.is_committed
+        replica, state, (position, committed_at) = self._replica, self._replica.history.state, request.handover
+        if replica.key not in state.members:
+            return replica.removal_confirmed_at is not None and replica.removal_confirmed_at >= committed_at
+        directive = replica.election.directive
+        is_prepared = directive is not None and directive.prepare.position == position and directive.is_unconstrained
+        return is_prepared or state.position > position
 
     def _check_timeout(self, waited_seconds: float) -> None:
         replica, timeout_seconds = self._replica, self._replica.detector.timeout_seconds
