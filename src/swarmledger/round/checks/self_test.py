@@ -1,7 +1,7 @@
 """A known-answer test of the kernels: it merges a fixed model with every encoding and merge rule.
 
 A peer runs all cases at its start and after a mismatch, and its study's cases in each encoding and each merge.
-spec/merge.md defines the merged bytes, so the expected digests are the same on every CPU, with or without `csrc/`.
+spec/merge.md defines the merged bytes, so the expected digests are the same on every CPU.
 """
 
 import functools
@@ -16,6 +16,7 @@ import numpy as np
 from swarmledger.ledger.settings import StudySettings
 from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.seeds import Mask
+from swarmledger.merge import native
 from swarmledger.merge.codecs import MergeInput, create_codec
 from swarmledger.merge.layout import ModelLayout
 from swarmledger.merge.manifest import hash_chunks
@@ -56,7 +57,10 @@ def run_self_test(settings: StudySettings | None = None, *, is_merge_tested: boo
     """Return the names of the cases with a wrong result. With `settings`, run only those that such a study uses."""
     failed_names = []
     for case in _CASES if settings is None else _select_cases(settings):
-        expected_digests = case.expected_digests[: 1 + is_merge_tested]
+        update_digest, model_digest = case.expected_digests
+        if not native.IS_AVAILABLE:
+            update_digest = _UPDATE_DIGESTS_WITHOUT_DELTAS.get(case.encoding, update_digest)
+        expected_digests = (update_digest, model_digest)[: 1 + is_merge_tested]
         try:
             stages = _merge_masked_updates(case.code_bits) if case.code_bits else _merge_plain_updates(case)
             digests = tuple(_compute_digest(next(stages)) for _ in expected_digests)
@@ -158,3 +162,11 @@ _CASES = (
     _Case("masked", "mean", ("bc520a406eb0f269", "0d6186238b54f47a"), 16),
     _Case("masked", "mean", ("781a72bf2ef792f9", "0d6186238b54f47a"), 24),
 )
+
+# Without `csrc/`, an update has raw bytes in place of its lossless deltas. The merged model is the same.
+_UPDATE_DIGESTS_WITHOUT_DELTAS = {
+    "lossless": "2b49e1d0ca3bd230",
+    "int8": "364ad46576b3f595",
+    "int4": "cb6c0736a4f3bc3a",
+    "int2": "d95805984626ef6f",
+}
