@@ -16,7 +16,7 @@ Each site stored its approvals and scores on a majority by itself, and gossip sp
 
 ## Measurement
 
-`python -m experiments.approval_time 200 10`: real peers on one shared machine with 32 cores, without trainers, one run each.
+The first version of `experiments/approval_time.py` with 200 founders and 10 joiners: real peers on one shared machine with 32 cores, without trainers, one run each.
 
 | Seconds | 0.4.0 | Commands |
 |---|---|---|
@@ -24,9 +24,39 @@ Each site stored its approvals and scores on a majority by itself, and gossip sp
 | Until those are applied, with rounds of 20 s | 20; 19; 19 | 17; 16; 15 |
 | One site proposes 10 joins; 10 removals, in sequence | 2; 1 | 4; 6 |
 
-A single request became slower: it takes a decision, and the leader waits 1 ms per member for more commands. Not measured: 1,000 peers, saturating rounds, and an evaluation by every site in every round.
+A single request became slower: it takes a decision, and the leader waits 1 ms per member for more commands.
+
+### 1,000 peers
+
+`python -m experiments.approval_time 950 50 idle`, `950 50 busy` and `1000 0 evaluations` at dd512f1f, which precedes the rules for large studies: 4 MB, `int8`, one otherwise idle machine with 32 cores, one run each. Release 0.4.0 was not run again; it had needed 171 s for a setting.
+
+| Case | Result | Target |
+|---|---|---|
+| Idle: all approve a setting; 50 joins; 50 removals | 18.5; 21.7; 31.2 s | 5 s |
+| Until those are applied | 19; 55; 31 s | |
+| Idle: one site's first proposal; its 50 concurrent ones | 1.1 to 3.3 s; 5.4 and 10.3 s | |
+| Busy: a setting | Applied after 55 s and 2 entries, but only 549 of 950 requests succeeded | 2 rounds |
+| Busy: joins and removals | Unknown. The run reached its time limit after the joins' proposals, which took 58 s. | 2 rounds |
+| Rounds without evaluations; with them | 27.3, 27.5, 29.9 s; 42.4, 32.8 s | 10% more |
+
+CPU time at one of 950 peers, measured in one process on a busy machine:
+
+| Work | ms | Seconds for 950 peers on 32 cores |
+|---|---|---|
+| One decision's certificate | 44 | 1.3 |
+| The signatures of 949 commands | 91 | 2.7 |
+| The remaining checks and the application of 949 approvals of 50 proposals | 54 | 1.6 |
+
+So the roofline on one machine is about 4 s for a setting and 5.6 s for 50 proposals, and needs exactly one decision. The run did not count its decisions, but the code allowed several: the leader began one after at most 1 s, and `cluster approve` sent at most 700 requests at once. Since that run:
+
+- The leader waits for a gap of 0.3 ms per member between commands, and at most 5 ms per member. A single request waits only for the gap, where the first version waited 1 ms per member.
+- `cluster approve` sends all requests at once. It waits 120 s instead of 30, which is the likely cause of the 401 failures.
+
+**The gain of both is not measured.** Signatures of evaluations alone add 91 ms per peer and round. To get below 10% of a round that costs less than 0.9 s per peer, commands need attestations like those of update headers, which are not built.
 
 ## Wrong guesses
 
+- The commit of a command seemed to put it on a majority. An entry that grows 3 members to 6 is committed by 2, and a sleep in the test hid that. A request in such an entry now waits for the next members' phase 1. A command of an earlier decision in that round is as durable as the entry: until the joiners have fetched it, only the former majority is certain to hold it.
+- Format 5 first kept accepting approvals outside commands, because the tests' ledgers used them. Such an approval could count after the log had withdrawn it.
 - A new disk of a finished study acknowledged a score before a decision had recorded the disk. With the other members stopped, it refused reads after a reboot. The request now waits for that decision.
 - A setting was accepted after a member's own removal, which makes it invalid. An outdated follower was suspected, and requests now catch up with the leader first. The test failed anyway: approvals had become faster than the members' verification of their models, so the removal was still deferred.
