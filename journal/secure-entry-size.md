@@ -19,4 +19,4 @@ With five members and 20,000 small tensors, half of them matrices, each secure r
 | At most 1,024 digests in a sketch | Chosen. Above that, a repeated matrix is recognized only if its neighbors repeat too or are unchanged. |
 | Round the steps to 5 significant bits, and those of vectors to a power of two, and compress a long scale | Chosen. A step is rounded down, which costs at most 6% of the headroom and no accuracy. |
 
-Together they reduced the same round to 51 KB; they were not measured separately. The amplitudes and the compressed scale still grow with the tensor count, because the promises are per tensor.
+Together they reduced the same round to 51 KB; they were not measured separately. A later run, with the other changes of format 5, gave 63 KB. The amplitudes and the compressed scale still grow with the tensor count, because the promises are per tensor.
