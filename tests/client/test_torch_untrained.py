@@ -1,44 +1,45 @@
-"""The callbacks declare the parameters whose gradient was zero for a whole secure round."""
+"""A secure update declares each parameter without a gradient from the data, whatever else has moved it."""
 
-from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
-from tests.peer.test_contributions import SETTINGS
-
 torch = pytest.importorskip("torch")
 
+from torch import nn  # noqa: E402
+
+from swarmledger.client.task import Task  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
 
 
-def create_model():
-    return torch.nn.ModuleDict({name: torch.nn.Linear(16, 16) for name in ("body", "head")})
+@pytest.mark.parametrize("case", ["closure", "two_optimizers", "modified_buffer", "modified_head"])
+def test_head_with_zero_gradients_is_declared(start_fake_peer, serialize_model, caplog, case):
+    model = nn.ModuleDict({"rare_head": nn.Linear(2, 2, bias=False), "head": nn.Linear(2, 2, bias=False)})
+    model.register_buffer("temperature", torch.ones(()))
+    peer = start_fake_peer(serialize_model(model))
+    get_status = peer.get_status
+    peer.get_status, peer.max_steps = lambda: get_status() | {"secure_aggregation": True}, 3
+    layers = model.values() if case == "two_optimizers" else [model]
+    optimizers = [torch.optim.AdamW(layer.parameters(), lr=0.1) for layer in layers]
+    callback = SwarmCallback(
+        model, peer.site_directory, sample_count=1, optimizer=optimizers, proximal_mu=0.1, dry_run=True
+    )
 
+    def compute_gradients():
+        model.zero_grad()
+        (model.head(torch.ones(2)) + 0 * model.rare_head(torch.ones(2))).sum().backward()
 
-@pytest.mark.parametrize("has_closure", [False, True])
-def test_head_that_one_site_trains_is_withheld_although_adam_decays_it_at_the_others(create_cluster, has_closure):
-    weights = {name: tensor.numpy() for name, tensor in create_model().state_dict().items()}
-    cluster = create_cluster(3, weights=weights, secure_aggregation=True, max_rounds=1, **SETTINGS)
-
-    def train_site(index):
-        model = create_model()
-        optimizer = torch.optim.Adam(model.parameters(), weight_decay=1e-4)
-        callback = SwarmCallback(model, cluster[index].path, sample_count=100, sync_frequency=2)
-
-        def compute_gradients():
-            optimizer.zero_grad()
-            features = model["body"](torch.randn(8, 16))
-            (features.square().mean() + (index == 0) * model["head"](features).square().mean()).backward()
-
-        callback.on_train_begin()
+    callback.on_train_begin()
+    if case.startswith("modified"):
+        with callback.modify_model():
+            (model.temperature if case == "modified_buffer" else model.rare_head.weight.data).mul_(0.5)
+    with mock.patch.object(Task, "submit", autospec=True, side_effect=Task.submit) as submit:
         while not callback.should_stop:
-            optimizer.step(compute_gradients if has_closure else compute_gradients())
+            if case != "closure":
+                compute_gradients()
+            for optimizer in optimizers:
+                optimizer.step(compute_gradients if case == "closure" else None)
             callback.on_batch_end()
-        callback.on_train_end()
-
-    with ThreadPoolExecutor(3) as pool:
-        list(pool.map(train_site, range(3)))
-    withheld = cluster[0].get_entry(1)["ring_scale"]["withheld_tensors"]
-    assert withheld == dict.fromkeys(["head.weight", "head.bias"], "too_few_sites")
-    cluster[0].wait_for_state("finished")
-    assert any("round 1 did not merge the tensors" in warning for warning in cluster[0].get_status()["warnings"])
+    callback.close()
+    assert submit.call_args.kwargs["untrained_tensors"] == ["rare_head.weight"]
+    assert ("modify_model has changed rare_head.weight" in caplog.text) == (case == "modified_head")

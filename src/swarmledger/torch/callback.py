@@ -9,7 +9,7 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -272,7 +272,10 @@ class SwarmCallback:
 
         The block always gets the training's weights, also inside a validation or `use_committed_model`.
         """
-        with nullcontext() if self._training is None or self._is_closed else self._hooks.modify_model():
+        if self._training is None or self._is_closed:
+            yield
+            return
+        with self._hooks.modify_model(), self._gradients.watch_changes():
             yield
 
     @contextmanager
@@ -404,6 +407,7 @@ class SwarmCallback:
 
     def _submit_update(self, metrics: Metrics) -> Outcome:
         untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
+        self._gradients.report_discarded_changes(untrained_names)
         submit = partial(
             Task.submit,
             weights=self._replica.export_update(),
@@ -412,7 +416,7 @@ class SwarmCallback:
             metrics=metrics,
             base_model_metrics=self._reported_metrics,
             evaluation_sample_count=self._evaluation_sample_count,
-            untrained_tensors=() if self._hooks.is_modified else sorted(untrained_names),
+            untrained_tensors=sorted(untrained_names),
         )
 
         def submit_unless_terminated(session: StudySession) -> Outcome:

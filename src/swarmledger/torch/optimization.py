@@ -19,6 +19,8 @@ logger = logging.getLogger("swarmledger.torch")
 # The last revert that an optimizer's state follows. As a key of each parameter group, it is in each checkpoint.
 _REVERT_KEY = "swarmledger_revert_round"
 
+StepCall = tuple[tuple[Any, ...], dict[str, Any]]
+
 
 def list_wrapped_optimizers(optimizer: Any) -> list[Optimizer]:
     """Return the optimizers that a wrapper holds, such as Accelerate's, Opacus's or `ZeroRedundancyOptimizer`."""
@@ -118,6 +120,26 @@ def reset_outdated_checkpoints(optimizers: Iterable[Optimizer], revert_round: in
         yield
 
 
+def call_before_update(function: Callable[[], None], arguments: tuple[Any, ...], options: dict[str, Any]) -> StepCall:
+    """For a step's pre-hook: call `function` once the gradients exist, which with a closure is after each of its calls.
+
+    `arguments` starts with the optimizer. The functions of several hooks run in the order of those hooks.
+    """
+    closure = arguments[1] if len(arguments) > 1 else options.get("closure")
+    if not callable(closure):
+        function()
+        return arguments, options
+
+    def run_closure(*closure_arguments: object, **closure_options: object) -> Any:
+        loss = closure(*closure_arguments, **closure_options)
+        function()
+        return loss
+
+    if len(arguments) > 1:
+        return (arguments[0], run_closure, *arguments[2:]), options
+    return arguments, options | {"closure": run_closure}
+
+
 class ProximalTerm:
     """FedProx: adds `mu * (w - committed w)` to the gradients, after clipping and before each optimizer step."""
 
@@ -131,23 +153,8 @@ class ProximalTerm:
             hook.remove()
         self.anchors = {}
 
-    def _handle_step(
-        self, optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
-    ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
-        """`arguments` starts with the optimizer. With a closure, as in Lightning, the gradients do not exist yet."""
-        closure: Callable[[], Any] | None = arguments[1] if len(arguments) > 1 else options.get("closure")
-        if closure is None:
-            self._add_gradients(optimizer)
-            return None
-
-        def run_closure() -> Any:
-            loss = closure()
-            self._add_gradients(optimizer)
-            return loss
-
-        if len(arguments) > 1:
-            return (optimizer, run_closure, *arguments[2:]), options
-        return arguments, options | {"closure": run_closure}
+    def _handle_step(self, optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> StepCall:
+        return call_before_update(lambda: self._add_gradients(optimizer), arguments, options)
 
     def _add_gradients(self, optimizer: Optimizer) -> None:
         # GradScaler leaves the gradients of a fused optimizer scaled, and sets this attribute during the step.

@@ -100,7 +100,7 @@ class ModuleTensors:
         """Covers every element, in one pass over the tensors. It does not wait for a device."""
         tensors = {name: registry[key] for name, (registry, key) in self._locations.items()}
         groups: dict[torch.device, Tensors] = defaultdict(dict)
-        for name, value in map_tensors(lambda name: _sum_bytes(tensors[name]), tensors).items():
+        for name, value in map_tensors(lambda name: sum_bytes(tensors[name]), tensors).items():
             groups[value.device][name] = value
         samples = [torch.stack(list(sums.values())) for sums in groups.values()]
         return Checksum([[(name, samples[0].itemsize) for name in sums] for sums in groups.values()], samples)
@@ -187,7 +187,7 @@ def _view_as_array(view: torch.Tensor) -> NDArray[np.uint8]:
     return np.ndarray(len(view), f"V{view.itemsize}", memory, strides=(stride,))
 
 
-def _sum_bytes(tensor: torch.Tensor) -> torch.Tensor:
+def sum_bytes(tensor: torch.Tensor) -> torch.Tensor:
     """The sum wraps around. A wider result than the elements' would need a converted copy of the tensor."""
     values = view_bytes(_order_by_stride(tensor).contiguous())
     size = next(size for size in _INTEGER_DTYPES if (len(values) | int(values.storage_offset())) % size == 0)

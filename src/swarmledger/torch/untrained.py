@@ -4,15 +4,21 @@ Weight decay and momentum still move them, so a secure update declares them as `
 gradient is always None is not declared: the optimizer skips it, and any change is the script's own.
 """
 
+import logging
 import weakref
-from collections.abc import Mapping
-from contextlib import ExitStack
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
+from swarmledger.text import format_list
 from swarmledger.torch.dtensors import get_local_tensor
+from swarmledger.torch.optimization import StepCall, call_before_update, list_optimized_parameters
+from swarmledger.torch.tensor_access import sum_bytes
+
+logger = logging.getLogger("swarmledger.torch")
 
 
 class GradientMonitor:
@@ -25,6 +31,7 @@ class GradientMonitor:
     def __init__(self) -> None:
         self._candidates: dict[str, torch.Tensor] = {}
         self._zero_gradient_names: set[str] = set()
+        self._modified_names: set[str] = set()
         self._hooks = ExitStack()
         weakref.finalize(self, self._hooks.close)
 
@@ -34,17 +41,13 @@ class GradientMonitor:
         self._candidates = dict(parameters)
         get_reader = weakref.WeakMethod(self._read_gradients)
 
-        def read_gradients(arguments: tuple[Any, ...], options: dict[str, Any], *, is_after_step: bool) -> None:
-            """A closure computes the gradients inside the step. Otherwise they are read before FedProx adds to them."""
-            has_closure = any(map(callable, (*arguments[1:], options.get("closure"))))
-            if has_closure == is_after_step and (reader := get_reader()):
-                reader()
+        def handle_step(optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> StepCall | None:
+            """A global hook precedes an optimizer's own, so this reads the gradients before FedProx adds to them."""
+            if (read_gradients := get_reader()) is None:
+                return None
+            return call_before_update(lambda: read_gradients(optimizer), arguments, options)
 
-        for handle in (
-            register_optimizer_step_pre_hook(lambda _, *call: read_gradients(*call, is_after_step=False)),
-            register_optimizer_step_post_hook(lambda _, *call: read_gradients(*call, is_after_step=True)),
-        ):
-            self._hooks.callback(handle.remove)
+        self._hooks.callback(register_optimizer_step_pre_hook(handle_step).remove)
 
     def stop_round(self) -> None:
         """Remove the hooks. No tensor counts as untrained until the next `start_round`."""
@@ -55,8 +58,28 @@ class GradientMonitor:
         """Of a sharded parameter, only this rank's shard counts."""
         return self._candidates.keys() & self._zero_gradient_names
 
-    def _read_gradients(self) -> None:
-        candidates = [*self._candidates.items()]
+    @contextmanager
+    def watch_changes(self) -> Iterator[None]:
+        """Record which of the parameters that may still be untrained the block changes."""
+        sums = {name: sum_bytes(get_local_tensor(item)) for name, item in self._candidates.items()}
+        yield
+        new_sums = {name: sum_bytes(get_local_tensor(item)) for name, item in self._candidates.items()}
+        self._modified_names |= {name for name, value in new_sums.items() if not value.equal(sums.get(name, value))}
+
+    def report_discarded_changes(self, untrained_names: set[str]) -> None:
+        """Such a change may depend on no data, as a clamp does, and would then expose another site's update."""
+        if names := self._modified_names & untrained_names:
+            logger.warning(
+                "modify_model has changed %s, but their gradients were zero in every step, so the secure update omits "
+                "that change; set requires_grad=False for a tensor that the script fits by itself",
+                format_list(sorted(names)),
+            )
+        self._modified_names = set()
+
+    def _read_gradients(self, optimizer: Optimizer) -> None:
+        """FedProx may have added to the gradients of another optimizer's parameters already."""
+        parameter_ids = set(map(id, list_optimized_parameters(optimizer))) if self._candidates else set()
+        candidates = [(name, item) for name, item in self._candidates.items() if id(item) in parameter_ids]
         gradients = {name: get_local_tensor(item.grad) for name, item in candidates if item.grad is not None}
         # All reductions are queued before the first result is read, so a GPU is synchronized once.
         flags = {name: (item._values() if item.is_sparse else item).any() for name, item in gradients.items()}
