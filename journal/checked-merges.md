@@ -2,17 +2,63 @@
 
 One owner computed each merged chunk once, and every later hash only proved that the chunk was copied faithfully. A flipped bit in an owner's input or one wrong kernel result was committed.
 
-| Option | Detects | Cost | Decision |
-|---|---|---|---|
-| Run each stage twice, and verify its inputs afterwards | Transient faults, to the bit | A second encoding and reduce | Built |
-| NumPy recomputes a sample on the same machine | A wrong native kernel, also in a site's own encoding | No traffic | Built |
-| A second member recomputes one chunk of each owner | Also errors in shared Python code | By calculation 13% more upload, with 40 owners and 305 chunks | Not built |
-| Signed projections | Errors above the rounding noise | 128 bytes per header | Not built, and not measured |
-| A bound on the model's distance | Gross errors from any cause | One pass in the gather | Built |
-| A checksum lane in masked payloads | A wrong mask or masked sum | One pass, and no bytes | Built instead of computing all masks twice |
+| Option | Detects | Decision |
+|---|---|---|
+| Run each stage twice, and verify its inputs afterwards | Transient faults, to the bit | Built |
+| NumPy recomputes a sample on the same machine | A native kernel that is wrong for real values, also in a site's own encoding | Built |
+| A self-test with known answers in each stage | A fault in every call, also if NumPy shares it | Built |
+| A second member recomputes one chunk of each owner | The two above, but not in a site's own encoding | Not built: by calculation 13% more upload, with 40 owners and 305 chunks |
+| Signed projections | Errors above the rounding noise | Not built; see below |
+| A bound on the model's distance | Gross errors from any cause | Built |
+| A checksum lane in masked payloads | A wrong mask or masked sum | Built instead of computing all masks twice |
 
-Each check but the last two identifies the faulty member without a third one's decision. The inputs are verified after the runs, because both runs would read a bit that flips after an earlier verification.
+The first three identify the faulty member without a third one's decision. The inputs are verified after the runs, because both runs would read a bit that flips after an earlier verification.
 
-The self-test took 50 ms with the native kernels and 167 ms with NumPy, and both gave the same digests. The XOR over a received block ran at 40 GB/s in the cache. The CPU cost of the other checks has not been measured.
+## The self-test in each stage
 
-`python -m checker.campaign` injected 750 faults into its six plain studies, in 785 rounds. Every model equaled the reference, and 618 faults were named in their round's entry. A flip in the decoding is corrected by a second request, and names nobody.
+The first version ran the self-test only at the start and after a mismatch. A fault that began later and affected NumPy too, as a wrong CPU's does, would have passed every check. Known answers come from another machine, so they replace the second member for such faults, and need no traffic.
+
+All cases took 50 ms, which is too much for each round of 1,000 peers on one machine. A stage runs only its study's cases, in 2 to 7 ms each, and an encoding stops before their merge: a member whose sums are wrong keeps its update. A smaller test model was a wrong guess, because its chunks mixed dtypes and so would have skipped the native `lossless` kernels. Its tensors are now aligned to the chunks.
+
+## Cost
+
+The limit is 15% of a peer's CPU time, and **the checks miss it**. `python -m experiments.check_cost --peers 4 --parameters 50000000 --rounds 4` gave these shares of the remaining CPU time, in one run each on an idle machine with 32 cores.
+
+| Check | `lossless` | `int8` | `int2` | Secure |
+|---|---|---|---|---|
+| Second encoding | 10.7% | 7.1% | 11.3% | 18.2% |
+| Second merge | 9.3% | 5.6% | 10.0% | 9.0% |
+| NumPy sample | 4.0% | 4.7% | 20.0% | 2.9% |
+| Input digests | 4.9% | 3.8% | 1.7% | 4.2% |
+| Block checksums | 2.9% | 3.7% | 4.1% | 1.7% |
+| Distance | 2.1% | 3.2% | 3.1% | 1.5% |
+| Checksum lane | | | | 3.6% |
+| Self-test | 0.2% | 0.4% | 0.3% | 1.0% |
+| All | 34% | 29% | 51% | 42% |
+
+The two second runs alone take 13 to 27%, and they are the only checks that find every transient fault, so they stay. The NumPy sample has a fixed size in larger models. Not tried: a second run that compares bytes and skips the hash and the decoding, and a sample of part of a chunk.
+
+The limit for a commit that the link bounds is 5%. With the checks, 16 peers at 100 Mbit/s committed 20 MB in 2.19 to 2.32 s with `lossless`, 0.98 to 1.04 s with `int8`, and 2.03 to 2.08 s in secure rounds (medians of three runs). The baseline of that comparison committed no round: it had the checksum lane disabled, which the self-test's answers include.
+
+## Projections
+
+`experiments/signed_projections.py` flips one bit of a merged chunk of a float32 model of 21 MB, with steps of 1%. It compares 16 sums, with a tolerance of six standard deviations of the encoding's noise.
+
+| Encoding | `lossless` | `int8` | `int4` | `int2` |
+|---|---|---|---|---|
+| Flips that change the model and pass, of 2,000 | 1,162 | 1,996 | 1,985 | 1,965 |
+
+A pass in NumPy took 1.3 to 2.1 CPU seconds per GB on a loaded machine, and a peer would need two. A native one would be cheaper, but no more sensitive.
+
+## Injected faults
+
+`python -m checker.campaign` ran twice on real peers, before and after the merge became one native call. Each run injected 1,000 faults into eight studies, and every model equaled the reference.
+
+| Run | Rounds | Named in their round's entry | Flips in a decoding or a mask, which name nobody | Rounds without a merge |
+|---|---|---|---|---|
+| Seed 1 | 1,072 | 872 | 122 | 9 for a wrong mask, 1 for missed deadlines on the overloaded machine |
+| Seed 2 | 1,050 | 894 | 120 | 7 for a wrong mask |
+
+A flip in a decoding can still be followed by an entry that names its member, for an earlier fault. The first run drew each fault at random, and two studies never got one kind, so the kinds now take turns.
+
+Simulator seeds 500000 to 500119 found two defects. A flip in an update's only chunk made the size estimate 0, and the scheduler divided by it. A member with a failed disk did not report masked sums that arrived late. The history checker took the update after a withdrawn one for a conflict, and now allows it at the faulty member.
