@@ -14,4 +14,4 @@ All 12 cases of the file later ran with seeds 1 to 20. Eight of the 240 runs fai
 
 A later change of the frames' order made seed 0 fail three cases: 10 of 31 members had neither the predicted nor the sealed list when the leader lost power, and the commit took 4.85 s. With `close_early`, a member now also counts the round as closing once its whole group has announced. All 12 cases pass with seed 0. With seeds 1 to 12, the two cases with six power losses fail 1 of 24 runs, against 13 of 60 before.
 
-After the checks of the merge and the timer for overdue rounds were added, those two cases passed with seeds 1 to 10.
+Before that change, with the checks of the merge and the timer for overdue rounds, the two cases with six power losses passed with seeds 1 to 10.
