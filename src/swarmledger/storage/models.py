@@ -136,10 +136,14 @@ class StoredModel(NamedTuple):
             raise CorruptModelError(self.model_hash, f"wrong bytes near chunk {first_index}")
         return block
 
-    def read_unverified_chunks(self, indices: Iterable[int]) -> Sequence[Buffer]:
-        """Return chunks for a caller that verifies its result, or raise UnreadableModelError."""
+    def read_unverified_chunks(self, indices: Sequence[int]) -> Sequence[Buffer]:
+        """Return chunks of the right sizes for a caller that verifies its result, or raise CorruptModelError."""
         with _detect_unreadable_file(self.model_hash):
-            return self.content.read_chunk_list(indices).buffers
+            chunks = self.content.read_chunk_list(indices).buffers
+        for index, chunk in zip(indices, chunks, strict=True):
+            if len(chunk) != self.content.layout.get_chunk_range(index)[1]:
+                raise CorruptModelError(self.model_hash, f"the file ends before the end of chunk {index}")
+        return chunks
 
     def read_chunk_set(self, indices: Iterable[int]) -> dict[int, Buffer]:
         """Return verified chunks by their index, or raise CorruptModelError."""
