@@ -60,12 +60,32 @@ I expected the small study to lack bandwidth, but the credit alone gained almost
 
 A sweep's initial model crossed the proposer's link once per study and site. A founder now downloads it for the first study and copies it for the others.
 
+### Workload L on real peers
+
+`benchmarks.many_studies`, with 16 sites at 100 Mbit/s and `int8` on one machine with 32 cores. One run of each.
+
+| Scenario | Result | Target |
+|---|---|---|
+| Eight studies of 20 MB, last commit | 17.2 s in the first round, then 11.2, 10.9 and 11.9 s. The link needs 6.1 s, so the median is 1.83 link times. | 1.2, missed |
+| Its inclusion | 511 of 512 updates | All, missed |
+| 5 MB beside 400 MB | 0.93 s against 0.67 s alone, which is 1.40 times. The worst of 15 rounds took 1.86 s, or 2.8 times. All updates were merged. | 2.5, met in the median |
+
+The simulator's 1.08 did not carry over. Two causes are likely, and neither is confirmed:
+
+- Each site's process used 9 to 11 s of CPU in a round of 11 s. Its studies share one event loop, which may be the limit.
+- The busiest site sent 1.07 times the expected bytes in the first round, and 1.24 to 1.36 times afterwards. A study measures only its share of the upload, so the owner weights may have become uneven on equal links.
+
+The cause of the lost update is unknown, because the run kept no logs.
+
 ## Idle and finished studies
 
 `benchmarks.many_studies idle --sites 3` with 100 studies, on a machine whose load was about five times its cores: an idle study took 0.8 MB and 3.8 ms of CPU per second. That misses the target of 1 ms. In a profile of 30 studies, 60% of the samples were the peers' own ticks, largely their heartbeats. A finished study kept 1.0 MB, and took 0.17 ms per second while the directories were still scanned every 2 s, which is now 30 s. The memory was a leak: aiohttp's cache of middlewares held each stopped peer, with four descriptors.
 
+A repetition with 4 sites after these changes did not end within its 170 s, so their gain is unmeasured.
+
 ## What remains
 
+- Workload L's eight concurrent studies, starting with the two causes above.
 - An idle study should send fewer heartbeats, or take its members' liveness from the root's link.
 - The simulator runs several studies only on shared links. The supervisor uses real files, so creation and member changes under faults are tested on real peers (`tests/consortium/test_faults.py`), and not by `checker/`.
 - Traffic is counted per site, so a study's token sees the site's total.
