@@ -116,9 +116,8 @@ def measure_resumed_catch_up(results: dict, cluster: LocalCluster, timeout_secon
     cluster.wait_for_status([0], lambda status: 2 * status["bytes_received"] > cluster.model_size, timeout_seconds)
     cluster.inject_fault(0, "kill")
     measure_start(results, cluster, "resumed_catch_up", timeout_seconds)
-    results["resumed_catch_up"]["received_models"] = (
-        cluster.sites[0].get_status()["bytes_received"] / cluster.model_size
-    )
+    received_bytes = cluster.request_sites([0])[0]["bytes_received"]
+    results["resumed_catch_up"]["received_models"] = received_bytes / cluster.model_size
 
 
 def measure_start(results: dict, cluster: LocalCluster, name: str, timeout_seconds: float) -> None:

@@ -1,0 +1,101 @@
+# Plain rounds of several gigabytes
+
+## The problem
+
+In workload K, four sites on one machine with 32 cores merge a model of 2.15 GB. With release 0.4.0, an `int2` round blocked the training for 14 s with float32 and 23 s with bfloat16. The target was 3 s, with the [checks of a merge](checked-merges.md) on, which compute every encoding and every merge twice.
+
+Two kinds of virtual machine appear below. *Zen 5* has AVX-512, and was shared with other work, so only its CPU times count. *AVX2* is an idle older EPYC with 32 virtual cores, about half as fast per core. All wall times are from the second.
+
+## Roofline
+
+CPU seconds per site and round, each primitive alone on Zen 5.
+
+| Work | float32 | bfloat16 |
+|---|--:|--:|
+| SHA-256 of the update and of the model, 1.5 to 1.8 s each | 3.3 | 3.3 |
+| BLAKE3, 0.5 s per pass: the ring twice, the base, the decoded model, the file, the trainer's copy, and an owner's quarter three times | 3.4 | 3.4 |
+| Copies through the ring and the page cache, 0.15 to 0.3 s each, and checksums | 2.3 | 2.3 |
+| The encoding, twice | 1.0 | 2.5 |
+| An owner's quarter of the merge, twice | 1.0 | 2.5 |
+| Decoding | 0.3 | 0.8 |
+| **Sum** | **11.3** | **14.8** |
+
+- **Cores.** A site has eight, so the sums take 1.4 and 1.9 s, and twice that on AVX2.
+- **The serial path.** One SHA-256 pass and the trainer's adoption take 2.3 s. Two passes in series take 3.8 s, so they must overlap.
+- **The GIL.** In a test whose threads alternate 140 µs of native work with a little Python, 2 threads reached 1.9 cores, and 4, 8 and 16 threads all stopped at 65 to 71 µs per call. A contended release costs that much in series, because it wakes an idle virtual core. With an estimated 100,000 releases per round, that is over 6 s. This limit was not in the first estimate, and it turned out to be the lowest.
+- **The disk.** A vote on a difference needs the previous model's full file. K's rounds follow each other after 3 s of training, so the disk must write 8.6 GB per round whatever the encoding.
+
+## What each change gained
+
+CPU seconds on Zen 5 for one run over a site's share of a bfloat16 model, and where stated other figures. Every merged model kept its bits.
+
+| Change | Effect by itself |
+|---|---|
+| Native flags, as an Elias-Fano list instead of DEFLATE; a 16 KiB sample decides whether the lossless delta is computed; native means | Encoding 13.0 to 3.2, sum 3.6 to 1.2, combination 4.1 to 1.4, decoding 4.0 to 2.0. An update shrank from 2.53 to 2.44 bits per element. The lossless combination fell from 3.4 to 1.6. |
+| `int2` in NumPy without a Python loop per block | The NumPy sample of an encoding: 1.1 to 0.4 |
+| One native call merges a batch, quantizing and flags run while the chunk is cached, and the digest reuses the decoded chunk | Two encodings 7.0 to 5.0, two merges 8.0 to 4.6, decoding with its distance 3.2 to 1.6. The load of the machine differed between the two runs. |
+| BLAKE3 for AVX2, in batches | One release of the GIL per batch instead of one per chunk. Not timed alone. |
+| Decoding `int2` in 16-bit integers with AVX2 | A sum of four updates 6.4 to 4.0, and decoding 2.1 to 1.5, with AVX-512 disabled |
+| Buffers without NumPy, which calls `madvise` for each 4 MiB | It had 12% of the samples that held the GIL. |
+| The merge starts before any update is signed | The last gather ends 0.1 to 0.3 s after the last submission. |
+
+## Timelines
+
+Seconds from the start of the submissions to the last site's event, in the second round of `python -m benchmarks.large_model` on AVX2. Each row is one run, and the two versions ran on different machines. The first has the native flags, the early merge and eight threads. The second adds the batch merge, the digests for AVX2, the smaller sample and the buffers.
+
+| Case | Version | Submitted | Reduced | Gathered | Committed | Adopted | Peer's CPU seconds | Peer's memory, models |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `int2`, float32 | First | 10.4 | 13.3 | 14.3 | 14.0 | 15.1 | 28 | 0.28 |
+| | Second | 10.3 | 10.4 | 10.4 | 10.5 | 11.4 | 24 | 0.24 |
+| `int2`, bfloat16 | First | 13.8 | 21.5 | 22.1 | 22.0 | 23.4 | 51 | 0.35 |
+| | Second | 13.0 | 13.3 | 13.3 | 13.4 | 14.3 | 40 | 0.28 |
+| `lossless`, bfloat16 | First | 12.5 | 16.7 | 17.9 | 20.3 | 21.2 | 44 | 0.36 |
+| | Second | 10.8 | 11.1 | 11.4 | 16.8 | 17.6 | 41 | 0.28 |
+
+In the second version everything keeps up with the submission, whose threads spent two thirds of their samples waiting for the pipeline's lock. Its holder took the GIL back six times per block, and on average four threads were waiting for the GIL. The block's digest and one checksum therefore left the lock, and another checksum left the SHA-256 thread.
+
+Half of the machine's CPU time was idle meanwhile, although about 25 threads were runnable. The guest's scheduler appears to pack waking threads onto busy cores: a peer's threads waited 8 to 14 s per round in run queues.
+
+In `lossless`, the last `fsync` took 0.1 s in the first round and 5.4 s in the second. The probable cause is the kernel's writeback of the scratch files, which add about 0.65 models per site. That was not confirmed.
+
+**The targets of 3 s, and of 1.3 times the disk's time, are not met.** The peer's memory meets its target of 0.3 models. The table predates the shorter lock and the decoder for AVX2.
+
+## Overlapping the two SHA-256 passes
+
+The leader predicted a list only once signed updates satisfied the contribution rule, and a signature needs the update's hash.
+
+| Option | Verdict |
+|---|---|
+| Sign the manifest first, and the hash later | Not built. The encoding must still end before the merge starts, which leaves about 0.7 s of the 1.5 s in series. The hash would lag behind the encoding, so the peer must keep the raw update or read it twice. Each update would need two signatures. |
+| The trainer computes the hash | Not built. The peer could not vouch for `update_hash`. |
+| Each owner checks the rule on the distances so far | Not built. It sees only its own group. |
+| **A site announces the distance of its first 16 MiB** | Chosen. That is a lower bound of the signed distance, so the leader's existing rule takes it in place of a signed one. No header, hash or ledger rule changes. |
+
+The owners still pause at `max_distance_ratio` times the `min_updates`-th largest known distance. What they reveal is therefore a part of a sum that the rule accepts if the updates ended there. The distance of 8 GB is about 22 times that of its first 16 MiB, against a default ratio of 1,000. A wrong pause ends with the seal.
+
+## What failed, and wrong guesses
+
+- **More threads.** With the native flags, the early merge and eight threads, K still took 23 s on AVX2, and a peer used two cores. Each digest released the GIL there, and an owner released it twelve times per chunk and run.
+- **The first chunk of a stage** was recomputed in NumPy by every job that started before the first one ended, so eight threads made eight samples. The periodic sample also grew with the model, at up to 150 ms of the GIL per chunk. A large model now has two.
+- **Pinning threads, or `SCHED_BATCH`,** changed nothing in the test of the GIL.
+- **A hand-written forward rotation for AVX2** gained 4 to 8% of the encoding, and was removed.
+- **Cheaper DEFLATE strategies, or zstd,** were not measured. The first still decodes through zlib with one release of the GIL per chunk, and the second is a new dependency.
+
+## Not built
+
+- Worker processes, or a native pipeline that takes a block from the ring to the scratch without Python. Only these remove the limit of the GIL.
+- Hashing the model from the decoded buffers instead of reading the file back. It saves 0.7 CPU seconds, but nothing would then verify the write.
+- Jobs and requests of 8 MiB for a large model. They halve the releases of the GIL, and cost memory.
+- A cheaper check than the second computation, which costs 1.0 s with float32 and 2.5 s with bfloat16.
+
+## Commands and a whole study
+
+`genesis`, `join`, `export`, `audit` and `verify` already streamed, with progress bars, and a catch-up already resumed from its partial file. Only the export of shards was missing.
+
+Three sites ran five `int2` rounds of 1.41 GB in bfloat16, which was the most that 20 GB of disk held, on four shared Zen 5 cores. One peer was killed during its submission in round 2 and restarted after round 3. Rounds 2 and 3 merged two updates. The peer had round 3's model 14 s after its start, its trainer continued, and rounds 4 and 5 merged all three. Its export had the ledger's hash. The peers' memory peaked at 668 MB.
+
+| Command | Seconds | Anonymous memory, MB |
+|---|--:|--:|
+| `genesis`; `join` | 2.2; 3.4 | 35 |
+| `verify`; `audit` of the shards | 2.5; 2.7 | 36 |
+| `export`; as shards | 3.6; 3.7 | 34 |
