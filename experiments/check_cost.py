@@ -28,8 +28,8 @@ TIMED_FUNCTIONS = [
     (blocks, "_compute_checksum", "block checksums"),
     (gather, "measure_distances", "distance"),
     (self_test, "run_self_test", "self-test"),
-    (reduce, "apply_checksum", "checksum lane"),
-    (update, "apply_checksum", "checksum lane"),
+    (reduce, "apply_checksums", "checksum lane"),
+    (update, "apply_checksums", "checksum lane"),
 ]
 _seconds = collections.defaultdict[str, float](float)
 _lock = threading.Lock()
