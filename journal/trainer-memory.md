@@ -25,7 +25,7 @@ The committed model is needed between two merges: for validations and checkpoint
 |---|---|
 | A mapping of the peer's file as the committed copy | Not built. It needs no memory, but [follows a later corruption of the file](hand-over.md#models). |
 | Download into the committed copy | Not built. A failed download leaves no committed model. Restoring the module first would fix that, for a third pass. |
-| **Download into the module, and then copy** | 1.16 models instead of 2.14, with the same two passes. About 0.12 GB of that does not grow with the model. |
+| **Download into the module, and then copy** | 1.16 models instead of 2.14, with the same two passes. With 2.15 GB and one site it is 1.03. |
 | The same, with the copy in the background | Not built. It would save 0.15 CPU seconds per 805 MB, for a second read and a wait in every use of the copy. |
 
 The module's submitted update is not needed after the commit. If the download fails, the overwritten tensors are restored from the committed copy. That copy's buffer is reused only if no view of it is left, so a checkpoint that a thread is still writing stays intact, for the price of a second buffer.
@@ -43,5 +43,7 @@ A signal's handler may save a checkpoint while threads write to the module, or r
 | A round reads the `state_dict` 5 times instead of 21. | Those reads take 2.1 s instead of 10.1 under the profiler. Without it, the rounds of 13 to 17 s showed no gain beyond the noise, and plain HTTP took 7 to 12 s. |
 | Large copies use huge pages. | 0.2 CPU seconds per GB instead of 1.0 |
 | Copies, comparisons and sums use the cores that PyTorch's threads leave idle, as under `torchrun`'s `OMP_NUM_THREADS=1`. | Not measured alone |
+
+Rank 0 of four [sharded](sharded-trainers.md) ranks needed 0.66 models with 800 MB, of which 0.25 is its committed shard. Single tensors of 50 MB, which the benchmark gathers too, weigh heavily at that size. A run with 2.15 GB did not finish in 170 s on four overloaded cores.
 
 An evaluation of the local weights, or a validation between two merges, still copies the trained weights, because the callback undoes whatever its forward passes write. The peak is then 2 models. `Client` keeps 2 as well, since the previous task's arrays belong to the script.

@@ -1,4 +1,4 @@
-"""A secure update declares each parameter without a gradient from the data, whatever else has moved it."""
+"""A secure update declares each parameter without a gradient from the data, unless the script has changed it."""
 
 from unittest import mock
 
@@ -11,9 +11,11 @@ from torch import nn  # noqa: E402
 from swarmledger.client.task import Task  # noqa: E402
 from swarmledger.torch import SwarmCallback  # noqa: E402
 
+STEP_CHANGES = ("changed_in_first_step", "changed_in_last_step")
 
-@pytest.mark.parametrize("case", ["closure", "two_optimizers", "modified_buffer", "modified_head"])
-def test_head_with_zero_gradients_is_declared(start_fake_peer, serialize_model, caplog, case):
+
+@pytest.mark.parametrize("case", ["closure", "two_optimizers", "modified_buffer", "modified_head", *STEP_CHANGES])
+def test_head_with_zero_gradients_is_declared_unless_changed(start_fake_peer, serialize_model, case):
     model = nn.ModuleDict({"rare_head": nn.Linear(2, 2, bias=False), "head": nn.Linear(2, 2, bias=False)})
     model.register_buffer("temperature", torch.ones(()))
     peer = start_fake_peer(serialize_model(model))
@@ -34,12 +36,14 @@ def test_head_with_zero_gradients_is_declared(start_fake_peer, serialize_model, 
         with callback.modify_model():
             (model.temperature if case == "modified_buffer" else model.rare_head.weight.data).mul_(0.5)
     with mock.patch.object(Task, "submit", autospec=True, side_effect=Task.submit) as submit:
-        while not callback.should_stop:
+        for step_change in (STEP_CHANGES[0], None, STEP_CHANGES[1]):
             if case != "closure":
                 compute_gradients()
             for optimizer in optimizers:
                 optimizer.step(compute_gradients if case == "closure" else None)
+            if case == step_change:
+                model.rare_head.weight.data.lerp_(model.head.weight.data, 0.1)
             callback.on_batch_end()
     callback.close()
-    assert submit.call_args.kwargs["untrained_tensors"] == ["rare_head.weight"]
-    assert ("modify_model has changed rare_head.weight" in caplog.text) == (case == "modified_head")
+    expected_names = [] if case in ("modified_head", *STEP_CHANGES) else ["rare_head.weight"]
+    assert submit.call_args.kwargs["untrained_tensors"] == expected_names

@@ -275,7 +275,7 @@ class SwarmCallback:
         if self._training is None or self._is_closed:
             yield
             return
-        with self._hooks.modify_model(), self._gradients.watch_changes():
+        with self._hooks.modify_model():
             yield
 
     @contextmanager
@@ -407,7 +407,6 @@ class SwarmCallback:
 
     def _submit_update(self, metrics: Metrics) -> Outcome:
         untrained_names = set[str].intersection(*self._shards.run_on_owners(self._gradients.list_untrained_names))
-        self._gradients.report_discarded_changes(untrained_names)
         submit = partial(
             Task.submit,
             weights=self._replica.export_update(),
@@ -556,7 +555,7 @@ class SwarmCallback:
 
     def _start_training(self) -> None:
         if self._is_secure:
-            self._gradients.start_round(self._replica.get_shared_parameters())
+            self._gradients.start_round(self._replica.get_shared_parameters(), self._replica.get_committed_tensor)
         self._training = _Training(time.monotonic(), self._get_seconds_left())
 
     def _stop_training(self) -> None:

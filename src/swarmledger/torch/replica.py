@@ -229,6 +229,9 @@ class Replica:
         }
         return {key: parameters[name] for key, name in self._match.shared_names.items() if name in parameters}
 
+    def get_committed_tensor(self, file_name: str) -> torch.Tensor:
+        return self._match.values[self._match.shared_names[file_name]]
+
     def export_update(self) -> LazyWeights:
         """Call it on every rank. The result has the committed model's names, and reads the module when it is used."""
         state = self._shared_tensors.export_tensors()
