@@ -3,8 +3,8 @@ import os
 
 import pytest
 
-# As in a peer. Idle BLAS threads spin, and would take the cores from the parallel tests.
-os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# Idle BLAS and OpenMP threads spin, and would take the cores from the parallel tests.
+os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
 
 from swarmledger.storage.marker import remove_markers
 from tests.support.cluster import Cluster
