@@ -15,7 +15,7 @@ from swarmledger.consensus.recovery import (
 )
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Ballot, CommittedEntry, sign_vote
-from swarmledger.ledger.state import validate_committed_entry
+from swarmledger.ledger.validation import validate_committed_entry
 from tests.ledger.builders import Study, hash_text
 
 

@@ -25,7 +25,8 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.state import apply_changes, apply_decision, validate_committed_entry, validate_decision
+from swarmledger.ledger.state import apply_changes, apply_decision
+from swarmledger.ledger.validation import validate_committed_entry, validate_decision
 
 SITE_COUNT = 12
 

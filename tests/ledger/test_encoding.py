@@ -13,7 +13,7 @@ from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.genesis import Predecessor, format_genesis, parse_genesis
 from swarmledger.ledger.governance import AddMember, Proposal, SetSettings
 from swarmledger.ledger.settings import parse_settings
-from swarmledger.ledger.state import validate_committed_entry
+from swarmledger.ledger.validation import validate_committed_entry
 from swarmledger.ledger.views import describe_entry
 from swarmledger.site.founding import encode_genesis
 from tests.ledger.builders import Study

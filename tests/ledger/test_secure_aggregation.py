@@ -8,7 +8,7 @@ from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import Decision, ExclusionReason, MaskedList
 from swarmledger.ledger.governance import AddMember, RemoveMember, SetSettings
 from swarmledger.ledger.masked_sums import EarlierSum
-from swarmledger.ledger.state import validate_decision, validate_entry
+from swarmledger.ledger.validation import validate_decision, validate_entry
 from swarmledger.ledger.views import describe_entry
 from swarmledger.masking.ring import RoundRing, check_decided_scale
 from swarmledger.merge.layout import ModelLayout

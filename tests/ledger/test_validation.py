@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_METRIC_COUNT, MAX_SAMPLE_COUNT, CommittedEntry, ExclusionReason
 from swarmledger.ledger.governance import AddMember, RemoveMember
-from swarmledger.ledger.state import validate_committed_entry, validate_entry
+from swarmledger.ledger.validation import validate_committed_entry, validate_entry
 from tests.ledger.builders import Study, create_member
 
 OFFLINE = ExclusionReason.OFFLINE

@@ -19,7 +19,8 @@ from swarmledger.ledger.genesis import format_member
 from swarmledger.ledger.governance import Proposal, SetSettings
 from swarmledger.ledger.members import INCARNATION_SIZE, Member
 from swarmledger.ledger.signing import Signer
-from swarmledger.ledger.state import apply_entry, create_initial_state, validate_committed_entry
+from swarmledger.ledger.state import apply_entry, create_initial_state
+from swarmledger.ledger.validation import validate_committed_entry
 from swarmledger.site.directory import Site
 from swarmledger.storage.database import Database
 from swarmledger.storage.disk import LocalDisk

@@ -6,7 +6,7 @@ from swarmledger.consensus.acceptor import VoterState
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import validate_records
-from swarmledger.ledger.state import validate_decision, validate_entry
+from swarmledger.ledger.validation import validate_decision, validate_entry
 from swarmledger.protocol.messages import AcceptedValue, AcceptedValueRequest, DataProgress, DataStatus
 from swarmledger.protocol.proposals import PendingProposals
 from swarmledger.replica.actions import Call, Environment, Send, ValidateRecords, ValidateValue, Write

@@ -14,13 +14,8 @@ from swarmledger.ledger.entry import CommittedEntry, Entry, check_certificate
 from swarmledger.ledger.governance import MembershipChange, apply_membership_change
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.state import (
-    Checkpoint,
-    StudyState,
-    compute_membership_hash,
-    restore_state,
-    validate_entry,
-)
+from swarmledger.ledger.state import Checkpoint, StudyState, compute_membership_hash, restore_state
+from swarmledger.ledger.validation import validate_entry
 
 
 class Departure(NamedTuple):

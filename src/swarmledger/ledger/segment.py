@@ -13,7 +13,8 @@ from swarmledger.ledger.entry import (
     check_certificate,
 )
 from swarmledger.ledger.history import History
-from swarmledger.ledger.state import StudyState, validate_committed_entry, validate_decision
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.validation import validate_committed_entry, validate_decision
 
 Committed = CommittedEntry | CommittedDecision
 

@@ -13,7 +13,8 @@ from swarmledger.ledger.entry import CommittedDecision, CommittedEntry, Decision
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Committed, Fork, Segment, create_segment, find_fork, validate_records
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.state import StudyState, validate_decision, validate_entry
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.validation import validate_decision, validate_entry
 from swarmledger.masking.ring import check_decided_scale
 from swarmledger.peer.checkpoints import fetch_checkpoint, serve_checkpoint
 from swarmledger.peer.commit_log import log_commit

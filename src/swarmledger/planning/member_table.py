@@ -6,7 +6,8 @@ from collections.abc import Container, Set
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import UpdateHeader
 from swarmledger.ledger.signing import Key
-from swarmledger.ledger.state import StudyState, check_update_header
+from swarmledger.ledger.state import StudyState
+from swarmledger.ledger.validation import check_update_header
 from swarmledger.planning.degraded_members import find_degraded_members
 from swarmledger.planning.owners import can_own_chunks
 from swarmledger.protocol.failure_detector import FailureDetector

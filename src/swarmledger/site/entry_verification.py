@@ -17,7 +17,8 @@ import msgspec
 from swarmledger.ledger.encoding import DECODE_ERRORS, LedgerError
 from swarmledger.ledger.entry import CommittedEntry
 from swarmledger.ledger.governance import find_revert
-from swarmledger.ledger.state import StudyState, apply_entry, validate_committed_entry
+from swarmledger.ledger.state import StudyState, apply_entry
+from swarmledger.ledger.validation import validate_committed_entry
 from swarmledger.processes import get_core_count, terminate_with_parent
 
 # About a third of a second of work, and more than the start of a worker takes.
