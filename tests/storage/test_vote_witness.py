@@ -132,6 +132,16 @@ def test_former_witness_confirms_no_backup(data_path, witness_name):
         run_process(backup_path)
 
 
+def test_witness_that_returns_after_an_outage_shows_no_loss_and_confirms_no_backup(data_path):
+    backup_path = shutil.copytree(data_path, data_path.with_name("backup"))
+    unmounted_path = data_path.with_name("witness").rename(data_path.with_name("unmounted"))
+    for _ in range(2):
+        assert run_process(data_path, 1, witness_name=None) is DistrustCause.UNCONFIRMED
+    unmounted_path.rename(data_path.with_name("witness"))
+    assert [run_process(data_path, 1) for _ in range(2)] == [DistrustCause.UNCONFIRMED, None]
+    assert run_process(backup_path) is DistrustCause.WITNESS_AHEAD
+
+
 def test_witness_can_be_moved(data_path):
     data_path.with_name("witness").rename(data_path.with_name("other"))
     assert run_process(data_path, 1, witness_name="other") is None

@@ -30,6 +30,8 @@ class WitnessTokens(Record, frozen=True):
     path: bytes
     previous: str
     current: str
+    is_retired: bool = False
+    """Whether the peer has started without this witness, whose record may still exist."""
 
 
 class WitnessDirectory:

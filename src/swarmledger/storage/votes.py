@@ -68,7 +68,15 @@ def check_vote_witness(
     """
     witness, stored = disk.vote_witness, database.read_value(WITNESS_TOKENS_NAME, WitnessTokens)
     token = witness.open_record(record_name) if witness else ""
-    witness_cause = None
+    if stored and stored.is_retired:
+        if witness is None:
+            return cause, stored
+        # The retired record proves nothing, because it has missed votes. It is no sign of a rollback either.
+        if token in (stored.previous, stored.current):
+            witness.remove_record()
+            token = witness.open_record(record_name)
+        stored = None
+    witness_cause = retired = None
     if witness and token:
         if stored is None or token not in (stored.previous, stored.current):
             witness_cause = DistrustCause.WITNESS_AHEAD
@@ -84,9 +92,10 @@ def check_vote_witness(
                 "is lost, start the peer once without vote_witness in peer.toml"
             )
         witness_cause = retire_witness(stored, record_name)
+        retired = msgspec.structs.replace(stored, is_retired=True)
     if witness_cause and (cause is None or witness_cause.shows_lost_state > cause.shows_lost_state):
         cause = witness_cause
-    return cause, witness.prepare_tokens(token or create_token(16).hex()) if witness else None
+    return cause, witness.prepare_tokens(token or create_token(16).hex()) if witness else retired
 
 
 def lacks_last_vote(disk: Disk, database: Database) -> bool:
