@@ -58,7 +58,20 @@ Half of the machine's CPU time was idle meanwhile, although about 25 threads wer
 
 In `lossless`, the last `fsync` took 0.1 s in the first round and 5.4 s in the second. The probable cause is the kernel's writeback of the scratch files, which add about 0.65 models per site. That was not confirmed.
 
-**The targets of 3 s, and of 1.3 times the disk's time, are not met.** The peer's memory meets its target of 0.3 models. The table predates the shorter lock and the decoder for AVX2.
+**The targets of 3 s, and of 1.3 times the disk's time, are not met.** The table predates the shorter lock and the decoder for AVX2.
+
+## Result
+
+The second `int2` round of K on AVX2. The first two rows alternated.
+
+| Version | Blocked seconds | Peer's memory, models |
+|---|---|---|
+| 0.4.0, float32, without the checks | 14.2, 12.2, 13.7 | 0.22 |
+| All changes above, float32 | 12.0, 11.7, 11.8 | 0.27 |
+| The same, bfloat16, one run | 11.2 | 0.30 |
+| Jobs and requests of 8 MiB, float32, one run | 8.8 | 0.33 |
+
+On four shared cores, a catch-up of 1.1 GB at 1 Gbit/s took 10.7 s from the start of the process, against the link's 8.8 s. After a kill halfway it fetched 0.51 models, in 10.9 s. 4.5 GB was not measured.
 
 ## Overlapping the two SHA-256 passes
 
@@ -85,7 +98,6 @@ The owners still pause at `max_distance_ratio` times the `min_updates`-th larges
 
 - Worker processes, or a native pipeline that takes a block from the ring to the scratch without Python. Only these remove the limit of the GIL.
 - Hashing the model from the decoded buffers instead of reading the file back. It saves 0.7 CPU seconds, but nothing would then verify the write.
-- Jobs and requests of 8 MiB for a large model. They halve the releases of the GIL, and cost memory.
 - A cheaper check than the second computation, which costs 1.0 s with float32 and 2.5 s with bfloat16.
 
 ## Commands and a whole study
