@@ -69,7 +69,7 @@ The second `int2` round of K on AVX2. The first two rows alternated.
 | 0.4.0, float32, without the checks | 14.2, 12.2, 13.7 | 0.22 |
 | All changes above, float32 | 12.0, 11.7, 11.8 | 0.27 |
 | The same, bfloat16, one run | 11.2 | 0.30 |
-| Jobs and requests of 8 MiB, float32, one run | 8.8 | 0.33 |
+| Jobs and requests of 8 MiB ([not adopted](../experiments/large-jobs.patch)), float32, one run | 8.8 | 0.33 |
 
 On four shared cores, a catch-up of 1.1 GB at 1 Gbit/s took 10.7 s from the start of the process, against the link's 8.8 s. After a kill halfway it fetched 0.51 models, in 10.9 s. 4.5 GB was not measured.
 
