@@ -11,8 +11,9 @@ is a small request, and then one for a chunk of padding that needs several packe
 
 The probes continue with exponential backoff, and the first one that succeeds restores the link.
 
-A source whose probes pass is *withholding* if it sent no chunk in a whole round, and the entry blames it as slow. It
-counts as not serving until it sends a chunk, restarts, or gets another try after a doubling number of rounds.
+A source whose first probe passes at once is *withholding* if it sent no chunk in a whole round, and the entry blames it
+as slow. A pause, a partition or a restart delays that probe. The source counts as not serving until it sends a chunk,
+restarts, or gets another try after a doubling number of rounds or round intervals.
 """
 
 import asyncio
@@ -55,6 +56,7 @@ class _Suspicion:
     unserved_round: float
     """The committed round since which no chunk has arrived on any route, or inf."""
     process_id: bytes | None
+    started_at: float
     failure_count: int = 0
     is_degraded: bool = False
     next_probe_at: float = -math.inf
@@ -64,6 +66,8 @@ class _Suspicion:
 class _Withholding(NamedTuple):
     process_id: bytes | None
     end_round: int
+    ends_at: float
+    """No round may commit without the source, so `end_round` alone may never come."""
     round_count: int
 
 
@@ -106,7 +110,8 @@ class LinkHealth:
         ]
         for key, withholding in self._withholdings.items():
             link = self._links.by_key.get(key)
-            if state.round < withholding.end_round and (link is None or link.process_id == withholding.process_id):
+            is_active = state.round < withholding.end_round and self._context.get_time() < withholding.ends_at
+            if is_active and (link is None or link.process_id == withholding.process_id):
                 keys.append(key)
         return tuple(state.members.indices[key] for key in dict.fromkeys(keys) if key in state.members)
 
@@ -116,12 +121,16 @@ class LinkHealth:
         for key, process_id in self._probed_processes.items() if entry.updates else ():
             if key in self._delivering_keys or key not in members or key not in state.members:
                 continue
-            is_dropped = (members.indices[key], ExclusionReason.UPLOAD_TOO_SLOW) in entry.excluded
+            reason = dict(entry.excluded).get(members.indices[key])
+            if reason in (ExclusionReason.OFFLINE, ExclusionReason.CATCHING_UP):
+                continue
+            is_dropped = reason == ExclusionReason.UPLOAD_TOO_SLOW
             previous = self._withholdings.get(key)
             is_active = previous and previous.process_id == process_id and entry.round <= previous.end_round
             if not is_active and (is_dropped or not entry.owner_weights[state.members.indices[key]]):
                 round_count = 2 * previous.round_count if previous else tuning.MIN_WITHHOLDING_ROUND_COUNT
-                self._withholdings[key] = _Withholding(process_id, entry.round + round_count, round_count)
+                ends_at = self._context.get_time() + (round_count + 1) * state.settings.round_interval_seconds
+                self._withholdings[key] = _Withholding(process_id, entry.round + round_count, ends_at, round_count)
         self._delivering_keys, self._probed_processes = set(), {}
 
     def list_slow_keys(self) -> list[Key]:
@@ -197,7 +206,7 @@ class LinkHealth:
             return
         if self._is_between_members(key):
             source.waiting_since = self._context.get_time() + self._context.get_timeout_seconds()
-            self._suspicions[key] = _Suspicion(self._history.state.round, link.process_id)
+            self._suspicions[key] = _Suspicion(self._history.state.round, link.process_id, now)
             self._context.on_change()
 
     async def _probe_link(self, key: Key, link: Link, suspicion: _Suspicion) -> None:
@@ -206,7 +215,8 @@ class LinkHealth:
         is_delivered, *relayed = await asyncio.gather(*(self._probe_route(key, item) for item in (link, *relays)))
         suspicion.is_probing = False
         is_refused = is_delivered is None and link.is_live and self._links.by_key.get(key) is link
-        if is_delivered:
+        is_prompt = self._context.get_time() < suspicion.started_at + self._reply_seconds / 2
+        if is_delivered and is_prompt and link.opened_at < suspicion.started_at - self._reply_seconds:
             self._probed_processes[key] = link.process_id
         if is_delivered or (is_refused and not link.is_suspected and not suspicion.failure_count):
             self._restore_link(key)
