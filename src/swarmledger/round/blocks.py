@@ -142,8 +142,11 @@ class BlockPipeline:
             if (split := self._split_next_block()) is not None:
                 block, chunks, checksum = split
                 self._source.verify_block(block)
-                self._encode_chunks(chunks)
-                _verify_checksum(chunks.values(), checksum)
+                try:
+                    self._encode_chunks(chunks)
+                finally:
+                    # A flipped bit can also make a value invalid, which is no error of the trainer.
+                    _verify_checksum(chunks.values(), checksum)
                 report_progress()
                 return True
         except Exception as error:
