@@ -6,6 +6,7 @@ import pytest
 # Idle BLAS and OpenMP threads spin, and would take the cores from the parallel tests.
 os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
 
+from harness.polling import wait_until
 from swarmledger.storage.marker import remove_markers
 from tests.support.cluster import Cluster
 
@@ -43,6 +44,8 @@ def create_cluster(tmp_path):
                 # Such a round would close without a member that is still connecting. With several groups, a peer does
                 # not see every voter.
                 clusters[-1].wait_for_all_voters()
+                for peer in clusters[-1].peers:
+                    wait_until(lambda peer=peer: peer.get_status()["state"] != "recovering", f"{peer.name} to recover")
         return clusters[-1]
 
     yield create
