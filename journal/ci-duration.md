@@ -8,6 +8,7 @@ Release 0.4.0 ran its checks one after the other, in 28 minutes on 32 cores. The
 |---|---|---|---|
 | All jobs at once, before the checked merges and the consortium | 16 | 440 | A test of 100 simulator schedules exceeded its timeout of 600 s. |
 | The same with those features, beside other work | 30 | 620 | Six tests on real peers failed, and the four that were repeated alone passed. |
+| The decisions below, on an otherwise idle machine | 18 | 446 | Three failures, which were two bugs and a race in a fixture |
 
 ## Decisions
 

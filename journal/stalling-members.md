@@ -55,3 +55,9 @@ In both remaining seeds the slow leader's late directive made another owner seem
 ## Two failing seeds
 
 Neither was caused by a stalling member. In 400411 the simulator's own operator slept for up to eight intervals of 60 s, and the goal waited for seven. In 400575 a tick that only sent a heartbeat computed its next deadline before it, and the heartbeat made a recount of the model copies due.
+
+## A restarted member counted as withholding
+
+The history checker failed twice, with an inclusion of 76% and with a stall of 30 s. A healthy member was excluded as `upload_too_slow` in every round. Its old process had failed while it was asked for chunks, and its new one passed the probe. It sent no chunk in that round and had no owner weight, because it was catching up. That matched the rule for withholding. Its 16 rounds never ended if `min_updates` needed its update.
+
+Only a first probe that passes at once on an old link counts now, and the exclusion also ends with time. Three scenarios did not reproduce the bug, because the member had delivered a chunk in that round, or was no longer asked. It must fail during the gather.

@@ -8,17 +8,22 @@ import pytest
 from simulator.stalling_faults import inject_stalling_fault
 from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
+from swarmledger.archive.catch_up import CatchUp
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.governance import SetLifecycle
 from swarmledger.peer.view import create_view
+from swarmledger.round.gather import Gather
 from tests.simulator.scenarios import (
     assert_scenario_passes,
     get_latest_entry,
     wait_for_full_round,
     wait_for_more_rounds,
     wait_for_next_leader,
+    wait_for_phase,
     wait_until,
+    withhold_merged_chunks,
 )
+from tests.simulator.test_model_copies import replace_disk
 from tests.simulator.test_proposal_requests import propose_at_sites
 
 EARLY_SETTINGS = {"close_early": True, "round_interval_seconds": 30.0, "parameter_count": 12_000}
@@ -194,6 +199,45 @@ def test_member_that_serves_nothing_delays_one_round(member_count, settings, kin
         await wait_until(study, lambda: not list_subjects(study.sites[0], "link_degraded"), "no warning", 80)
 
     assert_scenario_passes(run_scenario, member_count, **EARLY_SETTINGS, **settings)
+
+
+@pytest.mark.parametrize("pause_seconds", [1.5, 6])
+def test_owner_that_pauses_and_returns_with_an_empty_disk_is_not_withholding(pause_seconds):
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        leader = await wait_for_next_leader(study)
+        site, *others = [site for site in study.sites if site is not leader]
+        withhold_merged_chunks(site)
+        await wait_for_phase(study, "sealed")
+        site.process.is_paused = True
+        await asyncio.sleep(pause_seconds)
+        # The new process answers the probes, but gets no model, so it has no chunk to send and no owner weight.
+        update_download, obtain_model = CatchUp.update_download, Gather.obtain_model
+        CatchUp.update_download = lambda *items: study.get_current_site() is site or update_download(*items)
+        Gather.obtain_model = lambda *items, **options: (
+            study.get_current_site() is site or obtain_model(*items, **options)
+        )
+        replace_disk(study, site)
+        for _ in range(3):
+            await wait_for_more_rounds(study, 1)
+            assert not any(other.peer.create_status().non_serving_members for other in others)
+
+    assert_scenario_passes(run_scenario, 5, **EARLY_SETTINGS)
+
+
+def test_round_that_needs_a_formerly_withholding_member_awaits_it_again():
+    async def run_scenario(study):
+        await wait_for_full_round(study)
+        tuning.MIN_WITHHOLDING_ROUND_COUNT, site = 4, study.sites[1]
+        with inject_stalling_fault("withholding", site):
+            await wait_until(study, lambda: study.sites[0].peer.create_status().non_serving_members, "the report")
+            await wait_for_more_rounds(study, 1)
+            for other in study.sites[2:4]:
+                other.trainer_task.cancel()
+        await wait_for_more_rounds(study, 2)
+        assert site.key in {update.signer for update in get_latest_entry(study).updates}
+
+    assert_scenario_passes(run_scenario, 5, parameter_count=12_000, min_updates=3, max_group_size=3)
 
 
 def test_withholding_member_without_a_trainer_delays_rounds_at_doubling_distances():
