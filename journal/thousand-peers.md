@@ -32,6 +32,16 @@ Three alternating runs on an idle machine, two rounds each, all checks passed. T
 | First round's commit | 24.9, 19.7, 21.1 | 13.6, 12.8, 8.9 |
 | Busiest peer's model sizes sent | 7.1 to 7.4 | 7.4 |
 
+A second comparison, of e6488674, includes the checked merges, the native constraints and the last change. The host withheld much CPU time in the first run of the candidate and the second of 8517006.
+
+| Second round | 8517006 | e6488674 |
+|---|---|---|
+| Commit, seconds | 17.0, 23.2, 18.2 | 16.1, 8.9, 9.0 |
+| Median CPU seconds per peer | 0.76, 0.92, 0.69 | 0.59, 0.39, 0.41 |
+| Busiest peer's model sizes sent | 7.2 to 7.4 | 4.7 |
+
+One run of 200 peers with 400 kB, deadlines of 12 s and 5% stragglers kept an inclusion of 100% in all six rounds. It committed after 0.3 s with a killed owner, 1.0 s with a killed leader and 2.2 s with 30% paused. With 132 peers on an overloaded machine, inclusion fell to 72%, and no earlier commit was run beside it.
+
 ## The changes
 
 A comparison at this size takes 17 minutes, so the changes were timed only together. The gains by themselves are from the profiles and from counts.
@@ -43,7 +53,7 @@ A comparison at this size takes 17 minutes, so the changes were timed only toget
 | Two members attest each group's signatures (`protocol/attestations.py`). | A voter verifies 64 instead of 1,000 signatures. |
 | The encoding of a long tuple of records is cached by identity, and a certificate's signed value is encoded once. | Four of the six encodings, about 45 ms, and 3 ms |
 | Small chunks share a scratch extent, groups with equal weights share their assignment, and progress is counted without a generator per chunk. | The three took 7, 8 and 7 ms. |
-| A relay that is also a destination gets one copy of a multicast instead of two. | Half of the leader's traffic, by count |
+| A relay that is also a destination gets one copy of a multicast instead of two. | The leader sends 4.7 instead of 7.4 model sizes. |
 
 ## Signatures
 
