@@ -57,10 +57,10 @@ def bulk_requests(monkeypatch):
         directions.append("download")
         return read_stream(*arguments)
 
-    def record_upload(stream, parts, timeout_seconds):
+    def record_upload(stream, parts, *arguments):
         if sum(map(len, parts := list(parts))) > ELEMENT_COUNT:
             directions.append("upload")
-        send_body(stream, parts, timeout_seconds)
+        send_body(stream, parts, *arguments)
 
     monkeypatch.setattr(model, "_read_stream", record_download)
     monkeypatch.setattr(http, "_send_until_response", record_upload)

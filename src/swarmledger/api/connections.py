@@ -1,7 +1,7 @@
 """Bounds the API's connections, so that clients cannot use up the descriptors that the rounds need.
 
-A connection is idle unless it is serving a request that passed the token check. Each of the two tokens may occupy
-less than half of the connections, so that neither locks the other out.
+A connection is idle unless it is serving a request that passed the token check. Each token may occupy less than half
+of the connections, so that it locks no other out.
 """
 
 import asyncio
@@ -119,7 +119,9 @@ class LimitedProtocol(asyncio.BufferedProtocol):
         self._handler.data_received(bytes(_SHARED_RECEIVE_BUFFER[:nbytes]))
 
     def eof_received(self) -> bool | None:
-        return self._limiter.handle_end_of_input(self._transport) or self._handler.eof_received()
+        # The event loop keeps no TLS connection half open.
+        can_stay_open = self._transport.can_write_eof()
+        return (can_stay_open and self._limiter.handle_end_of_input(self._transport)) or self._handler.eof_received()
 
     def pause_writing(self) -> None:
         self._handler.pause_writing()

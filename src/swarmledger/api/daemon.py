@@ -84,7 +84,7 @@ async def _run_once(site: Site, is_restored: bool, local_peer_count: int) -> Non
             await stack.enter_async_context(supervisor.host_studies())
             coroutine_functions.append(supervisor.run)
         await stack.enter_async_context(endpoint.serve_application(application, root.peer.layout.data_size))
-        await stack.enter_async_context(host.api_listener.listen(site.config.api_listen))
+        await stack.enter_async_context(host.api_listener.listen())
         round_number = root.peer.history.state.round
         logger.info("%s started at round %d; API on %s", site.config.name, round_number, site.config.api_listen)
         await root.run_until_failure(*(function() for function in coroutine_functions))

@@ -77,7 +77,7 @@ class PeerHost:
         self._private_key = site.read_private_key()
         network = TlsNetwork(self._private_key, site.config.resolve_listen_address(), site.config.get_proxy())
         self.dispatcher = ConnectionDispatcher(network)
-        self.api_listener = ApiListener()
+        self.api_listener = ApiListener(site)
         self._max_model_bytes = 0
         self._shared_link = SharedLink()
 
@@ -125,7 +125,7 @@ class PeerHost:
         self, hosted: HostedPeer, endpoint: StudyEndpoint, overrides: RouteOverrides
     ) -> web.Application:
         limiter = self.api_listener.limiter
-        application = create_application(hosted.peer, endpoint.api_token, endpoint.read_token, limiter, overrides)
+        application = create_application(hosted.peer, limiter, overrides)
         application[handover.CHANNELS] = handover.ChannelTable(hosted.peer, hosted.site.path)
         application.on_shutdown.append(_close_channels)
         return application

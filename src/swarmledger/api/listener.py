@@ -5,26 +5,32 @@ A request without a known token goes to the site's root: a standalone study, or 
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from pathlib import Path
 
 from aiohttp import web, web_app
 from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from swarmledger import tuning
+from swarmledger.api import https
+from swarmledger.api.access import ROLE, Role, get_token
 from swarmledger.api.connections import ConnectionLimiter, LimitedProtocol
 from swarmledger.api.handling import create_json_response
 from swarmledger.api.log_format import STUDY_NAME
-from swarmledger.api.server import create_error_response, get_token
+from swarmledger.api.server import create_error_response
 from swarmledger.errors import RequestError, SwarmLedgerError
+from swarmledger.site import tokens
 from swarmledger.site.directory import Site
 from swarmledger.transport.sockets import bind_setting
 
 # Two tables of 32 metrics with percent-encoded names fit in the request line.
 _MAX_LINE_BYTES = 64 * 1024
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
+_REVOCATION_POLL_SECONDS = 2.0
 
 
 class StudyEndpoint:
@@ -83,28 +89,36 @@ class StudyEndpoint:
 
 
 class ApiListener:
-    def __init__(self) -> None:
+    def __init__(self, site: Site) -> None:
         self.limiter = ConnectionLimiter()
-        self._endpoints: dict[bytes, StudyEndpoint] = {}
-        """By the SHA-256 of each token, so that the time of a lookup reveals no token. The root's is the first."""
+        self._site = site
+        tls_paths = site.resolve_tls_paths()
+        self._certificate = None if tls_paths is None else https.ServerCertificate(*tls_paths)
+        self._endpoints: dict[str | None, StudyEndpoint] = {}
+        """By the study's name. The root's is None."""
+        self._permissions: dict[bytes, tuple[StudyEndpoint, Role]] = {}
+        """By the SHA-256 of each api.token and read.token, so that the time of a lookup reveals no token."""
 
     @contextlib.contextmanager
     def open_endpoint(
         self, site: Site, wait_for_peer: Callable[[web.BaseRequest], Awaitable[None]] | None = None
     ) -> Iterator[StudyEndpoint]:
         endpoint = StudyEndpoint(site, wait_for_peer)
-        digests = {hashlib.sha256(token.encode()).digest() for token in (endpoint.api_token, endpoint.read_token)}
-        if digests & self._endpoints.keys():
+        roles = {endpoint.read_token: Role.READER, endpoint.api_token: Role.OPERATOR}
+        permissions = {hashlib.sha256(token.encode()).digest(): (endpoint, role) for token, role in roles.items()}
+        if permissions.keys() & self._permissions.keys():
             raise SwarmLedgerError(f"{site.path} has a token of another study; write new random text into that file")
-        self._endpoints |= dict.fromkeys(digests, endpoint)
+        self._permissions |= permissions
+        self._endpoints[study_name := tokens.get_study_name(site)] = endpoint
         try:
             yield endpoint
         finally:
-            for digest in digests:
-                del self._endpoints[digest]
+            del self._endpoints[study_name]
+            for digest in permissions:
+                del self._permissions[digest]
 
     @contextlib.asynccontextmanager
-    async def listen(self, address: str) -> AsyncIterator[None]:
+    async def listen(self) -> AsyncIterator[None]:
         """The root's endpoint must be open during the block."""
         server_logger.addFilter(_redact_request_text)
         runner = web.AppRunner(web.Application(), handler_cancellation=True)
@@ -112,13 +126,20 @@ class ApiListener:
         manager = runner.server
         assert manager is not None
         manager.request_handler = self._dispatch_request
+        create_protocol = functools.partial(self._create_protocol, manager)
         try:
-            with contextlib.ExitStack() as servers:
-                for listener in bind_setting("api_listen", address):
-                    server = await asyncio.get_running_loop().create_server(
-                        lambda: self._create_protocol(manager), sock=listener
-                    )
-                    servers.callback(server.close)
+            async with contextlib.AsyncExitStack() as servers:
+                for listener in bind_setting("api_listen", self._site.config.api_listen):
+                    if self._certificate is None:
+                        server = await asyncio.get_running_loop().create_server(create_protocol, sock=listener)
+                        servers.callback(server.close)
+                    else:
+                        servers.enter_context(listener)
+                        task = asyncio.create_task(
+                            https.accept_connections(listener, self._certificate, create_protocol)
+                        )
+                        servers.push_async_callback(asyncio.wait, [task])
+                        servers.callback(task.cancel)
                 yield
         finally:
             # aiohttp's own `shutdown_timeout` raises InvalidStateError in a handler that ends just as it expires.
@@ -143,8 +164,37 @@ class ApiListener:
         if request.headers.get("Expect", "").lower() not in ("", "100-continue"):
             message = "the header Expect must be 100-continue"
             return create_json_response({"error": "bad_request", "message": message}, 417)
-        endpoint = self._endpoints.get(hashlib.sha256(get_token(request) or b"").digest())
-        return await (endpoint or next(iter(self._endpoints.values()))).handle_request(request)
+        token = get_token(request) or b""
+        endpoint, role = self._permissions.get(hashlib.sha256(token).digest(), (self._endpoints[None], None))
+        ROLE.set(role)
+        if role is None and (record_path := tokens.get_record_path(self._site.path, token)):
+            return await self._dispatch_trainer_request(request, record_path)
+        return await endpoint.handle_request(request)
+
+    async def _dispatch_trainer_request(self, request: web.BaseRequest, record_path: Path) -> web.StreamResponse:
+        try:
+            record = await asyncio.to_thread(tokens.read_record, record_path)
+        except OSError as error:
+            return create_error_response("internal_error", f"cannot read {record_path.parent}: {error.strerror}")
+        if record is None:
+            return await self._endpoints[None].handle_request(request)
+        if (endpoint := self._endpoints.get(record.study)) is None:
+            return create_error_response("recovering", f"the study {record.study!r} does not run at this site")
+        ROLE.set(Role.TRAINER)
+        watcher = asyncio.create_task(_abort_after_revocation(request, record_path))
+        try:
+            return await endpoint.handle_request(request)
+        finally:
+            watcher.cancel()
+
+
+async def _abort_after_revocation(request: web.BaseRequest, record_path: Path) -> None:
+    """A lease would otherwise keep the rounds waiting, and a long poll would receive the next model."""
+    while True:
+        await asyncio.sleep(_REVOCATION_POLL_SECONDS)
+        with contextlib.suppress(OSError):
+            if await asyncio.to_thread(tokens.read_record, record_path) is None and request.transport is not None:
+                request.transport.abort()
 
 
 def _release_applications() -> None:

@@ -1,6 +1,5 @@
-"""One study's HTTP application: authentication, error responses and routing."""
+"""One study's HTTP application: its routes and error responses."""
 
-import hmac
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
@@ -8,6 +7,7 @@ from typing import NamedTuple
 from aiohttp import web
 
 from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, status_check, trainer
+from swarmledger.api.access import create_access_check
 from swarmledger.api.connections import ConnectionLimiter
 from swarmledger.api.dashboard_scores import ScoreCache
 from swarmledger.api.handling import PEER, create_json_response
@@ -56,9 +56,7 @@ class RouteOverrides(NamedTuple):
     full: Sequence[web.RouteDef] = ()
 
 
-def create_application(
-    peer: Peer, api_token: str, read_token: str, limiter: ConnectionLimiter, overrides: RouteOverrides
-) -> web.Application:
+def create_application(peer: Peer, limiter: ConnectionLimiter, overrides: RouteOverrides) -> web.Application:
     public_routes = dashboard.PUBLIC_ROUTES
     read_routes = [
         *monitoring.READ_ROUTES,
@@ -77,20 +75,8 @@ def create_application(
     ]
     public_handlers = {route.handler for route in public_routes}
     full_handlers = {route.handler for route in (*full_routes, *overrides.full)}
-
-    @web.middleware
-    async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        route_handler = request.match_info.handler
-        # A public route needs no token, but refuses a wrong one like any other route.
-        is_anonymous = route_handler in public_handlers and get_token(request) is None
-        if not is_anonymous and not _has_token(request, api_token):
-            if not _has_token(request, read_token):
-                raise RequestError("unauthorized", "expected the header 'Authorization: Bearer <content of api.token>'")
-            if route_handler in full_handlers:
-                raise RequestError("forbidden", "read.token does not open this request; use api.token")
-        return await handler(request)
-
-    application = web.Application(middlewares=[_convert_errors, check_token, limiter.track_request])
+    check_access = create_access_check(public_handlers, full_handlers)
+    application = web.Application(middlewares=[_convert_errors, check_access, limiter.track_request])
     application[PEER] = peer
     application[dashboard.SCORE_CACHE] = ScoreCache()
     application.cleanup_ctx.append(monitoring.run_warning_log)
@@ -101,15 +87,6 @@ def create_application(
 
 def create_error_response(code: str, message: str) -> web.Response:
     return create_json_response({"error": code, "message": format_message(message)}, _STATUS_BY_CODE[code])
-
-
-def get_token(request: web.BaseRequest) -> bytes | None:
-    scheme, _, credentials = request.headers.get("Authorization", "").partition(" ")
-    return credentials.strip().encode(errors="replace") if scheme.lower() == "bearer" else None
-
-
-def _has_token(request: web.Request, token: str) -> bool:
-    return hmac.compare_digest(get_token(request) or b"", token.encode())
 
 
 @web.middleware

@@ -11,6 +11,7 @@ import math
 import os
 import selectors
 import socket
+import ssl
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -19,6 +20,7 @@ from urllib.parse import urlsplit
 
 from swarmledger.channels import OPEN_PATH
 from swarmledger.client.handover import Channel, ChannelPool
+from swarmledger.client.tls import CA_FILE_VARIABLE, PinnedCertificate, TrustedAuthorities, Verification
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import read_token, read_toml
 
@@ -45,37 +47,55 @@ class HttpStatusError(RequestError):
 class ApiConnection:
     """The address and bearer token of a peer's API. Timeouts limit inactivity, not total duration."""
 
-    def __init__(self, host: str, port: int, token: str, site_directory: Path | None = None) -> None:
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        token: str,
+        site_directory: Path | None = None,
+        verification: Verification | None = None,
+    ) -> None:
+        """`verification` selects HTTPS."""
         self.host = _LOOPBACK_BY_WILDCARD.get(host, host)
         self.port = port
         self.channels = ChannelPool(site_directory and site_directory.absolute())
         self.max_timeout_seconds = math.inf
         self._token = token
+        self._verification = verification
 
     @classmethod
     def from_site(cls, site_directory: Path) -> Self:
-        """Read `api_listen` from peer.toml and the token from api.token."""
+        """Read `api_listen` and `api_tls_certificate` from peer.toml, and the token from api.token."""
         settings_path = site_directory / "peer.toml"
-        api_listen = read_toml(settings_path, lambda table: table.get("api_listen"))
+        settings = read_toml(settings_path, dict)
+        api_listen, certificate = settings.get("api_listen"), settings.get("api_tls_certificate")
         address = _parse_url(f"http://{api_listen}") if isinstance(api_listen, str) else None
         if address is None:
             raise SwarmLedgerError(f'api_listen in {settings_path} must be "HOST:PORT", got {api_listen!r}')
-        return cls(*address, read_token(site_directory / "api.token"), site_directory)
+        if certificate is not None and not (isinstance(certificate, str) and certificate.isprintable()):
+            raise SwarmLedgerError(f"api_tls_certificate in {settings_path} must be a path, got {certificate!r}")
+        verification = None if certificate is None else PinnedCertificate(site_directory.absolute() / certificate)
+        return cls(*address, read_token(site_directory / "api.token"), site_directory, verification)
 
     @classmethod
-    def from_environment(cls) -> Self:
-        """Read the URL from SWARMLEDGER_URL and the token from the file that SWARMLEDGER_TOKEN_FILE names."""
-        url, token_file = os.environ.get(URL_VARIABLE), os.environ.get(TOKEN_FILE_VARIABLE)
+    def from_environment(cls, environment: Mapping[str, str] = os.environ) -> Self:
+        """Read SWARMLEDGER_URL, and the files that SWARMLEDGER_TOKEN_FILE and SWARMLEDGER_CA_FILE name."""
+        url, token_file = environment.get(URL_VARIABLE), environment.get(TOKEN_FILE_VARIABLE)
         if not url or not token_file:
             raise SwarmLedgerError(f"pass a site directory, or set both {URL_VARIABLE} and {TOKEN_FILE_VARIABLE}")
         address = _parse_url(url.strip())
         if address is None:
-            raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT, got {url!r}")
-        return cls(*address, read_token(Path(token_file)), Path(token_file).parent)
+            raise SwarmLedgerError(f"{URL_VARIABLE} must be http://HOST:PORT or https://HOST:PORT, got {url!r}")
+        verification = None
+        if urlsplit(url.strip()).scheme == "https":
+            ca_file = environment.get(CA_FILE_VARIABLE)
+            verification = TrustedAuthorities(Path(ca_file).absolute() if ca_file else None)
+        return cls(*address, read_token(Path(token_file)), Path(token_file).parent, verification)
 
     @property
     def url(self) -> str:
-        return f"http://[{self.host}]:{self.port}" if ":" in self.host else f"http://{self.host}:{self.port}"
+        scheme = "http" if self._verification is None else "https"
+        return f"{scheme}://[{self.host}]:{self.port}" if ":" in self.host else f"{scheme}://{self.host}:{self.port}"
 
     def limit_timeouts(self, max_timeout_seconds: float) -> Self:
         """Return a connection with the same channels, on which no timeout exceeds `max_timeout_seconds`."""
@@ -133,12 +153,13 @@ class ApiConnection:
         try:
             with closing(http.client.HTTPConnection(self.host, self.port, timeout=timeout_seconds)) as connection:
                 self._send_headers(connection, method, path, headers or {})
-                # A peer that refuses the request may close the connection; its response is still readable.
-                with suppress(ConnectionError):
-                    _send_until_response(connection.sock, body_parts, timeout_seconds)
-                    if on_sent is not None:
-                        on_sent(connection.sock)
-                with connection.getresponse() as response:
+                with http.client.HTTPResponse(connection.sock, method=method) as response:
+                    # A peer that refuses the request may close the connection; its response is still readable.
+                    with suppress(ConnectionError, ssl.SSLEOFError):
+                        _send_until_response(connection.sock, body_parts, timeout_seconds, response)
+                        if on_sent is not None:
+                            on_sent(connection.sock)
+                    response.begin()
                     if response.status >= 300:
                         raise self._read_error(response)
                     yield response
@@ -162,14 +183,24 @@ class ApiConnection:
     def _send_headers(
         self, connection: http.client.HTTPConnection, method: str, path: str, headers: Mapping[str, str]
     ) -> None:
+        connection.connect()
+        if self._verification is not None:
+            connection.sock = self._verification.start_tls(connection.sock, self.host)
         connection.putrequest(method, path)
         for name, value in {"Authorization": f"Bearer {self._token}", **headers}.items():
             connection.putheader(name, value)
         connection.endheaders()
 
     def _request_channel(self) -> dict[str, str]:
+        streams: list[socket.socket] = []
         try:
-            return dict(self.request_json("POST", OPEN_PATH))
+            with self.open_response("POST", OPEN_PATH, on_sent=streams.append) as response:
+                # A channel would take a session ticket for the response. The peer itself sends none.
+                if any(
+                    isinstance(item, ssl.SSLSocket) and item.session and item.session.has_ticket for item in streams
+                ):
+                    raise HttpStatusError(503, "no_channel", f"{self.url} is a TLS proxy")
+                return dict(self.read_json(response))
         except HttpStatusError as error:
             raise ConnectionRefusedError(str(error)) from error
 
@@ -182,7 +213,12 @@ class ApiConnection:
             return HttpStatusError(response.status, f"http_{response.status}", message)
 
 
-def _send_until_response(stream: socket.socket, parts: Iterable[bytes | memoryview], timeout_seconds: float) -> None:
+def _send_until_response(
+    stream: socket.socket,
+    parts: Iterable[bytes | memoryview],
+    timeout_seconds: float,
+    response: http.client.HTTPResponse,
+) -> None:
     """Send `parts`, but stop once the peer responds: after a refusal it may never read the rest."""
     with selectors.DefaultSelector() as selector:
         selector.register(stream, selectors.EVENT_READ | selectors.EVENT_WRITE)
@@ -192,9 +228,23 @@ def _send_until_response(stream: socket.socket, parts: Iterable[bytes | memoryvi
                 events = selector.select(timeout_seconds)
                 if not events:
                     raise TimeoutError(f"the peer read nothing for {timeout_seconds:g} s")
-                if events[0][1] & selectors.EVENT_READ:
+                if events[0][1] & selectors.EVENT_READ and _has_begun(response, stream):
                     return
-                remaining = remaining[stream.send(remaining) :]
+                if events[0][1] & selectors.EVENT_WRITE:
+                    remaining = remaining[stream.send(remaining) :]
+
+
+def _has_begun(response: http.client.HTTPResponse, readable_stream: socket.socket) -> bool:
+    """A TLS socket is also readable because of a session ticket."""
+    timeout_seconds = readable_stream.gettimeout()
+    readable_stream.setblocking(False)
+    try:
+        response.fp.peek(1)
+    except ssl.SSLWantReadError:
+        return False
+    finally:
+        readable_stream.settimeout(timeout_seconds)
+    return True
 
 
 def _parse_url(url: str) -> tuple[str, int] | None:
@@ -202,8 +252,9 @@ def _parse_url(url: str) -> tuple[str, int] | None:
     try:
         parts = urlsplit(url)
         (parts.hostname or "").encode("idna")
-        if parts.scheme == "http" and parts.port and parts.path in ("", "/"):
-            return parts.hostname or "", parts.port
+        port = 443 if parts.scheme == "https" and parts.port is None else parts.port
+        if parts.scheme in ("http", "https") and port and parts.path in ("", "/"):
+            return parts.hostname or "", port
     except ValueError:
         pass
     return None

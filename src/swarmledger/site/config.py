@@ -23,12 +23,14 @@ LOOPBACK_HOST = "127.0.0.1"
 # Below the ephemeral ports of Linux and macOS, which outgoing connections could occupy.
 AUTOMATIC_PORTS = range(20000, 32768)
 
-_STUDY_KEYS = {"name", "api_listen", "is_consortium_study"}
+_STUDY_KEYS = {"name", "api_listen", "api_tls_certificate", "is_consortium_study"}
 _COMMENTS = {
     "name": "The member name, as in member.json.",
     "address": "What other members dial. A restart announces a changed value.",
     "listen": "Where this peer accepts other members. Without address and listen, it only dials out.",
-    "api_listen": "The HTTP API for trainers and commands. It is not encrypted.",
+    "api_listen": "The HTTP API for trainers and commands. Without api_tls_certificate, it is not encrypted.",
+    "api_tls_certificate": "The PEM certificate chain with which the API serves HTTPS.",
+    "api_tls_key": "The unencrypted PEM key of api_tls_certificate.",
     "seeds": "Addresses of current members, for when the known addresses are outdated.",
     "proxy": "The HTTP proxy through which this peer dials. With a password, this file must not be world-readable.",
     "require_secure_aggregation": "Whether to refuse this site's updates while the study's secure_aggregation is off.",
@@ -40,6 +42,7 @@ _COMMENTS = {
     "is_consortium_study": "The peer writes this file. Its settings are in ../../peer.toml.",
     "vote_witness": "A directory outside this machine's snapshots and backups, in which each vote is also recorded.",
 }
+_FilePath = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+$")]
 
 
 class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -47,6 +50,8 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     address: str | None = None
     listen: str | None = None
     api_listen: str
+    api_tls_certificate: _FilePath | None = None
+    api_tls_key: _FilePath | None = None
     seeds: list[str] = []
     proxy: str | None = None
     require_secure_aggregation: bool | None = None
@@ -92,6 +97,8 @@ def parse_config(table: dict[str, Any]) -> SiteConfig:
     config = msgspec.structs.replace(config, name=normalize_name(config.name), listen=config.listen or config.address)
     if config.is_consortium_study and (keys := table.keys() - _STUDY_KEYS):
         raise SwarmLedgerError(f"{min(keys)} has no effect in a study's directory; move it to the site's peer.toml")
+    if not config.is_consortium_study and (config.api_tls_certificate is None) != (config.api_tls_key is None):
+        raise SwarmLedgerError("set both api_tls_certificate and api_tls_key, or neither")
     if config.trusted_proposers:
         config = msgspec.structs.replace(
             config, trusted_proposers=list(map(_parse_fingerprint, config.trusted_proposers))

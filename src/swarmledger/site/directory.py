@@ -39,6 +39,7 @@ READ_TOKEN_NAME = "read.token"
 GENESIS_NAME = "genesis.json"
 DATA_NAME = "data"
 STUDIES_NAME = "studies"
+TOKENS_NAME = "tokens"
 # The files that only the directory of a consortium's study has.
 DRAFT_NAME = "draft.json"
 SUSPENSION_NAME = "suspended.json"
@@ -116,6 +117,13 @@ class Site:
             )
         return path
 
+    def resolve_tls_paths(self) -> tuple[Path, Path] | None:
+        """Return `api_tls_certificate` and `api_tls_key`. A relative path starts at the site directory."""
+        certificate, key = self.config.api_tls_certificate, self.config.api_tls_key
+        if certificate is None or key is None:
+            return None
+        return self.path.absolute() / certificate, self.path.absolute() / key
+
     def read_api_token(self) -> str:
         return read_token(self.path / API_TOKEN_NAME)
 
@@ -153,11 +161,12 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        names = *_FILE_NAMES, DATA_NAME, _SEEDS_NAME, _LOCK_NAME
+        names = *_FILE_NAMES, DATA_NAME, TOKENS_NAME, _SEEDS_NAME, _LOCK_NAME
         study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]
         own_paths += [parent / name for parent in study_paths for name in study_names]
+        own_paths += self.resolve_tls_paths() or ()
         real_path = Path(os.path.realpath(path))
         if any(real_path.is_relative_to(os.path.realpath(own_path)) for own_path in own_paths):
             raise SwarmLedgerError(f"cannot write {path}: it belongs to the site directory {self.root_path}")

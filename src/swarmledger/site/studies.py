@@ -107,7 +107,13 @@ def install_genesis(site: Site, draft_content: bytes, genesis: Genesis, incarnat
 
 def update_study_config(site: Site, path: Path) -> None:
     """Copy the site's name and API address to the study's peer.toml, where commands and trainers read them."""
-    config = SiteConfig(name=site.config.name, api_listen=site.config.api_listen, is_consortium_study=True)
+    tls_paths = site.resolve_tls_paths()
+    config = SiteConfig(
+        name=site.config.name,
+        api_listen=site.config.api_listen,
+        api_tls_certificate=None if tls_paths is None else str(tls_paths[0]),
+        is_consortium_study=True,
+    )
     config_path = path / directory.CONFIG_NAME
     previous_config = Site(path).config if config_path.exists() else None
     if previous_config is not None and not previous_config.is_consortium_study:
