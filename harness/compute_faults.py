@@ -24,7 +24,7 @@ from swarmledger.merge.ring.codec import RingCodec
 from swarmledger.merge.ring.rotation import RunDecoding
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.reduce import PlainReducer
-from swarmledger.round.secure import reduce, update
+from swarmledger.round.secure import reduce, site_masks
 from swarmledger.round.submit import Submission
 from swarmledger.storage.models import StoredModel
 from swarmledger.storage.scratch import FileChunk
@@ -36,7 +36,7 @@ BIT_FLIP_KINDS = (
     *("partial_sum", "difference", "decoding"),
 )
 MASKED_BIT_FLIP_KINDS = ("masked_sum", "mask")
-"""Only secure rounds have these. A wrong `mask` makes the round's sum unrecoverable."""
+"""Only secure rounds have these. A wrong `mask` can make the round's sum unrecoverable."""
 WRONG_KERNEL_KINDS = ("sum_kernel", "encoding_kernel", "shared_sum", "shared_encoding")
 """The last two change the results of the native and the NumPy kernels alike, as a wrong CPU does."""
 
@@ -89,7 +89,7 @@ class ComputeFaults:
         after("base_buffer", StoredModel, "read_unverified_chunks", lambda data, *_: [copy_flipped(data[0]), *data[1:]])
         after("encoding", Codec, "encode_chunks", flip_encoding)
         after("encoding", RingCodec, "measure_chunks", self._flip_measured_chunk)
-        after("mask", update, "apply_masks", lambda _, payloads, __: flip_bit(choose([*payloads.values()])))
+        after("mask", site_masks, "apply_masks", lambda _, payloads, __: flip_bit(choose([*payloads.values()])))
         after("masked_sum", reduce, "_add_masked_updates", lambda chunk, *_: flip_bit(chunk.data))
         after("decoding", decoding, "run_batch", lambda chunks, _: flip_mapped_value(chunks))
         after("partial_sum", PlainReducer, "sum_inputs", flip_result)

@@ -20,6 +20,19 @@ The first version ran the self-test only at the start and after a mismatch. A fa
 
 All cases took 50 ms, which is too much for each round of 1,000 peers on one machine. A stage runs only its study's cases, in 2 to 7 ms each, and an encoding stops before their merge: a member whose sums are wrong keeps its update. A smaller test model was a wrong guess, because its chunks mixed dtypes and so would have skipped the native `lossless` kernels. Its tensors are now aligned to the chunks.
 
+## Masks that are wrong for some chunks
+
+The checksum lane shows that a sum is wrong, but not whose mask was. A kernel that passed the self-test and failed from chunk 16 on therefore made every secure round `sum_unrecoverable`, and named nobody.
+
+| Option | Decision |
+|---|---|
+| The masks join the stage's two runs and its sample | Not built. The second run finds nothing that repeats, and the sample follows the base model, which a lost round keeps. |
+| OpenSSL recomputes every mask | Not built: it doubles their cost, which is 16 GB of keystream per round with 40 sites and 400 MB. |
+| The owner reports the chunk, and each site recomputes that one | Not built: a new message, for a round that is already lost. |
+| OpenSSL recomputes the last chunk, and all chunks once a sum was lost or this process had a mismatch | Built. At most one round is lost for each start of the faulty peer. |
+
+An owner's unmasking had the same gap, because the NumPy sample used the native keystream too. It now uses OpenSSL's. The first version left a signed update announced when its masks failed later, so the members blamed the site's link. The peer now withdraws it.
+
 ## Cost
 
 The limit is 15% of a peer's CPU time, and **the checks miss it**. `python -m experiments.check_cost --peers 4 --parameters 50000000 --rounds 4` gave these shares of the remaining CPU time, in one run each on an idle machine with 32 cores.

@@ -9,6 +9,7 @@ import pytest
 
 from harness.compute_faults import BIT_FLIP_KINDS, WRONG_KERNEL_KINDS
 from simulator.compute_faults import inject_compute_fault, is_fault_pending
+from simulator.loop import get_current_process
 from simulator.stalling_faults import inject_stalling_fault
 from swarmledger import tuning
 from swarmledger.api.warnings import find_warnings
@@ -105,6 +106,33 @@ def test_bit_flip_in_a_mask_makes_the_sum_unrecoverable():
         await wait_for_full_round(study)
 
     assert_scenario_passes(run_scenario, parameter_count=2000, **STUDIES["secure"])
+
+
+@pytest.mark.skipif(not native.HAS_BATCH_KERNELS, reason="needs the native mask kernel")
+@pytest.mark.parametrize(("wrong_indices", "max_lost_count"), [(range(9, 10), 1), (range(9, 1000), 0)])
+@pytest.mark.parametrize("founder_count", [5, 7])
+def test_member_whose_mask_kernel_is_wrong_for_some_chunks_is_named(founder_count, wrong_indices, max_lost_count):
+    """The self-test has fewer chunks, and passes. With 7 members, the pair masks are stored before the upload."""
+
+    async def run_scenario(study):
+        site, add_keystreams = study.sites[1], native.batch.add_keystreams
+
+        def add_wrong_keystreams(items, *arguments):
+            add_keystreams(items, *arguments)
+            for payload, index in items:
+                if index in wrong_indices and get_current_process() is site.process:
+                    payload[len(payload) // 2] = (payload[len(payload) // 2] + 1) % 256
+
+        await wait_for_full_round(study)
+        native.batch.add_keystreams = add_wrong_keystreams
+        first_round = study.checker.state.round + 1
+        await wait_for_more_rounds(study, 6, 120)
+        entries = [study.checker.entries[first_round + offset] for offset in range(6)]
+        assert sum(not entry.updates for entry in entries) <= max_lost_count
+        assert all(len(entry.updates) == founder_count - 1 for entry in entries[3:])
+        assert_only_site_is_named(study, site)
+
+    assert_scenario_passes(run_scenario, founder_count, parameter_count=4000, secure_aggregation=True)
 
 
 @pytest.mark.parametrize(("study_name", "kind"), WRONG_KERNEL_CASES)

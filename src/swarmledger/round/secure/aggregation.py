@@ -24,9 +24,9 @@ from swarmledger.round.aggregation import Announcements
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.merge import Merge
 from swarmledger.round.secure.backup import MaskedSumBackup
-from swarmledger.round.secure.masks import PairMasks
 from swarmledger.round.secure.reduce import MaskedReducer, MaskedRound
 from swarmledger.round.secure.seeds import SeedExchange, compute_masked_id
+from swarmledger.round.secure.site_masks import MaskCheck, PairMasks
 from swarmledger.round.secure.update import StagedSubmission, UpdatePublisher
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
@@ -69,7 +69,8 @@ class MaskedAggregation:
             get_decided_list=self._get_decided_list,
             get_stored_plan_id=self._get_stored_plan_id,
         )
-        self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring)
+        mask_check = MaskCheck(key, history, layout.chunk_count, services.kernel_health)
+        self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring, mask_check)
         self._can_mask = masking_key is not None or key not in state.masking_keys_by_member
         self._mask_job = services.context.create_job()
         self._publisher = UpdatePublisher(ring, keyring, self._pair_masks, self._seeds, inputs, services)

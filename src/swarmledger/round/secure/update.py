@@ -27,8 +27,8 @@ from swarmledger.merge.schema import Buffer
 from swarmledger.round.checks.health import MismatchError
 from swarmledger.round.checks.stage import ComputedChunk, StageCheck
 from swarmledger.round.inputs import Inputs
-from swarmledger.round.secure.masks import PairMasks, apply_masks
 from swarmledger.round.secure.seeds import SeedExchange
+from swarmledger.round.secure.site_masks import PairMasks
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import ChunkFigures, Submission, SubmittedChunks, UpdateRequest
 from swarmledger.runtime.pipeline import run_pipeline
@@ -64,7 +64,7 @@ class MaskedUpdate:
     def store_payloads(self, payloads: Mapping[int, bytearray]) -> None:
         """Mask `payloads` in place, and add them to `chunks`. Safe to call from several threads."""
         self._pair_masks.add_masks(payloads)
-        apply_masks(payloads, [self._self_mask])
+        self._pair_masks.check.add_masks(payloads, [self._self_mask])
         digests = dict(zip(payloads, hash_chunks([*payloads.values()]), strict=True))
         self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in payloads.items()})
 
@@ -136,8 +136,13 @@ class StagedSubmission(Submission):
                 if missing_indices := list(masked.chunks.find_missing(indices)):
                     yield mask_batch(missing_indices)
 
-        async for _ in run_pipeline(create_jobs()):
-            pass
+        try:
+            async for _ in run_pipeline(create_jobs()):
+                pass
+        except MismatchError:
+            # This withdraws the signed update, for which the owners would otherwise wait.
+            self.chunks.has_lost_chunks = True
+            raise
 
     def _mask_staged_batch(self, masked: MaskedUpdate, indices: list[int]) -> None:
         if (base := self._store.get_model(self._base_hash)) is None:
