@@ -90,7 +90,8 @@ def merge_slice(entry: Mapping[str, Any], base: Array, updates: Iterable[Array],
         distance = np.inf if fields.get("distance") is None else fields["distance"]
         limit = 2.0**1013 / weight
         if is_quantized:
-            value = quantize(entry, fields["member"], (value - origin).clip(-limit, limit), base, position)
+            difference = (value - origin).clip(-limit, limit)
+            value = quantize(entry, fields["member"], difference, base, position, fields.get("code_bits", 0))
             weight *= clip_distance / distance if distance > clip_distance else 1.0
         elif distance > clip_distance:
             value = (origin + (value - origin) * (clip_distance / distance)).clip(-limit, limit)
@@ -125,17 +126,19 @@ def add_difference(base: Array, difference: Array) -> Array:
     return np.where(difference == 0, base, round_to_dtype(merged, base.dtype))
 
 
-def quantize(entry: Mapping[str, Any], member_name: str, difference: Array, base: Array, position: int) -> Array:
-    """Return the estimate of `difference` that the receiver decodes."""
+def quantize(
+    entry: Mapping[str, Any], member_name: str, difference: Array, base: Array, position: int, code_bits: int = 0
+) -> Array:
+    """Return the estimate of `difference` that the receiver decodes. Only a narrow update has `code_bits`."""
     if entry["compression"] == "int2":
         return quantize_int2(entry, member_name, difference, base, position)
     start = position % BLOCK_SIZE
     blocks = np.pad(difference, (start, -(start + difference.size) % BLOCK_SIZE)).reshape(-1, BLOCK_SIZE)
-    max_code = {"int8": 127, "int4": 7}[entry["compression"]]
+    max_code = 2 ** ((code_bits or {"int8": 8, "int4": 4}[entry["compression"]]) - 1) - 1
     fraction, exponent = np.frexp(np.maximum(np.abs(blocks).max(axis=1, keepdims=True) / max_code, 2.0**-1022))
     step = np.ldexp(np.ceil(fraction * 64), exponent - 6)
     scaled = blocks * (1 / step)
-    if entry["compression"] == "int4":
+    if max_code < 127:
         positions = np.arange(blocks.size).reshape(blocks.shape) + position - start
         scaled += (hash_positions(entry, member_name, positions) | 1).view(np.int32) / 2**32
     return np.asarray(np.rint(scaled) * step).reshape(-1)[start : start + difference.size]

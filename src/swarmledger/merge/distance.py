@@ -17,6 +17,7 @@ from swarmledger.merge.validation import check_chunk
 
 # The largest ratio of an encoded difference's norm to that of the exact difference.
 _NORM_FACTORS = {"lossless": 1.0, "int8": 1.05, "int4": 2.7, "int2": 7.0, "masked": 4.0}
+_NORM_FACTORS |= {"int7": 1.2, "int6": 1.4, "int5": 1.8, "int3": 4.9}
 # Rounding to the dtype at most doubles a difference, and so does the correction of non-negative blocks.
 _ROUNDING_FACTOR = 4.0
 # Squares underflow below the first distance, and may overflow above the second.
@@ -27,15 +28,16 @@ _FLOAT64_NOISE_FACTOR, _DITHER_NOISE_FACTOR = 4096, 32
 
 
 def compute_max_distance(
-    updates: Sequence[tuple[int, float]], rule_name: str, clip_distance: float | None, encodings: tuple[str, str]
+    updates: Sequence[tuple[int, float, str]], rule_name: str, clip_distance: float | None, merged_encoding: str
 ) -> float:
-    """`updates` has each sample count and distance. `encodings` are those of the updates and of the merged chunks."""
+    """`updates` has each sample count, distance and encoding."""
     if rule_name == "median":
-        distance = math.hypot(*(distance for _, distance in updates))
+        distance = math.hypot(*(distance for _, distance, _ in updates))
     else:
         limit = clip_distance if rule_name == "clipped_mean" and clip_distance else math.inf
-        distance = sum(count * min(distance, limit) for count, distance in updates) / sum(count for count, _ in updates)
-    max_distance = _ROUNDING_FACTOR * math.prod(_NORM_FACTORS[name] for name in encodings) * distance + _MIN_DISTANCE
+        distance = sum(count * min(distance, limit) * _NORM_FACTORS[encoding] for count, distance, encoding in updates)
+        distance /= sum(count for count, _, _ in updates)
+    max_distance = _ROUNDING_FACTOR * _NORM_FACTORS[merged_encoding] * distance + _MIN_DISTANCE
     return max_distance if max_distance < _MAX_DISTANCE else math.inf
 
 

@@ -1,9 +1,9 @@
-"""The int8, int4 and int2 kernels in NumPy. csrc/quantize.c has the same functions, and gives the same bytes.
+"""The kernels for 2 to 8 bits in NumPy. csrc/quantize.c has the same functions, and gives the same bytes.
 
 spec/merge.md defines the values. A block is the elements of one run with the same `position // block size`.
 The encoding of a chunk's runs is a little-endian bitmap of the changed blocks, with int2 the 8-byte seed, and then a
 record for each changed block. int2.py describes its records. The others are 2 bytes with bits 47 to 62 of the block's
-float64 step, and its two's complement codes, the lower half of a byte first.
+float64 step, and its two's complement codes, packed from the lowest bit of each byte on.
 
 A decoder returns None for malformed input.
 """
@@ -26,10 +26,16 @@ from swarmledger.merge.validation import compute_value_limit
 BLOCK_SIZE = 128
 STEP_BYTES = 2
 CODE_BITS = {"int8": 8, "int4": 4, "int2": 2}
+NARROW_CODE_BITS = range(3, 8)
+"""The widths that an update can have in place of int8's. All have the same blocks."""
 _SEED_BYTES = 8
 _STEP_SHIFT = 47
 _MIN_STEP, _MAX_STEP = 2.0**-1022, 2.0**1012
 _VARIANCE_NAME = re.compile(r"(^|[._/])var(iance)?\Z")
+
+
+CodeInputs = tuple[tuple[Buffer, int, float | None, int], ...]
+"""`KernelInputs`, each with its `code_bits`."""
 
 
 class Quantization(NamedTuple):
@@ -78,11 +84,11 @@ def quantize_differences(quantization: Quantization, differences: Buffer, base: 
     return np.packbits(is_changed, bitorder="little").tobytes() + records
 
 
-def sum_codes(quantization: Quantization, inputs: KernelInputs, base: Buffer, /) -> bytes | None:
+def sum_codes(quantization: Quantization, inputs: CodeInputs, base: Buffer, /) -> bytes | None:
     """Return the float64 sums of the weighted differences of all runs."""
     sums = np.zeros(_find_blocks(quantization)[1].sum())
-    for encoded, sample_count, scale in inputs:
-        differences = _decode_differences(quantization, encoded, base)
+    for encoded, sample_count, scale, code_bits in inputs:
+        differences = _decode_differences(quantization._replace(code_bits=code_bits), encoded, base)
         if differences is None:
             return None
         with np.errstate(all="ignore"):
@@ -159,18 +165,18 @@ def _find_int2_blocks(quantization: Quantization, base: Buffer) -> int2.Blocks:
 def _encode_records(
     blocks: NDArray[np.float64], positions: NDArray[np.int64], counts: NDArray[np.int64], code_bits: int, seed: int
 ) -> tuple[NDArray[np.bool], bytes]:
-    """Return which int8 or int4 blocks are changed, and their records."""
+    """Return which blocks are changed, and their records. `code_bits` is above 2."""
     amplitudes = np.abs(blocks).max(axis=1)
     min_steps = np.maximum(amplitudes / (2 ** (code_bits - 1) - 1), _MIN_STEP)
     step_bits = ((min_steps.view(np.uint64) + (2**_STEP_SHIFT - 1)) >> _STEP_SHIFT).astype("<u2")
     blocks *= 1 / _decode_steps(step_bits)[:, None]
-    if code_bits == 4:
+    if code_bits < 8:
         # The noise is uniform in (-0.5, 0.5).
         bits = hash_positions((positions[:, None] + np.arange(BLOCK_SIZE)).astype(np.uint32), seed)
         blocks += (bits | 1).view(np.int32) * 2.0**-32
     codes: NDArray[Any] = np.rint(blocks).astype(np.int8).view(np.uint8)
-    if code_bits == 4:
-        codes = codes[:, ::2] & 15 | codes[:, 1::2] << 4
+    if code_bits < 8:
+        codes = _pack_codes(codes, code_bits)
     records = np.hstack([step_bits[:, None].view(np.uint8), codes])
     is_changed = amplitudes != 0
     return is_changed, bytes(records[_mask_records(counts, is_changed, code_bits)])
@@ -179,7 +185,7 @@ def _encode_records(
 def _decode_records(
     data: bytes, counts: NDArray[np.int64], is_changed: NDArray[np.bool], code_bits: int
 ) -> NDArray[np.float64] | None:
-    """Return a row of differences for each int8 or int4 block."""
+    """Return a row of differences for each block. `code_bits` is above 2."""
     is_stored = _mask_records(counts, is_changed, code_bits)
     if len(data) != np.count_nonzero(is_stored):
         return None
@@ -188,9 +194,20 @@ def _decode_records(
     steps, codes = _decode_steps(records[:, :STEP_BYTES].view("<u2")), records[:, STEP_BYTES:].view(np.int8)
     if not np.all((steps[is_changed] >= _MIN_STEP) & (steps[is_changed] <= _MAX_STEP)):
         return None
-    if code_bits == 4:
-        codes = np.stack([codes << 4, codes], axis=2).reshape(-1, BLOCK_SIZE) >> 4
-    return np.asarray(codes * steps)
+    return np.asarray((_unpack_codes(codes, code_bits) if code_bits < 8 else codes) * steps)
+
+
+def _pack_codes(codes: NDArray[np.uint8], code_bits: int) -> NDArray[np.uint8]:
+    """Eight codes of a row fill `code_bits` bytes."""
+    groups = (codes & 2**code_bits - 1).reshape(-1, 8).astype("<u8")
+    words = groups @ (2 ** (code_bits * np.arange(8))).astype("<u8")
+    return np.asarray(words.view(np.uint8).reshape(-1, 8)[:, :code_bits].reshape(len(codes), -1))
+
+
+def _unpack_codes(packed: NDArray[np.int8], code_bits: int) -> NDArray[np.int8]:
+    words = np.pad(packed.reshape(-1, code_bits), ((0, 0), (0, 8 - code_bits))).view("<i8")
+    codes = (words >> code_bits * np.arange(8)).astype(np.int8).reshape(-1, BLOCK_SIZE)
+    return np.asarray(codes << 8 - code_bits >> 8 - code_bits)
 
 
 def _decode_differences(quantization: Quantization, encoded: Buffer, base: Buffer) -> NDArray[np.float64] | None:

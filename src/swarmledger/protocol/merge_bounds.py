@@ -12,16 +12,18 @@ class MergeBound:
 
     def __init__(self, settings: StudySettings) -> None:
         self._settings = settings
-        self._encodings: tuple[str, str] = settings.compression, settings.compression
-        if settings.secure_aggregation:
-            self._encodings = "masked", settings.merged_encoding
         self._updates: tuple[UpdateHeader, ...] = ()
         self._max_distance = math.inf
 
     def get_max_distance(self, updates: tuple[UpdateHeader, ...]) -> float:
         """Return the largest `MergeResult.distance` of a correct merge of `updates`, which must not be empty."""
         if updates is not self._updates:
-            pairs = [(update.sample_count, update.distance) for update in updates]
             settings, self._updates = self._settings, updates
-            self._max_distance = compute_max_distance(pairs, settings.merge, settings.clip_distance, self._encodings)
+            terms = [
+                (item.sample_count, item.distance, f"int{item.code_bits}" if item.code_bits else settings.update_encoding)
+                for item in updates
+            ]
+            self._max_distance = compute_max_distance(
+                terms, settings.merge, settings.clip_distance, settings.merged_encoding
+            )
         return self._max_distance

@@ -6,7 +6,7 @@ from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.quantization import CODE_BITS
+from swarmledger.merge.quantization import CODE_BITS, NARROW_CODE_BITS
 from swarmledger.merge.rules import MergeInput, create_rule
 from swarmledger.merge.rules.mean import MeanRule
 
@@ -16,9 +16,19 @@ COMPRESSION_NAMES = ("lossless", *CODE_BITS)
 
 
 def create_codec(
-    layout: ModelLayout, compression: str, rule_name: str, clip_distance: float | None, seed: bytes
+    layout: ModelLayout,
+    compression: str,
+    rule_name: str,
+    clip_distance: float | None,
+    seed: bytes,
+    narrow_code_bits: int = 0,
 ) -> Codec:
-    """Return the codec for a round's settings. `seed` is the previous entry's hash."""
+    """Return the codec for a round's settings. `seed` is the previous entry's hash.
+
+    With `narrow_code_bits`, an int8 codec encodes its updates with that width. Every int8 codec merges all widths.
+    """
+    if narrow_code_bits and (compression != "int8" or narrow_code_bits not in NARROW_CODE_BITS):
+        raise SwarmLedgerError(f"compression {compression!r} does not support narrow_code_bits = {narrow_code_bits}")
     rule = create_rule(rule_name, clip_distance)
     if compression == "lossless":
         return LosslessCodec(layout, rule)
@@ -26,4 +36,4 @@ def create_codec(
         raise SwarmLedgerError(f"compression is {compression!r}, expected one of: {', '.join(COMPRESSION_NAMES)}")
     if not isinstance(rule, MeanRule):
         raise SwarmLedgerError(f"merge rule {rule_name} needs compression 'lossless', got {compression!r}")
-    return QuantizedCodec(layout, rule, compression, seed)
+    return QuantizedCodec(layout, rule, compression, seed, narrow_code_bits)

@@ -9,6 +9,9 @@ it sums it, so the choice never changes the model. It is made on the delta of th
 
 The flags of constraints.py may precede any other encoding, after their 4-byte length plus _HAS_FLAGS. Without them, an
 update or a partial sum has the default flags, and a merged chunk needs no correction.
+
+A narrow update of an int8 study has fewer bits per code. Each of its chunks with quantized runs starts with
+_NARROW_MARKER and one byte with that width, so an owner can add it before the update's header is signed.
 """
 
 import functools
@@ -28,7 +31,7 @@ from swarmledger.merge.codecs.lossless import ExactArithmetic
 from swarmledger.merge.codecs.sizes import estimate_update_size
 from swarmledger.merge.constraints import DEFAULT_FLAGS
 from swarmledger.merge.layout import ChunkLayout, ModelLayout, Segment, is_index_tensor
-from swarmledger.merge.quantization import CODE_BITS, Quantization, is_quantized
+from swarmledger.merge.quantization import CODE_BITS, NARROW_CODE_BITS, CodeInputs, Quantization, is_quantized
 from swarmledger.merge.rules import MergeInput
 from swarmledger.merge.rules.clipped_mean import compute_squared_distance
 from swarmledger.merge.rules.mean import MeanRule
@@ -41,6 +44,7 @@ ResultT = TypeVar("ResultT")
 _LENGTH_BYTES = 4
 _SEED_BYTES = 8
 _DELTA_MARKER = b"\xff" * _LENGTH_BYTES
+_NARROW_MARKER = b"\xfe" + _DELTA_MARKER[1:]
 _HAS_FLAGS = 1 << 31
 _DELTA_SAMPLE_BYTES = 16 * 1024
 # The whole chunk's delta is computed unless its sample is longer than the codes by this factor.
@@ -111,11 +115,14 @@ def subtract_vector_distance(layout: ModelLayout, index: int, chunk: Buffer, bas
 class QuantizedCodec(Codec):
     """Encoded bytes may depend on the native module. Decoded values never do."""
 
-    def __init__(self, layout: ModelLayout, rule: MeanRule, compression: str, seed: bytes) -> None:
+    def __init__(
+        self, layout: ModelLayout, rule: MeanRule, compression: str, seed: bytes, narrow_code_bits: int = 0
+    ) -> None:
         self._layout = layout
         self._rule = rule
         self._compression = compression
         self._code_bits = CODE_BITS[compression]
+        self._narrow_code_bits = narrow_code_bits
         self._derive_seed = functools.cache(functools.partial(_derive_seed, seed))
         self._exact_layout = get_exact_layout(layout)
         self._exact_codec = ExactArithmetic(self._exact_layout, rule)
@@ -137,13 +144,17 @@ class QuantizedCodec(Codec):
         if exact_base:
             exact, exact_distance = yield from self._exact_codec.encode_chunk(index, exact, exact_base)
         seed = self._derive_seed(member_name)
+        prefix = b""
+        if runs and self._narrow_code_bits:
+            runs = runs._replace(code_bits=self._narrow_code_bits)
+            prefix = _NARROW_MARKER + bytes([runs.code_bits])
         if runs:
             (codes, quantized_distance), flags = yield from _encode_runs(runs, chunk, base, sample_count, seed)
         distance = check_encoded_update(self._layout, index, chunk, sample_count, exact_distance + quantized_distance)
         encoded = _join_parts(exact, codes, None if flags == DEFAULT_FLAGS else flags)
         if self._exact_layout.parts[index].has_16_bit_runs:
             encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base, seed)
-        return encoded, distance
+        return prefix + encoded, distance
 
     def sum_inputs(self, index: int, inputs: Sequence[MergeInput], base: Buffer) -> Buffer:
         runs, exact_base = self._split_chunk(index, base)
@@ -251,20 +262,21 @@ class QuantizedCodec(Codec):
 
     def _split_updates(
         self, index: int, inputs: Sequence[MergeInput], runs: Quantization, base: Buffer
-    ) -> Steps[tuple[list[MergeInput], native.KernelInputs, native.KernelInputs]]:
+    ) -> Steps[tuple[list[MergeInput], CodeInputs, native.KernelInputs]]:
         """Return the exact parts, the codes and the flags of the updates' encoded chunks."""
         exact_inputs, quantized_inputs, flag_inputs = [], [], []
         for data, sample_count, distance in inputs:
+            update_runs, data = _split_code_bits(runs, data)
             if _is_delta(data):
                 chunk, seed = yield from self._decode_as_delta(index, data, base)
                 exact = self._split_chunk(index, chunk)[1]
-                (codes, _), flags = yield from _encode_runs(runs, chunk, base, sample_count, seed)
+                (codes, _), flags = yield from _encode_runs(update_runs, chunk, base, sample_count, seed)
             else:
                 flags, data = _split_flags(data)
                 exact, codes = self._split_result(index, data)
             scale = self._rule.compute_scale(distance)
             exact_inputs.append(MergeInput(exact, sample_count, distance))
-            quantized_inputs.append((codes, sample_count, scale))
+            quantized_inputs.append((codes, sample_count, scale, update_runs.code_bits))
             flag_inputs.append((DEFAULT_FLAGS if flags is None else flags, sample_count, scale))
         return exact_inputs, tuple(quantized_inputs), tuple(flag_inputs)
 
@@ -341,6 +353,17 @@ def _derive_seed(round_seed: bytes, member_name: str) -> int:
 
 def _is_delta(encoded: Buffer) -> bool:
     return encoded[: len(_DELTA_MARKER)] == _DELTA_MARKER
+
+
+def _split_code_bits(runs: Quantization, data: Buffer) -> tuple[Quantization, Buffer]:
+    """Return `runs` with the width of the update's chunk `data`, and the rest of `data`."""
+    if data[:_LENGTH_BYTES] != _NARROW_MARKER:
+        return runs, data
+    view = memoryview(data)[_LENGTH_BYTES:]
+    code_bits = int.from_bytes(view[:1], "little")
+    if runs.code_bits != CODE_BITS["int8"] or code_bits not in NARROW_CODE_BITS:
+        raise SchemaError(f"an update's chunk has {code_bits} bits per code in an int{runs.code_bits} study")
+    return runs._replace(code_bits=code_bits), view[1:]
 
 
 def _split_flags(data: Buffer) -> tuple[Buffer | None, Buffer]:

@@ -42,6 +42,7 @@ typedef struct {
 typedef struct {
     Bytes encoded;
     double sample_count, scale;
+    int code_bits; /* of a narrow update's codes, or 0 for those of the Quantization */
 } Input;
 #define NO_CLIPPING (-1.0)
 

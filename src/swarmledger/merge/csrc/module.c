@@ -42,7 +42,7 @@ static void release_inputs(InputList *list) {
     PyMem_Free(list->inputs);
 }
 
-/* Reads a tuple of (encoded, sample_count, scale or None). The caller releases `list` even after a failure. */
+/* Reads a tuple of (encoded, sample_count, scale or None[, code_bits]). The caller always releases `list`. */
 static int parse_inputs(InputList *list, PyObject *tuple) {
     size_t count = (size_t)PyTuple_GET_SIZE(tuple);
     if (count > MAX_INPUT_COUNT)
@@ -53,9 +53,12 @@ static int parse_inputs(InputList *list, PyObject *tuple) {
         Py_buffer *buffer = &list->buffers[list->count];
         Input *input = &list->inputs[list->count];
         PyObject *scale;
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(tuple, list->count), "y*dO", buffer, &input->sample_count, &scale))
-            return 0;
+        PyObject *item = PyTuple_GET_ITEM(tuple, list->count);
+        input->code_bits = 0;
+        if (!PyArg_ParseTuple(item, "y*dO|i", buffer, &input->sample_count, &scale, &input->code_bits)) return 0;
         list->count++;
+        if (input->code_bits && (input->code_bits < 2 || input->code_bits > 8))
+            return !!PyErr_Format(PyExc_ValueError, "code_bits must be 0 or from 2 to 8, got %d", input->code_bits);
         input->encoded = get_bytes(buffer);
         input->scale = scale == Py_None ? NO_CLIPPING : PyFloat_AsDouble(scale);
         if (PyErr_Occurred()) return 0;
@@ -95,7 +98,7 @@ static int parse_runs(PyObject *tuple, RunTable *table) {
     if (!PyArg_ParseTuple(tuple, "Si", &runs, &code_bits)) return 0;
     size_t run_count = PyBytes_GET_SIZE(runs) / sizeof(Run);
     *table = (RunTable){.quantization = {(const Run *)PyBytes_AS_STRING(runs), run_count, code_bits}};
-    int is_valid = code_bits == 8 || code_bits == 4 || code_bits == 2;
+    int is_valid = code_bits >= 2 && code_bits <= 8;
     for (size_t i = 0; is_valid && i < run_count; i++) {
         Run run = table->quantization.runs[i];
         is_valid = (uint64_t)run.type <= F16 && run.offset >= (int64_t)table->end_offset &&

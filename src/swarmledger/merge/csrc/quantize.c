@@ -1,4 +1,4 @@
-/* The int8, int4 and int2 encodings. quantization.py describes the format, and produces the same bytes in NumPy. */
+/* The encodings with 2 to 8 bits. quantization.py describes the format, and produces the same bytes in NumPy. */
 #include <float.h>
 
 #include "int2.h"
@@ -91,6 +91,28 @@ INLINE void subtract_base(
     }
 }
 
+/* Eight codes fill `code_bits` bytes. `codes` has zeros from `count` to the next multiple of 8. */
+INLINE void pack_codes(uint8_t *restrict output, const uint32_t *codes, int count, int code_bits) {
+    uint8_t packed[BLOCK_SIZE];
+    for (int group = 0; group < (count + 7) / 8; group++) {
+        uint64_t word = 0;
+        for (int i = 0; i < 8; i++) word |= (uint64_t)codes[8 * group + i] << i * code_bits;
+        *(Uint64 *)(packed + group * code_bits) = word;
+    }
+    memcpy(output, packed, (size_t)(count * code_bits + 7) / 8);
+}
+
+INLINE void unpack_codes(int8_t *restrict codes, const uint8_t *input, int count, int code_bits) {
+    uint8_t packed[BLOCK_SIZE] = {0};
+    int sign_bit = 1 << (code_bits - 1);
+    memcpy(packed, input, (size_t)(count * code_bits + 7) / 8);
+    for (int group = 0; group < (count + 7) / 8; group++) {
+        uint64_t word = *(const Uint64 *)(packed + group * code_bits);
+        for (int i = 0; i < 8; i++)
+            codes[8 * group + i] = (int8_t)((int)((word >> i * code_bits & (2 * sign_bit - 1)) ^ sign_bit) - sign_bit);
+    }
+}
+
 /* Returns the record's size, or 0 if the block is unchanged. */
 INLINE size_t write_record(
     uint8_t *restrict record, const double *differences, int count, int code_bits, uint32_t position, uint64_t seed
@@ -110,11 +132,12 @@ INLINE size_t write_record(
         for (int i = 0; i < count; i++)
             record[STEP_BYTES + i] = (uint8_t)round_to_integer(differences[i] * inverse_step);
     } else {
-        uint32_t codes[BLOCK_SIZE + 1];
+        uint32_t codes[BLOCK_SIZE + 8], mask = (1u << code_bits) - 1;
         for (int i = 0; i < count; i++)
-            codes[i] = round_to_integer(differences[i] * inverse_step + compute_noise(position + i, seed)) & 15;
-        codes[count] = 0;
-        for (int i = 0; i < (count + 1) / 2; i++) record[STEP_BYTES + i] = codes[2 * i] | codes[2 * i + 1] << 4;
+            codes[i] = round_to_integer(differences[i] * inverse_step + compute_noise(position + i, seed)) & mask;
+        memset(codes + count, 0, 8 * sizeof(*codes));
+        if (code_bits != 4) pack_codes(record + STEP_BYTES, codes, count, code_bits);
+        else for (int i = 0; i < (count + 1) / 2; i++) record[STEP_BYTES + i] = codes[2 * i] | codes[2 * i + 1] << 4;
     }
     return get_record_size(count, code_bits);
 }
@@ -193,6 +216,9 @@ INLINE void decode_record(double *restrict differences, const uint8_t *record, i
         for (int i = 0; i < (count + 1) / 2; i++)
             unpacked[2 * i] = ((codes[i] & 15) ^ 8) - 8, unpacked[2 * i + 1] = (((uint8_t)codes[i] >> 4) ^ 8) - 8;
         codes = unpacked;
+    } else if (code_bits != 8) {
+        unpack_codes(unpacked, record + STEP_BYTES, count, code_bits);
+        codes = unpacked;
     }
     for (int i = 0; i < count; i++) differences[i] = codes[i] * step;
 }
@@ -220,10 +246,10 @@ INLINE int sum_blocks(
             Bytes encoded = inputs[j].encoded;
             if (!is_block_changed(encoded, block)) continue;
             double weight = inputs[j].sample_count * (inputs[j].scale == NO_CLIPPING ? 1 : inputs[j].scale);
+            int code_bits = inputs[j].code_bits ? inputs[j].code_bits : quantization.code_bits;
             SPECIALIZE_COUNT(block, is_int2, {
                 Int2Block source = describe_int2_block(block, count, base, read_seed(encoded, header_size, is_int2));
-                if (!read_differences(differences, encoded, &offsets[j], source, quantization.code_bits, is_int2))
-                    return 0;
+                if (!read_differences(differences, encoded, &offsets[j], source, code_bits, is_int2)) return 0;
                 for (int i = 0; i < count; i++) block_sums[i] += weight * differences[i];
             })
         }

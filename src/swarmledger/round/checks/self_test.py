@@ -30,6 +30,7 @@ from swarmledger.round.secure.masks import apply_masks
 logger = logging.getLogger(__name__)
 
 _SAMPLE_COUNTS = (3, 100, 4321)
+_NARROW_CODE_BITS = (0, 0, 5)
 _CLIP_DISTANCE = 0.25
 # Some kernels take only chunks of one dtype. Each float dtype has such a chunk of 1 KiB, and the third one is mixed.
 _TENSORS = [
@@ -104,10 +105,11 @@ def _create_models() -> tuple[ModelLayout, list[dict[int, Buffer]]]:
 
 def _merge_plain_updates(case: _Case) -> _Stages:
     layout, (bases, *updates) = _create_models()
-    codec = create_codec(layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed")
+    create_case_codec = functools.partial(create_codec, layout, case.encoding, case.rule_name, _CLIP_DISTANCE, b"seed")
+    codec, widths = create_case_codec(), _NARROW_CODE_BITS if case.encoding == "int8" else (0,) * len(updates)
     encoded = {
-        count: codec.encode_chunks(update, bases, count, str(count))
-        for update, count in zip(updates, _SAMPLE_COUNTS, strict=True)
+        count: (create_case_codec(code_bits) if code_bits else codec).encode_chunks(update, bases, count, str(count))
+        for update, count, code_bits in zip(updates, _SAMPLE_COUNTS, widths, strict=True)
     }
     results = [update[index] for update in encoded.values() for index in bases]
     yield [*(data for data, _ in results), _encode_distance(sum(square for _, square in results))]
