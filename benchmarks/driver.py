@@ -241,6 +241,7 @@ def _summarize_entry(entry: dict) -> dict:
         "leader": entry["leader"],
         "changes": [change["type"] for change in entry["changes"]],
         "merged": [(get_site_index(update["member"]), update["sample_count"]) for update in entry["updates"]],
+        "narrow_code_bits": [update["code_bits"] for update in entry["updates"] if "code_bits" in update],
         "excluded": [(get_site_index(item["member"]), item["reason"]) for item in entry["excluded"]],
     }
 

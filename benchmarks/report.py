@@ -77,6 +77,7 @@ class Report:
             "kind": f"{fault.action}:{fault.target}" if fault else kind,
             "leader": summary["leader"],
             "merged_updates": len(summary["merged"]),
+            **({"narrow_code_bits": widths} if (widths := summary.get("narrow_code_bits")) else {}),
             "applied_changes": len(summary["changes"]),
             "excluded": dict(collections.Counter(reason for _, reason in summary["excluded"])),
             "inclusion": self._compute_inclusion(round_number, absent_sites),

@@ -130,12 +130,15 @@ class Scenario:
 
     @functools.cached_property
     def site_sample_counts(self) -> list[int]:
-        """If uneven, the last site, which has the slowest link, holds 52% of the samples."""
+        """If uneven, one site holds 52% of the samples. The sites are listed from the fastest link to the slowest."""
         if self.sample_counts == "equal":
             return [1000] * self.peers
         generator = random.Random(self.seed)
         counts = [round(100 * _SAMPLE_COUNT_SPAN ** generator.random()) for _ in range(self.peers - 1)]
-        return [*counts, max(1, round(sum(counts) * _LARGEST_SITE_SHARE / (1 - _LARGEST_SITE_SHARE)))]
+        largest_count = max(1, round(sum(counts) * _LARGEST_SITE_SHARE / (1 - _LARGEST_SITE_SHARE)))
+        if self.sample_counts == "descending":
+            return sorted([largest_count, *counts], reverse=True)
+        return [largest_count, *counts] if self.sample_counts == "largest-first" else [*counts, largest_count]
 
     def get_checked_blocks(self, site_index: int) -> list[int]:
         """Divide the model among the sampled sites. With faults two sites check each block, as one may be down."""
@@ -253,9 +256,10 @@ def parse_scenario(description: str, arguments: list[str] | None = None) -> Scen
     add("--stragglers", type=float, default=0, help="fraction of sites that miss each deadline; requires --interval")
     add(
         "--sample-counts",
-        choices=["uneven", "equal"],
+        choices=["uneven", "largest-first", "descending", "equal"],
         default="uneven",
-        help="uneven, the default: they span a factor of 94, and one more site holds 52%% of all samples",
+        help="uneven, the default: they span a factor of 94, and the site with the slowest link holds 52%% of all "
+        "samples; largest-first: that site has the fastest link; descending: slower links have smaller sites",
     )
     add("--compression", choices=["lossless", "int8", "int4", "int2"], default="lossless", help="the study setting")
     add("--secure-aggregation", action="store_true", help="the study setting")

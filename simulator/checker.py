@@ -332,7 +332,7 @@ class Checker:
         members, settings = self.state.members, self.state.settings
         updates = [
             {"member": members.get_member(update.signer).name, "group": members.get_group_index(update.signer)}
-            | {"sample_count": update.sample_count, "distance": update.distance}
+            | {"sample_count": update.sample_count, "distance": update.distance, "code_bits": update.code_bits}
             for update in headers
         ]
         fields = {

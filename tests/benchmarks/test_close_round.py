@@ -1,6 +1,7 @@
 """Smoke test of the benchmark on real peers. It asserts no timing."""
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -52,3 +53,16 @@ def test_benchmark_checks_every_round_and_deletes_its_data(tmp_path, request, ho
     assert summary["steady"]["inclusion"] == 1
     assert summary["steady"]["median_received_models"] > 0
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(sys.platform != "linux" or os.geteuid() != 0, reason="rate-limited links need root on Linux")
+def test_small_site_on_a_slow_link_sends_a_narrow_update(tmp_path):
+    options = ["--peers", "5", "--parameters", "2000000", "--rounds", "3", "--link-mbit", "4x100,1x5"]
+    options += ["--compression", "int8", "--sample-counts", "descending", "--directory", tmp_path]
+    output = subprocess.check_output([sys.executable, "-m", "benchmarks.close_round", *options], cwd=REPOSITORY)
+    *rounds, summary = map(json.loads, output.splitlines())
+    assert summary["checks"] == {"passed": True, "failures": [], "hashed_downloads": 15, "reproduced_fraction": 1}
+    assert [item["merged_updates"] for item in rounds] == [5] * 3
+    assert "narrow_code_bits" not in rounds[0]
+    assert any("narrow_code_bits" in item for item in rounds)

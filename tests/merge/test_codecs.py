@@ -48,9 +48,12 @@ def encode_chunk(codec, index, chunk, base, sample_count, member_name):
 
 
 def run_round(
-    compression, base, updates, sample_counts=None, rule="mean", clip_distance=None, group_count=1, seed=SEED
+    compression, base, updates, sample_counts=None, rule="mean", clip_distance=None, group_count=1, seed=SEED, widths=()
 ):
-    """Return the entry, the merged tensors, and the encoded chunks of each update and then of the merged model."""
+    """Return the entry, the merged tensors, and the encoded chunks of each update and then of the merged model.
+
+    `widths` has the `code_bits` of the first updates.
+    """
     layout = create_layout(base)
     codec, base_chunks = create_codec(layout, compression, rule, clip_distance, seed), split_chunks(layout, base)
     entry = {"compression": compression, "merge": rule, "clip_distance": clip_distance, "parent_hash": seed.hex()}
@@ -59,9 +62,12 @@ def run_round(
     for number, (update, sample_count) in enumerate(zip(updates, sample_counts or [1] * len(updates), strict=True)):
         name, group = f"sité-{number}", -number % group_count
         batch = dict(enumerate(split_chunks(layout, update))), dict(enumerate(base_chunks))
-        chunks, shares = zip(*codec.encode_chunks(*batch, sample_count, name).values(), strict=True)
+        code_bits = widths[number] if number < len(widths) else 0
+        site_codec = create_codec(layout, compression, rule, clip_distance, seed, code_bits)
+        chunks, shares = zip(*site_codec.encode_chunks(*batch, sample_count, name).values(), strict=True)
         distance = math.sqrt(math.fsum(shares))
         entry["updates"].append({"member": name, "group": group, "sample_count": sample_count, "distance": distance})
+        entry["updates"][-1] |= {"code_bits": code_bits} if code_bits else {}
         groups.setdefault(group, []).append((chunks, sample_count, distance))
         encodings.append(chunks)
     total_sample_count, merged, data = sum(fields["sample_count"] for fields in entry["updates"]), [], b""

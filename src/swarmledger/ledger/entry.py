@@ -51,6 +51,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     `sketch` lets the site of a masked update recognize a near repeat of it (`masking/sketches.py`).
     Only headers of format 4 have `matrix_digests`.
     `decayed_matrices` has the indices of the matrices that a masked update changes only by undeclared weight decay.
+    `code_bits` is the width of a narrow update (`ledger/narrow_updates.py`), and 0 for the study's encoding.
     """
 
     round: int
@@ -72,6 +73,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     sketch: bytes = b""
     matrix_digests: bytes = b""
     decayed_matrices: tuple[int, ...] = ()
+    code_bits: int = 0
 
 
 class ExclusionReason(enum.IntEnum):

@@ -32,6 +32,7 @@ from swarmledger.ledger.governance import (
 )
 from swarmledger.ledger.masked_sums import check_one_way_setting
 from swarmledger.ledger.masking_keys import check_masking_keys
+from swarmledger.ledger.narrow_updates import check_code_bits, exceeds_error_limit
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_decision, apply_entry
 
@@ -96,6 +97,7 @@ def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested:
         header.sample_count, header.step_count, metrics=header.metrics, base_model_metrics=header.base_model_metrics
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
+    check_code_bits(state, header)
     if not is_attested and not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")
 
@@ -111,6 +113,8 @@ def _check_update_list(state: StudyState, value: Entry | MaskedList, attested_ke
         raise LedgerError(f"the updates of {subject} are not in group order")
     if value.updates and (state.configuration.is_paused or len(value.updates) < state.min_updates):
         raise LedgerError(f"{subject} merges while the study is paused, or fewer than min_updates updates")
+    if exceeds_error_limit(value.updates, state.settings.effective_clip_distance):
+        raise LedgerError(f"the narrow updates of {subject} exceed the limit on the rounding error")
 
 
 def _find_listed_outliers(state: StudyState, value: Entry | MaskedList) -> set[Key]:

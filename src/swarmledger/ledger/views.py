@@ -215,6 +215,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet, format_version: i
         "distance": update.distance if math.isfinite(update.distance) else None,
         **({"matrix_distance": matrix_distance} if get_format_rules(format_version).has_matrix_distances else {}),
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
+        **({"code_bits": update.code_bits} if update.code_bits else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }
 

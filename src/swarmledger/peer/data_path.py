@@ -24,6 +24,7 @@ from swarmledger.protocol.messages import (
     ReleaseRequest,
     RoundChunkRequest,
     SharesRequest,
+    UploadProfile,
     get_max_request_chunks,
 )
 from swarmledger.round.aggregation import Aggregation, Announcements, PlainAggregation
@@ -106,6 +107,8 @@ class DataPath:
         self.session = self._create_session(None)
         self.submit_seconds = 0.0
         """How long the last update took to arrive from the trainer."""
+        self.upload_profile: UploadProfile | None = None
+        """That of the last round."""
         self.round_summaries: dict[int, RoundSummary] = {}
         self.submitted_hashes: dict[int, bytes] = {}
         """The update hash of each recent round for which this process took an update."""
@@ -148,6 +151,7 @@ class DataPath:
     def handle_commit(self, entry: Entry) -> None:
         """Call after the history and the model store have taken `entry`."""
         state = self._history.state
+        self.upload_profile = self.session.own_update.describe_upload()
         download = self.session.close(entry, has_next_merge=state.is_training and self._links.key in state.members)
         self.catch_up.take_download(download)
         faulty_keys = [self._history.get_members(entry.round).keys[index] for index in entry.faulty_members]

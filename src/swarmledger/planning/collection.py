@@ -7,6 +7,7 @@ from collections.abc import Container, Iterable
 from swarmledger import tuning
 from swarmledger.ledger.contributions import Selection
 from swarmledger.ledger.entry import ExclusionReason, MaskedList, UpdateHeader
+from swarmledger.ledger.narrow_updates import exceeds_error_limit
 from swarmledger.ledger.signing import Key
 from swarmledger.planning.list_policy import ListPolicy
 from swarmledger.planning.member_table import MemberTable
@@ -162,6 +163,12 @@ class UpdateCollector:
                     draft.record_drop(self._state.members.indices[update.signer], ExclusionReason.UPLOAD_TOO_SLOW)
             self._seal_updates(kept)
 
+    def refuse_narrow_updates(self) -> None:
+        """Collect again, and wait for the 8-bit encodings as for any submission."""
+        self._draft.refuse_narrow_updates()
+        self._table.refuse_narrow_updates(self._draft.now)
+        self.select_mergeable_updates()
+
     def _set_outlier_inputs(self, updates: dict[Key, UpdateHeader]) -> None:
         self.outlier_inputs = updates
         self.outliers = self._state.find_outliers(updates.values())
@@ -222,6 +229,9 @@ class UpdateCollector:
         listed = self._rule.select_updates(updates).updates
         if not listed:
             self._draft.reopen_collection()
+            return
+        if exceeds_error_limit(listed, self._state.settings.effective_clip_distance):
+            self.refuse_narrow_updates()
             return
         self._draft.seal_updates(listed)
         self._update_scale(self._draft.plan.updates)

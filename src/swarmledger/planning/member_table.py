@@ -48,6 +48,8 @@ class MemberTable:
         """The members and learners that are downloading a committed model."""
         self.degraded: set[Key] = set()
         """The members that exchange no chunks. Of the other sets, only `storing` has them."""
+        self.refuses_narrow_updates = False
+        """If set, a site with a narrow update counts as submitting until it has replaced that."""
         self._serving_reports: dict[int, tuple[int, ...]] = {}
         self._state = state
         self._detector = detector
@@ -79,6 +81,10 @@ class MemberTable:
             is_changed |= previous != (self.announced.get(key), key in self.candidates)
         return is_changed
 
+    def refuse_narrow_updates(self, now: float) -> None:
+        self.refuses_narrow_updates, self._version = True, 0
+        self.record_changes(now)
+
     def _update_degraded_members(self, changed_keys: list[Key]) -> set[Key]:
         """Return the members that have joined or left `degraded`."""
         members, previous_reports, previous_keys = self._state.members, self._serving_reports.copy(), self.degraded
@@ -103,8 +109,10 @@ class MemberTable:
         if status.has_had_trainer:
             self.started.add(key)
         is_current = status.committed_round == self._state.round
-        if is_current and status.update and status.update.signer == key and self._is_valid(status.update):
-            self.announced[key] = status.update
+        update = status.update if is_current else None
+        is_refused = bool(update and update.code_bits and self.refuses_narrow_updates)
+        if update and update.signer == key and not is_refused and self._is_valid(update):
+            self.announced[key] = update
         if is_current and status.merge_result:
             self.results[key] = status.merge_result
         is_expected = key not in self.announced and status.can_store_model and not status.is_link_too_slow
@@ -118,11 +126,11 @@ class MemberTable:
             (self.faulty, status.has_faulty_kernels),
             (self.expected, is_expected),
             (self.training, is_expected and status.trainer_state is TrainerState.TRAINING),
-            (self.submitting, key not in self.announced and is_current and status.is_receiving_update),
+            (self.submitting, key not in self.announced and is_current and (status.is_receiving_update or is_refused)),
         ):
             if is_included:
                 key_set.add(key)
-        if key in self.submitting and status.announcement:
+        if key in self.submitting and status.announcement and not is_refused:
             self.streaming[key] = status.announcement
 
     def _is_valid(self, update: UpdateHeader) -> bool:

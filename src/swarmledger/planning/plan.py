@@ -51,6 +51,8 @@ class RoundPlan(NamedTuple):
     """Set only in the phase COLLECTING. See `planning/prediction.py`."""
     max_predicted_distance: float = 0.0
     merge_attempt: int = 0
+    narrow_code_bits: tuple[tuple[int, int], ...] = ()
+    refuses_narrow_updates: bool = False
 
 
 class PlanDraft:
@@ -149,6 +151,16 @@ class PlanDraft:
         self._set_list(self.phase, self.plan.updates, scale)
         self.rescaled_at = self.now
         self.restart_transfers()
+
+    def set_narrow_code_bits(self, narrow_code_bits: tuple[tuple[int, int], ...]) -> None:
+        self.plan = self.plan._replace(narrow_code_bits=narrow_code_bits)
+
+    def refuse_narrow_updates(self) -> None:
+        """Make their sites upload the 8-bit encodings. This lasts for the rest of the ballot."""
+        logger.info("round %d refuses narrow updates, because they exceed the error limit", self.state.round + 1)
+        self.reopen_collection()
+        self.plan = self.plan._replace(narrow_code_bits=(), refuses_narrow_updates=True, drop_reasons=())
+        self.rescaled_at = self.now
 
     def set_drop_reasons(self, drop_reasons: Collection[tuple[int, ExclusionReason]]) -> None:
         self.plan = self.plan._replace(drop_reasons=tuple(drop_reasons))

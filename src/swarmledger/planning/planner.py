@@ -5,6 +5,7 @@
 | `PlanDraft` | The plan, its phase and the transitions |
 | `UpdateCollector` | Which updates are listed, and when the list is sealed |
 | `ListPredictor` | Which list the members merge before the seal |
+| `WidthAllocator` | Which sites upload narrow updates |
 | `SlowMemberHandler` | The owners, and which slow sites to drop |
 | `StallMonitor` | New owners or another leader when nothing progresses |
 | `MismatchHandler` | When the merge is repeated, and which members are faulty |
@@ -20,6 +21,7 @@ from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.no_merge import Exclusions, explain_no_merge
 from swarmledger.ledger.signing import Key
+from swarmledger.planning.code_widths import WidthAllocator
 from swarmledger.planning.collection import UpdateCollector
 from swarmledger.planning.list_policy import ListPolicy
 from swarmledger.planning.member_table import MemberTable
@@ -64,6 +66,7 @@ class Planner:
         )
         self._mismatches = MismatchHandler(self._draft, self._table)
         self._predictor = ListPredictor(self._draft, self._table, self._collector)
+        self._widths = WidthAllocator(self._draft, self._table, self._collector, detector, history.last_updates)
         self._stalls = StallMonitor(self._draft, policy, self._table, detector)
         self._next_review_at = -math.inf
         self._next_report_at = -math.inf
@@ -207,6 +210,7 @@ class Planner:
         self._stalls.check_own_link()
         if self.phase is Phase.COLLECTING:
             self._slow_members.review_collection()
+            self._widths.review_collection()
             return
         indices = self._state.members.indices
         progresses = {indices[key]: seen.progress for key, seen in self._detector.online.items() if key in indices}

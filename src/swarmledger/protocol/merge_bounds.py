@@ -20,7 +20,11 @@ class MergeBound:
         if updates is not self._updates:
             settings, self._updates = self._settings, updates
             terms = [
-                (item.sample_count, item.distance, f"int{item.code_bits}" if item.code_bits else settings.update_encoding)
+                (
+                    item.sample_count,
+                    item.distance,
+                    f"int{item.code_bits}" if item.code_bits else settings.update_encoding,
+                )
                 for item in updates
             ]
             self._max_distance = compute_max_distance(

@@ -229,6 +229,14 @@ def compute_plan_id(merge_id: bytes, owner_weights: bytes, excluded_owners: tupl
     return hash_value((merge_id, owner_weights, excluded_owners))[:8]
 
 
+class UploadProfile(Record, frozen=True):
+    """A site's last update with 8 bits per code. It was announced `lead_seconds` before the seal of its round."""
+
+    update_bytes: int
+    bytes_per_code_bit: int
+    lead_seconds: float
+
+
 class DataProgress(Record, frozen=True):
     """The part of a peer's progress that describes its transfers and stored models."""
 
@@ -248,6 +256,8 @@ class DataProgress(Record, frozen=True):
     """See `DiskWatchdog.delay_seconds`."""
     slow_links: tuple[int, ...] = ()
     """The member indices of `LinkHealth.list_slow_keys`."""
+    upload_profile: UploadProfile | None = None
+    """Only in an `int8` study, at a peer with a link rate."""
 
 
 class Progress(DataProgress, frozen=True, kw_only=True):
@@ -325,6 +335,10 @@ class Directive(Record, frozen=True, tag=1):
     """Counts the repetitions of the round's merge. See `planning/mismatches.py`."""
     attestations: tuple[Attestation, ...] = ()
     """Those that the members had reported when `entry` was proposed."""
+    narrow_code_bits: tuple[tuple[int, int], ...] = ()
+    """By member index, the width for an update whose submission has not started. See `planning/code_widths.py`."""
+    refuses_narrow_updates: bool = False
+    """Whether the sites have to replace their narrow updates by the 8-bit encodings."""
 
     @property
     def version(self) -> tuple[int, Ballot, int]:

@@ -188,6 +188,8 @@ class Leader:
             decision=value if isinstance(value, Decision) else None,
             scale=plan.scale,
             merge_attempt=plan.merge_attempt,
+            narrow_code_bits=() if entry else plan.narrow_code_bits,
+            refuses_narrow_updates=plan.refuses_narrow_updates and not entry,
             stall=None if value else plan.stall,
             predicted_updates=() if entry else plan.predicted_updates,
             max_predicted_distance=plan.max_predicted_distance,

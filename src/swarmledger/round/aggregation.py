@@ -1,15 +1,18 @@
 """What differs between a plain and a masked round, and the plain implementation. round/secure/ has the masked one."""
 
+import functools
 from collections.abc import Mapping
 from typing import Protocol
 
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.narrow_updates import allows_narrow_updates
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.codecs import create_codec
 from swarmledger.protocol.messages import Announcement, Directive, SeedRequest
 from swarmledger.round.inputs import Inputs
 from swarmledger.round.merge import Merge
+from swarmledger.round.narrow_submission import NarrowSubmission
 from swarmledger.round.reduce import PlainReducer, Reducer
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import PlainSubmission, Submission
@@ -88,9 +91,11 @@ class PlainAggregation:
         self._inputs = inputs
         self._services = services
         self._layout = layout = services.store.files.layout
-        self._codec = create_codec(
-            layout, settings.compression, settings.merge, settings.clip_distance, state.entry_hash
+        self._create_codec = functools.partial(
+            create_codec, layout, settings.compression, settings.merge, settings.clip_distance, state.entry_hash
         )
+        self._codec = self._create_codec()
+        self._narrow_code_bits = 0
         if update_bytes is None:
             # The size of a lossless update depends on the training, and a low guess would make a slow site late.
             fraction = 1.0 if settings.compression == "lossless" else self._codec.estimate_encoded_fraction()
@@ -99,11 +104,16 @@ class PlainAggregation:
         self.merged_encoding: str = settings.compression
 
     def apply_directive(self, directive: Directive) -> Directive:
+        index = self._state.members.indices.get(self._services.signer.key, -1)
+        self._narrow_code_bits = dict(directive.narrow_code_bits).get(index, 0)
         return directive
 
     def create_submission(self, member_name: str, sample_count: int, scratch: Scratch) -> Submission:
         services = self._services
-        return PlainSubmission(member_name, sample_count, scratch, self._codec, services)
+        submission = PlainSubmission(member_name, sample_count, scratch, self._codec, services)
+        if (code_bits := self._narrow_code_bits) and allows_narrow_updates(self._state):
+            return NarrowSubmission(submission, code_bits, self._create_codec(code_bits), services)
+        return submission
 
     def get_object_id(self, update_id: bytes) -> bytes:
         return update_id
@@ -113,6 +123,7 @@ class PlainAggregation:
         self._inputs.add_object(submission.update_id, submission.chunks)
 
     def finish_update(self, submission: Submission, header: UpdateHeader) -> UpdateHeader:
+        submission = submission.fallback if isinstance(submission, NarrowSubmission) else submission
         # A corrupt chunk has left the set, and the estimate must stay positive.
         self.update_bytes = submission.chunks.count_bytes(range(self._layout.chunk_count)) or self.update_bytes
         return header

@@ -5,11 +5,14 @@ import contextlib
 from collections.abc import Iterator, Mapping
 
 from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.narrow_updates import FULL_CODE_BITS, allows_narrow_updates
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
-from swarmledger.protocol.messages import Announcement
+from swarmledger.merge.codecs.sizes import estimate_code_bit_fraction
+from swarmledger.protocol.messages import Announcement, Directive, UploadProfile
 from swarmledger.protocol.phases import log_phase
 from swarmledger.round.aggregation import Aggregation
+from swarmledger.round.narrow_submission import NarrowSubmission
 from swarmledger.round.services import RoundServices
 from swarmledger.round.submit import Submission
 from swarmledger.round.upload import Upload
@@ -34,6 +37,8 @@ class OwnUpdate:
         self._submission: Submission | None = None
         self._owners: Mapping[int, Key] = {}
         self._upload = self._create_upload()
+        self._announced_at: float | None = None
+        self._sealed_at: float | None = None
 
     @property
     def announcement(self) -> Announcement | None:
@@ -54,9 +59,27 @@ class OwnUpdate:
         """Return the time until the owners have the announced update."""
         if self._submission is None:
             return 0.0
-        return self._upload.estimate_remaining_seconds(
-            self._aggregation.update_bytes, self._services.context.get_time()
-        )
+        byte_count = self._aggregation.update_bytes
+        if isinstance(self._submission, NarrowSubmission):
+            byte_count -= (FULL_CODE_BITS - self._submission.code_bits) * self._estimate_code_bit_bytes()
+        return self._upload.estimate_remaining_seconds(byte_count, self._services.context.get_time())
+
+    def describe_upload(self) -> UploadProfile | None:
+        """Return what the next round's allocation of narrow updates needs. Call at the end of the round."""
+        if not allows_narrow_updates(self._state):
+            return None
+        lead_seconds = 0.0
+        if self._announced_at is not None:
+            lead_seconds = max(0.0, (self._sealed_at or self._services.context.get_time()) - self._announced_at)
+        return UploadProfile(self._aggregation.update_bytes, self._estimate_code_bit_bytes(), lead_seconds)
+
+    def apply_directive(self, directive: Directive) -> None:
+        """Replace a narrow update that the leader refuses. Its header keeps the `update_hash`."""
+        if directive.sealed_updates and self._sealed_at is None:
+            self._sealed_at = self._services.context.get_time()
+        submission = self._submission
+        if directive.refuses_narrow_updates and isinstance(submission, NarrowSubmission) and self.header is not None:
+            self.sign_update(submission.fallback, submission.create_fallback_header(self.header))
 
     @contextlib.contextmanager
     def open_submission(self, sample_count: int) -> Iterator[Submission]:
@@ -136,6 +159,9 @@ class OwnUpdate:
 
         return BulkReply(send_update_chunks)
 
+    def _estimate_code_bit_bytes(self) -> int:
+        return int(self._aggregation.update_bytes * estimate_code_bit_fraction(self._services.store.files.layout))
+
     def _create_upload(self) -> Upload:
         services = self._services
         upload = Upload(services.signer.key, services.store.files.layout.chunk_count, services.bandwidth)
@@ -144,6 +170,7 @@ class OwnUpdate:
 
     def _announce_submission(self, submission: Submission) -> None:
         self._submission = submission
+        self._announced_at = self._announced_at or self._services.context.get_time()
         self.was_announced = True
         self._aggregation.publish_update(submission)
         self._upload = self._create_upload()

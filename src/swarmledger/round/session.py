@@ -141,6 +141,7 @@ class RoundSession:
             self._predicted_updates = ()
         if self._aggregation.scale != previous_scale:
             self.own_update.restart_upload()
+        self.own_update.apply_directive(directive)
         return directive
 
     def _advance_merge(self, directive: Directive | None, announcements: Announcements) -> None:

@@ -52,6 +52,7 @@ class FormatRules:
         self.has_commands = version >= 5
         """The log orders approvals and evaluations. Before, an entry has the signed records that it relies on."""
         self.has_masking_keys = version >= 5
+        self.has_narrow_updates = version >= 5
 
 
 @functools.cache

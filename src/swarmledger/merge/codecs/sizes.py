@@ -30,3 +30,9 @@ def estimate_update_size(layout: ModelLayout, encoding: str) -> int:
             size = min(size, math.prod(spec.shape) * bits_per_element / 8)
         total_size += size
     return math.ceil(total_size)
+
+
+def estimate_code_bit_fraction(layout: ModelLayout) -> float:
+    """Return the fraction of an int8 update's bytes that each bit per code takes."""
+    full_size, half_size = (estimate_update_size(layout, encoding) for encoding in ("int8", "int4"))
+    return (full_size - half_size) / (CODE_BITS["int8"] - CODE_BITS["int4"]) / max(1, full_size)

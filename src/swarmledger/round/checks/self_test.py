@@ -155,8 +155,8 @@ _CASES = (
     _Case("lossless", "mean", ("c48e3e7d52ec1f8f", "975c5acd8a9967ce")),
     _Case("lossless", "clipped_mean", ("c48e3e7d52ec1f8f", "17edb56baa38aa9c")),
     _Case("lossless", "median", ("c48e3e7d52ec1f8f", "1124defb73ec8246")),
-    _Case("int8", "mean", ("6843543de6e6aa9c", "9a5a677c2e95ed92")),
-    _Case("int8", "clipped_mean", ("6843543de6e6aa9c", "6841e253f4a23e6f")),
+    _Case("int8", "mean", ("7da5d007d9cfe92b", "7c3ed04fda8c3741")),
+    _Case("int8", "clipped_mean", ("7da5d007d9cfe92b", "8b0e6ec0908ddc03")),
     _Case("int4", "mean", ("54d542a16ff82f94", "e209c5be68d61b2a")),
     _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
     _Case("int2", "mean", ("716f1118cd9e4dcf", "b6646047ac584d82")),
@@ -168,7 +168,7 @@ _CASES = (
 # Without `csrc/`, an update has raw bytes in place of its lossless deltas. The merged model is the same.
 _UPDATE_DIGESTS_WITHOUT_DELTAS = {
     "lossless": "2b49e1d0ca3bd230",
-    "int8": "364ad46576b3f595",
+    "int8": "9b850dd5c4f2942d",
     "int4": "cb6c0736a4f3bc3a",
     "int2": "d95805984626ef6f",
 }

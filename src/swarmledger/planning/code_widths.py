@@ -1,0 +1,124 @@
+"""Which sites upload narrow updates, and with how many bits per code.
+
+The allocation predicts the round from the previous merge. It affects only the time: the collector seals no list that
+exceeds the error limit of `ledger/narrow_updates.py`, and makes the sites send their 8-bit encodings instead.
+"""
+
+import bisect
+import math
+import statistics
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from swarmledger.ledger.entry import UpdateHeader
+from swarmledger.ledger.narrow_updates import (
+    FULL_CODE_BITS,
+    VARIANCE_FACTORS,
+    allows_narrow_updates,
+    compute_variance_ratio,
+    compute_variance_shares,
+    exceeds_error_limit,
+)
+from swarmledger.ledger.signing import Key
+from swarmledger.planning.collection import UpdateCollector
+from swarmledger.planning.member_table import MemberTable
+from swarmledger.planning.plan import PlanDraft
+from swarmledger.protocol.failure_detector import FailureDetector
+from swarmledger.protocol.messages import UploadProfile
+
+# Below the ledger's limit, so that the usual change of the sites' steps causes no second upload.
+PLANNED_VARIANCE_RATIO = 1.35
+# Measured rates of equal links differ by about this factor, so a smaller difference of two times is no gain.
+_MIN_TIME_RATIO = 1.25
+_MIN_GAIN_SECONDS = 0.25
+
+
+class SiteUpload(NamedTuple):
+    profile: UploadProfile
+    link_bytes_per_second: float
+
+    def estimate_seconds(self, code_bits: int = FULL_CODE_BITS) -> float:
+        saved_bytes = (FULL_CODE_BITS - code_bits) * self.profile.bytes_per_code_bit
+        return (self.profile.update_bytes - saved_bytes) / self.link_bytes_per_second
+
+
+def allocate_code_bits(uploads: Mapping[Key, SiteUpload], shares: Mapping[Key, float]) -> dict[Key, int]:
+    """Return the narrow widths that end the last upload earliest. Each site keeps as many bits as fit in that time.
+
+    Times count from the last site's submission. A commit also needs a majority's download, so no upload has to be
+    shorter than that. A site without an item in `shares` keeps 8 bits.
+    """
+    if not uploads:
+        return {}
+    min_lead_seconds = min(upload.profile.lead_seconds for upload in uploads.values())
+    end_times = {
+        key: {
+            code_bits: upload.estimate_seconds(code_bits) - (upload.profile.lead_seconds - min_lead_seconds)
+            for code_bits in (FULL_CODE_BITS, *(VARIANCE_FACTORS if key in shares else ()))
+        }
+        for key, upload in uploads.items()
+    }
+
+    def select_widths(seconds: float) -> dict[Key, int]:
+        widths = {key: max(bits for bits in times if times[bits] <= seconds) for key, times in end_times.items()}
+        return {key: code_bits for key, code_bits in widths.items() if code_bits != FULL_CODE_BITS}
+
+    def is_accurate(seconds: float) -> bool:
+        return compute_variance_ratio(shares, select_widths(seconds)) <= PLANNED_VARIANCE_RATIO
+
+    download_seconds = statistics.median(upload.estimate_seconds() for upload in uploads.values())
+    min_seconds = max(_MIN_TIME_RATIO * download_seconds, *(min(times.values()) for times in end_times.values()))
+    full_seconds = max(times[FULL_CODE_BITS] for times in end_times.values())
+    max_seconds = min(full_seconds / _MIN_TIME_RATIO, full_seconds - _MIN_GAIN_SECONDS)
+    all_times = {min_seconds, *(seconds for times in end_times.values() for seconds in times.values())}
+    candidates = sorted(seconds for seconds in all_times if min_seconds <= seconds <= max_seconds)
+    index = bisect.bisect_left(candidates, True, key=is_accurate)
+    return select_widths(candidates[index]) if index < len(candidates) else {}
+
+
+class WidthAllocator:
+    """Serves one planner. Without `close_early`, the sites end their uploads by the deadline, so it allocates none."""
+
+    def __init__(
+        self,
+        draft: PlanDraft,
+        table: MemberTable,
+        collector: UpdateCollector,
+        detector: FailureDetector,
+        last_updates: Sequence[UpdateHeader],
+    ) -> None:
+        self._draft = draft
+        self._table = table
+        self._collector = collector
+        self._detector = detector
+        self._state = state = draft.state
+        self._clip_distance = state.settings.effective_clip_distance
+        is_enabled = allows_narrow_updates(state) and state.settings.close_early
+        self._shares = compute_variance_shares(last_updates, self._clip_distance) if is_enabled else {}
+        self._narrow_keys: set[Key] = set()
+        self._full_upload_seconds = -math.inf
+        """The longest upload of an 8-bit encoding among `_narrow_keys`."""
+
+    def review_collection(self) -> None:
+        """The widths share one error limit, so they are final once a site may have used its own."""
+        draft, table = self._draft, self._table
+        if not self._shares or table.refuses_narrow_updates:
+            return
+        if self._narrow_keys.isdisjoint(table.announced.keys() | table.submitting):
+            self._allocate_widths()
+        elif draft.now >= draft.deadline - _MIN_TIME_RATIO * self._full_upload_seconds and not table.submitting:
+            # The sites that are still training may miss the deadline, by which a second upload has to end.
+            if exceeds_error_limit(self._collector.selection.updates, self._clip_distance):
+                self._collector.refuse_narrow_updates()
+
+    def _allocate_widths(self) -> None:
+        uploads = {}
+        for key in self._table.training | self._table.announced.keys():
+            progress = self._detector.online[key].progress
+            if progress.upload_profile and progress.link_bytes_per_second:
+                uploads[key] = SiteUpload(progress.upload_profile, progress.link_bytes_per_second)
+        widths = allocate_code_bits(uploads, self._shares)
+        self._narrow_keys = set(widths)
+        self._full_upload_seconds = max((uploads[key].estimate_seconds() for key in widths), default=-math.inf)
+        indices = self._state.members.indices
+        self._draft.set_narrow_code_bits(tuple(sorted((indices[key], bits) for key, bits in widths.items())))
