@@ -25,6 +25,7 @@ from harness.site import Site
 from swarmledger.client.client import Client
 
 ENCODINGS = ("lossless", "int8", "int4", "int2", "secure", "secure-int2")
+MAX_COMPARED_ELEMENT_COUNT = 25_000_000
 
 
 class Workload(NamedTuple):
@@ -44,6 +45,7 @@ WORKLOADS = {
     "bfloat16": Workload("benchmarks.fashion_mnist_variants.Bfloat16", 8, 30),
     "bfloat16-small-steps": Workload("benchmarks.fashion_mnist_variants.Bfloat16SmallSteps", 8, 30),
     "embedding": Workload("benchmarks.token_prediction.TokenPrediction", 8, 40),
+    "language-model": Workload("benchmarks.language_model.LanguageModel", 3, 8),
     "pretrained": Workload("benchmarks.pretrained_vision.FullFineTuning", 5, 10),
     "pretrained-lora": Workload("benchmarks.pretrained_vision.LoraFineTuning", 5, 10),
 }
@@ -86,6 +88,12 @@ def run_study(options, encoding, seed):
             launcher.wait()
 
 
+def sample_rows(weights):
+    """Return evenly spaced rows of the matrices, or all of a small model's."""
+    stride = 1 + sum(values.size for values in weights.values()) // MAX_COMPARED_ELEMENT_COUNT
+    return {name: values[::stride] for name, values in weights.items() if values.ndim >= 2}
+
+
 def count_moved_elements(base, updates, merged):
     """Return how many elements of matrices no site changed, and how many of these the merge changed."""
     counts = np.zeros(2, int)
@@ -115,8 +123,9 @@ def train_model(workload, clients):
                     f"round {round_number} did not merge all {len(clients)} updates within 60 s: {entry}"
                 )
             base, model = model, clients[0].get_model(round_number).weights
-            errors.append(measure_merge_error(base, updates, workload.sample_counts, model))
-            element_counts += count_moved_elements(base, updates, model)
+            base_rows, merged_rows, *update_rows = map(sample_rows, [base, model, *updates])
+            errors.append(measure_merge_error(base_rows, update_rows, workload.sample_counts, merged_rows))
+            element_counts += count_moved_elements(base_rows, update_rows, merged_rows)
             if any(values.min() < 0 for name, values in model.items() if name.endswith("running_var")):
                 raise HarnessError(f"the model of round {round_number} has a negative variance")
     unchanged_count, moved_count = element_counts.tolist()
@@ -146,7 +155,12 @@ def main():
     parser.add_argument("--peers", type=int, help="instead of the workload's number of sites; not for demo")
     parser.add_argument("--rounds", type=int, help="instead of the workload's number of rounds; not for demo")
     parser.add_argument("--base-port", type=int, default=26000, help="not for demo")
-    parser.add_argument("--data-directory", type=Path, default=DEFAULT_DATA_DIRECTORY, help="of Fashion-MNIST")
+    parser.add_argument(
+        "--data-directory",
+        type=Path,
+        default=DEFAULT_DATA_DIRECTORY,
+        help="of Fashion-MNIST, or for the language model's checkpoint",
+    )
     parser.add_argument("--pretrained-model", help="a local copy of facebook/dinov2-small")
     options = parser.parse_args()
     raise_open_file_limit()

@@ -18,7 +18,7 @@ from swarmledger import Client  # noqa: E402
 from swarmledger.client import readers  # noqa: E402
 from swarmledger.client.http import ApiConnection  # noqa: E402
 from swarmledger.client.model import download_model  # noqa: E402
-from swarmledger.torch import SwarmCallback, save_model, shards, streams  # noqa: E402
+from swarmledger.torch import SwarmCallback, host_buffers, save_model, shards, streams  # noqa: E402
 
 
 class ScaledLoad(nn.Linear):
@@ -51,7 +51,7 @@ def assert_holds_model(state, content):
 
 @pytest.fixture
 def training(start_fake_peer, serialize_model, monkeypatch):
-    monkeypatch.setattr(shards, "BATCH_BYTES", 16)
+    monkeypatch.setattr(host_buffers, "BATCH_BYTES", 16)
     peer = start_fake_peer(serialize_model(model := create_model()), auto_commit=True)
 
     def commit_other_values():
@@ -96,7 +96,7 @@ def test_interrupted_download_leaves_a_whole_model(training, monkeypatch, reques
     previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, previous_handler))
     peer, model, callback = training
-    owner, name = (streams, "map_tensors") if phase == "copy" else (shards.ShardGroup, "scatter_tensor")
+    owner, name = (streams, "map_tensors") if phase == "copy" else (shards.ShardGroup, "scatter_rows")
     function = getattr(owner, name)
 
     def interrupt_once(*arguments):

@@ -25,7 +25,7 @@ from torch.utils.data import DataLoader
 
 import swarmledger.lightning
 import swarmledger.transformers
-from swarmledger.torch import SwarmCallback, shards
+from swarmledger.torch import SwarmCallback, host_buffers
 from swarmledger.torch.state import normalize_name
 
 ROUND_COUNT = 3
@@ -264,7 +264,7 @@ def run_rank(function, rank, rank_count, store_path, *arguments):
     torch.set_num_threads(1)
     warnings.simplefilter("ignore")
     # Several tensors then share a batch, and others exceed it.
-    shards.BATCH_BYTES = 200
+    host_buffers.BATCH_BYTES = 200
     variables = {"RANK": rank, "LOCAL_RANK": rank, "WORLD_SIZE": rank_count, "LOCAL_WORLD_SIZE": rank_count}
     os.environ.update({name: str(value) for name, value in variables.items()}, MASTER_ADDR="127.0.0.1", MASTER_PORT="0")
     _reset_accelerate()

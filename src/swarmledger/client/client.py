@@ -5,14 +5,16 @@ base model is the newest committed one. All state of a training loop lives in th
 """
 
 import contextlib
+import functools
 import os
 import time
-from collections.abc import Generator
+from collections.abc import Generator, Mapping
 from pathlib import Path
 from typing import Any, Self, SupportsIndex
 
+from swarmledger.client.buffers import prepare_spare_buffer
 from swarmledger.client.http import DEFAULT_TIMEOUT_SECONDS, ApiConnection, HttpStatusError
-from swarmledger.client.model import Model, WeightReceiver, download_model, read_weights
+from swarmledger.client.model import Model, WeightReceiver, Weights, download_model, read_into_arrays, read_weights
 from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
@@ -107,14 +109,23 @@ class Client:
         """Return the outcome of this site's update for `round_number`, or None if the peer has none."""
         return fetch_outcome(self._connection, round_number)
 
-    def get_model(self, round_number: int | None = None, timeout_seconds: float | None = 300) -> Model:
-        """Download the model of a committed round, by default the newest. Retries outages for `timeout_seconds`."""
-        backoff = Backoff(timeout_seconds)
+    def get_model(
+        self,
+        round_number: int | None = None,
+        timeout_seconds: float | None = 300,
+        *,
+        destination: Weights | None = None,
+    ) -> Model:
+        """Download the model of a committed round, by default the newest. Retries outages for `timeout_seconds`.
+
+        With a `destination`, the model overwrites those arrays. After an error they may hold a part of it.
+        """
+        backoff, receive_weights = Backoff(timeout_seconds), self._select_receiver(destination)
         while True:
             try:
                 connection = self._connection.limit_timeouts(backoff.attempt_timeout_seconds)
                 selected_round = self._get_latest_round(connection) if round_number is None else round_number
-                return download_model(connection, selected_round, 0, self.receive_weights)
+                return download_model(connection, selected_round, 0, receive_weights)
             except SwarmLedgerError as error:
                 # Retention can prune the newest model between the two requests.
                 is_overtaken = round_number is None and isinstance(error, HttpStatusError) and error.code == "pruned"
@@ -158,19 +169,20 @@ class Client:
             return None
         if not self.dry_run:
             announce_training(self._connection)
-        model = self._download_base_model(status, wait_seconds=0)
-        return self._create_task(model, self._fetch_trainer_status())
+        model = self._download_base_model(status, 0, self.receive_weights)
+        return self._create_task(model, self._fetch_trainer_status(), self.receive_weights)
 
-    def iter_tasks(self) -> Generator[Task, None, None]:
+    def iter_tasks(self, *, destination: Weights | None = None) -> Generator[Task, None, None]:
         """Yield one task per open round until the study finishes or this site leaves it. Waits through outages.
 
         A round gets another task if its update was submitted, but neither the peer nor this client has it any more.
+        With a `destination`, each task's `weights` are those arrays, which have a whole model only when it is yielded.
         """
-        previous_task = None
+        previous_task, receive_weights = None, self._select_receiver(destination)
         lease = TrainerLease(self._connection)
         with contextlib.ExitStack() as on_exit:
             on_exit.callback(lease.close)
-            while (task := self._wait_for_task(previous_task, lease)) is not None:
+            while (task := self._wait_for_task(previous_task, lease, receive_weights)) is not None:
                 is_first_task = previous_task is None
                 previous_task = task
                 try:
@@ -218,7 +230,14 @@ class Client:
             check_preprocessing_fingerprint(self._preprocessing_fingerprint, status.get("preprocessing_fingerprint"))
         return status
 
-    def _wait_for_task(self, previous_task: Task | None, lease: TrainerLease) -> Task | None:
+    def _select_receiver(self, destination: Weights | None) -> WeightReceiver:
+        if not isinstance(destination, Mapping | None):
+            raise TypeError(f"destination must map tensor names to arrays, got {type(destination).__name__}")
+        return self.receive_weights if destination is None else functools.partial(read_into_arrays, destination)
+
+    def _wait_for_task(
+        self, previous_task: Task | None, lease: TrainerLease, receive_weights: WeightReceiver
+    ) -> Task | None:
         backoff = Backoff()
         model = None
         is_first_task = previous_task is None
@@ -240,11 +259,11 @@ class Client:
                             previous_task = None
                         backoff = Backoff()
                         continue
-                elif (task := self._create_task(model, status)) is not None:
+                elif (task := self._create_task(model, status, receive_weights)) is not None:
                     return task
                 elif self._should_download(model, status):
                     model = None  # Frees the outdated model before the next one is allocated.
-                    model = self._download_base_model(status, _LONG_POLL_SECONDS)
+                    model = self._download_base_model(status, _LONG_POLL_SECONDS, receive_weights)
                     continue
                 backoff.sleep(f"the peer's state is {status['state']}")
             except SwarmLedgerError as error:
@@ -264,19 +283,22 @@ class Client:
         is_current = model is not None and model.round == status["committed_round"]
         return not is_current and (status["state"] in ("ready", "catching_up") or self._can_train(status))
 
-    def _download_base_model(self, status: Status, wait_seconds: float) -> Model | None:
+    def _download_base_model(
+        self, status: Status, wait_seconds: float, receive_weights: WeightReceiver
+    ) -> Model | None:
         try:
-            return download_model(self._connection, status["committed_round"], wait_seconds, self.receive_weights)
+            return download_model(self._connection, status["committed_round"], wait_seconds, receive_weights)
         except HttpStatusError as error:
             # A newer round was committed, or the peer restarted, after `status` was read.
             if error.code in ("pruned", "not_committed"):
                 return None
             raise
 
-    def _create_task(self, model: Model | None, status: Status) -> Task | None:
+    def _create_task(self, model: Model | None, status: Status, receive_weights: WeightReceiver) -> Task | None:
         if model is None or model.round != status["committed_round"] or not self._can_train(status):
             return None
-        model.prepare_next_download()
+        if receive_weights is read_weights:
+            prepare_spare_buffer(model.layout.data_size)
         return Task(self._connection, model, status, self.dry_run)
 
     def _can_train(self, status: Status) -> bool:

@@ -1,21 +1,23 @@
 """Download of a committed model. It is returned only once verified."""
 
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from http.client import HTTPResponse
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from swarmledger.channels import HEADER_DIGEST_HEADER
-from swarmledger.client.buffers import allocate_buffer, prepare_spare_buffer
+from swarmledger.client.buffers import allocate_buffer
 from swarmledger.client.handover import Channel
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.client.readers import FileReader, ModelReader, StreamReader, UnusableFileError
 from swarmledger.client.retry import logger
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError, compute_tensor_size
+from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError, compute_tensor_size, describe_tensor
 
 TRANSFER_TIMEOUT_SECONDS = 120.0
 
@@ -33,10 +35,6 @@ class Model:
     weights: Weights = field(repr=False)
     layout: ModelLayout = field(repr=False)
 
-    def prepare_next_download(self) -> None:
-        if self.weights:
-            prepare_spare_buffer(self.layout.data_size)
-
 
 def read_weights(reader: ModelReader) -> Weights:
     """Return arrays that are views of one new buffer."""
@@ -47,6 +45,27 @@ def read_weights(reader: ModelReader) -> Weights:
         weights[spec.name] = data[begin:end].view(NUMPY_DTYPES[spec.dtype]).reshape(spec.shape)
         begin = end
     return weights
+
+
+def read_into_arrays(arrays: Mapping[str, NDArray[Any]], reader: ModelReader) -> Weights:
+    """Overwrite `arrays`, and return them. Raises ValueError before any write if they do not fit the model."""
+    specs = reader.layout.tensors
+    if names := arrays.keys() ^ {spec.name for spec in specs}:
+        raise ValueError(f"only one of destination and the model has {describe_tensor(min(names, key=str))}")
+    for spec in specs:
+        name, array, dtype, shape = spec.name, arrays[spec.name], NUMPY_DTYPES[spec.dtype], spec.shape
+        is_usable = isinstance(array, np.ndarray) and array.flags.writeable and array.flags.c_contiguous
+        if not is_usable or (array.dtype, array.shape) != (dtype, shape):
+            raise ValueError(
+                f"{describe_tensor(name)} of destination must be a writable, C-contiguous numpy.ndarray of {dtype} "
+                f"with shape {list(shape)}"
+            )
+    extents = sorted((array.ctypes.data, array.nbytes, name) for name, array in arrays.items() if array.size)
+    for (address, byte_count, name), (next_address, _, next_name) in itertools.pairwise(extents):
+        if address + byte_count > next_address:
+            raise ValueError(f"{describe_tensor(name)} of destination shares memory with {next_name!r}")
+    reader.read_into([arrays[spec.name].reshape(-1).view(np.uint8).data for spec in specs])
+    return dict(arrays)
 
 
 def download_model(

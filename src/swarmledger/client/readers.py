@@ -16,14 +16,15 @@ from http.client import HTTPResponse
 from typing import Protocol
 
 from swarmledger.client.threads import count_usable_cores, run_in_threads
+from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk, hash_chunks
+from swarmledger.merge.manifest import DIGEST_SIZE, hash_chunk, split_digests
 from swarmledger.merge.schema import HEADER_PREFIX_BYTES, SchemaError, parse_header, parse_header_length
 
 _STREAM_BLOCK_BYTES = 2 * 1024 * 1024
-# Small enough to stay in the core's cache between the copy and the digest.
-_FILE_BLOCK_BYTES = 1024 * 1024
-_MIN_BYTES_PER_THREAD = 4 * 1024 * 1024
+# A thread releases the GIL once per block, and waits tens of microseconds to get it back.
+_MAX_FILE_BLOCK_BYTES = 8 * 1024 * 1024
+_MIN_BYTES_PER_THREAD = 2 * 1024 * 1024
 
 
 class UnusableFileError(Exception):
@@ -60,32 +61,39 @@ class FileReader:
     def read_into(self, buffers: Sequence[memoryview]) -> None:
         offsets = list(itertools.accumulate(map(len, buffers), initial=self._offset))
         begin, end, chunk_size = offsets[0], offsets[-1], self.layout.chunk_size
-        block_size = max(chunk_size, _FILE_BLOCK_BYTES)
-        thread_count = min(count_usable_cores(), (end - begin) // _MIN_BYTES_PER_THREAD)
-        last_end = min(end + -end % chunk_size, self.layout.data_size)
+        thread_count = max(1, min(count_usable_cores(), (end - begin) // _MIN_BYTES_PER_THREAD))
+        chunk_offsets = range(begin - begin % chunk_size, end if begin < end else 0, chunk_size)
+        chunk_count = max(1, min(_MAX_FILE_BLOCK_BYTES // chunk_size, -(-len(chunk_offsets) // thread_count)))
 
-        def copy_block(block_begin: int) -> None:
-            block_end = min(block_begin + block_size, last_end)
-            pieces = list(_slice_buffers(buffers, offsets, max(begin, block_begin), min(end, block_end)))
-            if len(pieces[0]) == block_end - block_begin:
-                self._read_chunks(pieces[0], block_begin)
-                return
-            block, offset = memoryview(bytearray(block_end - block_begin)), max(0, begin - block_begin)
-            self._read_chunks(block, block_begin)
-            for piece in pieces:
-                piece[:] = block[offset : offset + len(piece)]
-                offset += len(piece)
+        def copy_block(first_index: int) -> None:
+            chunks: list[memoryview] = []
+            split_chunks = []
+            for offset in chunk_offsets[first_index : first_index + chunk_count]:
+                byte_count = min(chunk_size, self.layout.data_size - offset)
+                pieces = list(_slice_buffers(buffers, offsets, max(begin, offset), min(end, offset + byte_count)))
+                chunks.append(pieces[0] if len(pieces[0]) == byte_count else memoryview(bytearray(byte_count)))
+                if chunks[-1] is not pieces[0]:
+                    split_chunks.append((chunks[-1][max(0, begin - offset) :], pieces))
+            self._read_chunks(chunks, chunk_offsets[first_index])
+            for data, pieces in split_chunks:
+                for piece in pieces:
+                    piece[:], data = data[: len(piece)], data[len(piece) :]
 
-        if begin < end:
-            run_in_threads(copy_block, range(begin - begin % chunk_size, end, block_size), thread_count)
+        run_in_threads(copy_block, range(0, len(chunk_offsets), chunk_count), thread_count)
         self._offset = end
 
-    def _read_chunks(self, block: memoryview, data_offset: int) -> None:
+    def _read_chunks(self, chunks: list[memoryview], data_offset: int) -> None:
+        """Each chunk is hashed while the core's cache holds it."""
         chunk_size = self.layout.chunk_size
-        if os.preadv(self._descriptor, [block], len(self.layout.header) + data_offset) < len(block):
-            raise UnusableFileError("it is truncated")
-        chunks = [block[offset : offset + chunk_size] for offset in range(0, len(block), chunk_size)]
-        for index, digest in enumerate(hash_chunks(chunks), data_offset // chunk_size):
+        ranges = tuple(zip(chunks, itertools.count(len(self.layout.header) + data_offset, chunk_size)))
+        if native.HAS_BATCH_DIGESTS:
+            sizes, joined_digests = native.batch.read_and_hash(self._descriptor, ranges)
+            results = list(zip(sizes, split_digests(joined_digests), strict=True))
+        else:
+            results = [(os.preadv(self._descriptor, [chunk], offset), hash_chunk(chunk)) for chunk, offset in ranges]
+        for index, (chunk, (size, digest)) in enumerate(zip(chunks, results, strict=True), data_offset // chunk_size):
+            if size < len(chunk):
+                raise UnusableFileError("it is truncated")
             if digest != self._manifest[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]:
                 raise UnusableFileError(f"chunk {index} has another digest")
 

@@ -42,19 +42,18 @@ class InvalidUpdateError(RequestError):
 
 
 class LazyWeights(NamedTuple):
-    """Arrays that need not be in memory together. `read_arrays` yields those of its names in order, at each call."""
+    """Arrays that need not be in memory together. `read_bytes` yields those of its names in order, at each call."""
 
     types: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]]
-    read_arrays: Callable[[list[str]], Iterable[NDArray[Any]]]
+    read_bytes: Callable[[list[str]], Iterator[memoryview]]
 
     def list_specs(self) -> list[TensorSpec]:
         types = self.types.items()
         return [TensorSpec(name, _DTYPE_NAMES.get(dtype) or dtype.name, shape) for name, (dtype, shape) in types]
 
     def iterate_parts(self, layout: ModelLayout) -> Iterator[memoryview]:
-        """Yield the bytes of each tensor, in the order of the canonical file."""
-        for array in self.read_arrays([spec.name for spec in layout.tensors]):
-            yield np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+        """Yield the tensors' bytes, in the order of the canonical file."""
+        return self.read_bytes([spec.name for spec in layout.tensors])
 
 
 class Update:
@@ -143,7 +142,11 @@ def _convert_weights(weights: Mapping[str, ArrayLike]) -> LazyWeights:
         raise SchemaError(f"weights must be a mapping from tensor names to arrays, got {type(weights).__name__}")
     arrays = {name: _convert_array(name, value) for name, value in weights.items()}
     types = {name: (array.dtype, array.shape) for name, array in arrays.items()}
-    return LazyWeights(types, functools.partial(map, arrays.__getitem__))
+    return LazyWeights(types, functools.partial(_read_arrays, arrays))
+
+
+def _read_arrays(arrays: Mapping[str, NDArray[Any]], names: list[str]) -> Iterator[memoryview]:
+    return (arrays[name].reshape(-1).view(np.uint8).data for name in names)
 
 
 def create_evaluation(metrics: Metrics, sample_count: SupportsIndex | None) -> dict[str, Any]:

@@ -12,13 +12,14 @@ import torch
 from torch.optim import Optimizer
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.torch.dtensors import get_local_tensor
 from swarmledger.torch.optimization import (
     find_optimizers,
     flatten_optimizers,
     list_optimized_parameters,
     unwrap_optimizers,
 )
-from swarmledger.torch.state import sample_tensor
+from swarmledger.torch.state import is_dense_tensor, sample_tensor
 from swarmledger.torch.weight_copies import WeightCopies, is_builtin_optimizer
 
 _MAX_SAMPLED_PARAMETER_COUNT = 8
@@ -58,7 +59,9 @@ class ContinuityCheck:
         # Without samples of the last step, `check_step` takes the length of the second step after the load.
         step_distance = _compute_distance(*self._step_samples) if len(self._step_samples) == 2 else math.inf
         self.release()
-        parameters = [parameter for parameter in shared_parameters if parameter.requires_grad]
+        parameters = [
+            item for item in shared_parameters if item.requires_grad and is_dense_tensor(get_local_tensor(item))
+        ]
         self._parameters = parameters[:: len(parameters) // _MAX_SAMPLED_PARAMETER_COUNT + 1]
         replaced_sample = _sample_parameters(self._parameters)
         with self._copies.follow_parameters(self.optimizers):

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import torch
 
-from swarmledger.torch.state import Tensors, group_aliases, view_bytes
+from swarmledger.torch.host_buffers import iterate_bytes
+from swarmledger.torch.state import Tensors, copy_to_cpu, group_aliases
 
 logger = logging.getLogger("swarmledger.torch")
 
@@ -16,6 +17,14 @@ logger = logging.getLogger("swarmledger.torch")
 _RESERVED_BYTES = 1024**3
 _RESERVED_COPY_COUNT = 3
 _ALIGNMENT_BYTES = 64
+_MAX_MEMORY_COPY_BYTES = 256 * 1024**2
+
+
+def copy_temporarily(tensors: Tensors) -> Tensors:
+    """Return CPU copies. Large ones are in the page cache if possible, which the kernel can free for other uses."""
+    is_large = sum(value.nbytes for value in tensors.values()) > _MAX_MEMORY_COPY_BYTES
+    copies = copy_to_disk(tensors, Path(tempfile.gettempdir())) if is_large else {}
+    return copies | copy_to_cpu({name: tensors[name] for name in tensors.keys() - copies.keys()})
 
 
 def copy_to_disk(tensors: Tensors, directory: Path | None) -> Tensors:
@@ -31,7 +40,7 @@ def copy_to_disk(tensors: Tensors, directory: Path | None) -> Tensors:
             raise OSError("the trainer has no state directory")
         values = _write_values([tensors[names[0]] for names in groups], directory)
     except OSError as error:
-        logger.info("the large frozen local parameters have no copy, and are compared by their hashes: %s", error)
+        logger.info("%d large tensors get no copy on the disk: %s", len(groups), error)
         return {}
     return {name: value for names, value in zip(groups, values, strict=True) for name in names}
 
@@ -46,7 +55,7 @@ def _write_values(values: list[torch.Tensor], directory: Path) -> list[torch.Ten
                 raise OSError(f"{directory} has less than {required_bytes} free bytes")
             file.write(bytes(-file.tell() % _ALIGNMENT_BYTES))
             offsets.append(file.tell())
-            file.write(view_bytes(value.cpu().contiguous()).numpy().data)
+            file.writelines(iterate_bytes(value))
         file.flush()
         buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
     return [

@@ -13,6 +13,7 @@ import torch
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.dtensors import get_class_names, get_local_tensor, is_dtensor, replace_shard, select_shard
+from swarmledger.torch.host_buffers import copy_values
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
@@ -107,7 +108,7 @@ def _copy_plain_tensors(module: torch.nn.Module, tensors: Mapping[str, torch.Ten
 
     def copy_tensor(name: str) -> None:
         if name in trainable_names or not are_identical(targets[name], values[name]):
-            targets[name].copy_(values[name])
+            copy_values(targets[name], values[name])
 
     map_tensors(copy_tensor, {name: targets[name] for name in values})
     return {name: value for name, value in tensors.items() if name not in values}

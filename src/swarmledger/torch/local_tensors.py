@@ -200,7 +200,7 @@ class LocalTensorKeeper:
             self._initial_layers.remove_files(self._stored_names)
 
     def _gather_tensors(self, version: Version, names: Collection[str]) -> Tensors:
-        return self._selection.shards.gather_tensors(version, {name: name for name in names}) if names else {}
+        return self._selection.shards.gather_tensors(version, names) if names else {}
 
     def _keep_untrained_values(self, local_state: LocalState, new_names: set[str]) -> None:
         values = local_state.snapshot | local_state.untrained_values

@@ -13,13 +13,13 @@ import torch
 
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.text import format_list
+from swarmledger.torch.disk_copies import copy_temporarily
 from swarmledger.torch.dtensors import is_dtensor
 from swarmledger.torch.evaluation import use_mode
 from swarmledger.torch.forward_calls import ForwardWatcher
 from swarmledger.torch.state import (
     Tensors,
     are_identical,
-    copy_to_cpu,
     get_state,
     map_modules_by_prefix,
     map_parameters_to_state_names,
@@ -178,7 +178,7 @@ class ModelGuard:
         `block_name`, they raise.
         """
         with use_mode(self._module, is_training=True):
-            trained_tensors = copy_to_cpu(self._select_differing_tensors(committed_tensors))
+            trained_tensors = copy_temporarily(self._select_differing_tensors(committed_tensors))
             if trained_tensors and loads_committed_model:
                 self._tensors.load_tensors(committed_tensors)
         previous_tensors = committed_tensors | trained_tensors

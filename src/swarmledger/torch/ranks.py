@@ -16,7 +16,8 @@ import torch
 import torch.distributed as distributed
 
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.torch.state import Tensors, view_bytes
+from swarmledger.torch.host_buffers import view_bytes
+from swarmledger.torch.state import Tensors
 from swarmledger.torch.termination import WaitInterrupted
 
 _GROUP_TIMEOUT = timedelta(days=20)
@@ -41,6 +42,7 @@ class RankGroup:
     def __init__(self, is_enabled: bool = True) -> None:
         is_distributed = is_enabled and _is_distributed()
         self.rank = distributed.get_rank() if is_distributed else 0
+        self.count = distributed.get_world_size() if is_distributed else 1
         self._group = distributed.new_group(backend="gloo", timeout=_GROUP_TIMEOUT) if is_distributed else None
         self.collective_functions: dict[str, Callable[..., Any]] = {}
         self._is_alone = False

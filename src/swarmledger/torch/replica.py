@@ -84,15 +84,14 @@ class Replica:
     @contextmanager
     def receive_model(self) -> Iterator[None]:
         """The block downloads a model and loads it. If it fails in between, the module holds no part of that model."""
-        with use_mode(self._module, is_training=True):
-            try:
-                yield
-            finally:
-                with defer_signals():
-                    if names := self.receiver.overwritten_names.values():
-                        load_tensors(self._module, {name: self._match.values[name] for name in names})
-                        self.guard.record_committed_model()
-                    self.receiver.clear()
+        try:
+            yield
+        finally:
+            with defer_signals():
+                if names := self.receiver.overwritten_names.values():
+                    load_tensors(self._module, {name: self._match.values[name] for name in names})
+                    self.guard.record_committed_model()
+                self.receiver.clear()
 
     def load_committed_model(self, restored_names: Collection[str]) -> None:
         """Load the receiver's model. `restored_names` are the local tensors that an earlier process has trained."""
@@ -100,7 +99,9 @@ class Replica:
         if self._match.values:
             with defer_signals():
                 try:
-                    self.selection.load_file(match, match.backbone_values)
+                    loaded_ids = {id(self.receiver.tensors[name]) for name in self.receiver.overwritten_names}
+                    loaded_names = {name for name, value in match.values.items() if id(value) in loaded_ids}
+                    self.selection.load_file(match, loaded_names | match.backbone_values.keys())
                     self._replace_committed_copy(match)
                 finally:
                     self.guard.record_committed_model()
@@ -219,8 +220,8 @@ class Replica:
             )
 
     def list_shared_parameters(self) -> list[torch.nn.Parameter]:
-        names = map_parameters_to_state_names(self._module)
-        return [parameter for parameter, name in names.items() if name not in self.selection.matched_names]
+        local_names = self.selection.matched_names
+        return [value for name, value in self._module.named_parameters() if normalize_name(name) not in local_names]
 
     def get_shared_parameters(self) -> Tensors:
         """Return the module's own shared parameters, with the committed model's names."""

@@ -220,10 +220,10 @@ class TensorSelection:
             if name in shared_names or not (has_same_shape or can_be_buffer):
                 raise SchemaError(f"{describe_tensor(name)} of {path} is no local tensor of this shape; {advice}")
 
-    def load_file(self, match: FileMatch, trained_names: Collection[str]) -> None:
+    def load_file(self, match: FileMatch, skipped_names: Collection[str]) -> None:
         """Load the shared tensors, and record the file's names, so that `save_model` reproduces its hash."""
-        backbone_values = {name: value for name, value in match.backbone_values.items() if name not in trained_names}
-        load_tensors(self._module, match.values | backbone_values)
+        values = match.values | match.backbone_values
+        load_tensors(self._module, {name: value for name, value in values.items() if name not in skipped_names})
         vars(self._module)[_FILE_RECORD_ATTRIBUTE] = (match.shared_names, match.constants, self._omitted_names)
 
     def resolve_names(self, file_names: Iterable[str], subject: str = "the model file") -> dict[str, str]:

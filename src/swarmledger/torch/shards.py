@@ -1,7 +1,7 @@
 """Moves tensors between rank 0, which needs them whole, and the ranks that hold their shards or replicas.
 
 Rank 0 calls these methods inside `run_on_rank_zero`, where the other ranks wait and serve its requests, or all ranks
-call them together. A rank holds only the whole tensors of one call. See journal/sharded-trainers.md.
+call them together. Tensors move in ranges of rows, so that none need be whole. See journal/sharded-trainers.md.
 """
 
 import math
@@ -11,14 +11,23 @@ from typing import TypeVar
 import torch
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.tensor_catalog import hash_tensor_bytes
 from swarmledger.merge.schema import describe_tensor
-from swarmledger.torch.dtensors import Box, compute_box, get_dtensor, get_whole_shape, slice_box
+from swarmledger.torch.dtensors import Box, compute_box, get_dtensor, get_whole_shape
+from swarmledger.torch.host_buffers import (
+    Rows,
+    allocate_buffer_for,
+    allocate_tensor,
+    compute_rows_shape,
+    copy_values,
+    is_host_buffer,
+    read_to_host,
+    split_rows,
+    view_bytes,
+)
 from swarmledger.torch.ranks import RankGroup
-from swarmledger.torch.state import Tensors, allocate_tensor, get_state, hash_tensors
+from swarmledger.torch.state import Tensors, get_state, hash_tensors
 from swarmledger.torch.termination import defer_signals
-
-# The most that a call moves through temporary buffers, unless a single tensor is larger.
-BATCH_BYTES = 16 * 1024**2
 
 Result = TypeVar("Result")
 StateNames = Mapping[str, str]
@@ -38,7 +47,7 @@ class ShardGroup:
         """Has the sharded tensors."""
         self._module = module
         self._boxes = self._exchange_boxes(shards) if shards else {}
-        self.ranks.collective_functions |= {"gather": self._gather_shards, "hash": self._hash_shards}
+        self.ranks.collective_functions |= {"gather": self._gather_source_rows, "hash": self._hash_shards}
 
     @property
     def is_sharded(self) -> bool:
@@ -48,17 +57,17 @@ class ShardGroup:
         """Collective. Run `function` on each rank of a sharded module, or else on rank 0, and return all results."""
         return self.ranks.run_on_all_ranks(function) if self.is_sharded else [self.ranks.run_on_rank_zero(function)]
 
-    def gather_tensors(self, source_name: str, names: StateNames) -> Tensors:
+    def gather_tensors(self, source_name: str, names: Collection[str]) -> Tensors:
         """For rank 0. Return the whole tensors of `names`. One that is not sharded is rank 0's own, and no copy."""
         source = self.sources[source_name]()
-        tensors = {key: source[key] for key in names}
-        shapes = self.whole_shapes
-        if sharded_names := {key: name for key, name in names.items() if name in shapes}:
-            # A constant of a file that was loaded before the module was sharded is whole.
-            sharded_names = {key: name for key, name in sharded_names.items() if tensors[key].shape != shapes[name]}
-            with defer_signals():
-                tensors |= self.ranks.call_on_all_ranks("gather", source_name, sharded_names)
-        return tensors
+        sharded_names = sorted(self.whole_shapes.keys() & names)
+        tensors = self.gather_rows(source_name, [(name, name, ...) for name in sharded_names]) if sharded_names else []
+        return {name: source[name] for name in names} | dict(zip(sharded_names, tensors, strict=True))
+
+    def gather_rows(self, source_name: str, requests: list[tuple[str, str, Rows]]) -> list[torch.Tensor]:
+        """For rank 0. Return the rows of each request, which starts with a key of the source and the module's name."""
+        with defer_signals():
+            return list(self.ranks.call_on_all_ranks("gather", source_name, requests))
 
     def hash_tensors(self, state: Mapping[str, torch.Tensor], names: Collection[str]) -> dict[str, str]:
         """Return the hashes of the whole tensors. The sharded ones are the module's, whatever `state` has for them."""
@@ -68,22 +77,23 @@ class ShardGroup:
                 digests |= self.ranks.call_on_all_ranks("hash", sharded_names)
         return digests
 
-    def scatter_tensor(self, name: str | None, whole: torch.Tensor | None, destination: torch.Tensor) -> None:
-        """Collective. Write each rank's part of rank 0's `whole`, a contiguous CPU tensor, to its `destination`."""
-        boxes = self._boxes.get(name or "")
-        if whole is None:
-            buffer = (
-                destination if is_host_buffer(destination) else allocate_tensor(destination.shape, destination.dtype)
-            )
-            self.ranks.broadcast_tensor(buffer) if boxes is None else self.ranks.receive_tensors([(0, buffer)])
-        elif boxes is None:
-            self.ranks.broadcast_tensor(buffer := whole)
+    def scatter_rows(self, name: str, rows: Rows, values: torch.Tensor | None, destination: torch.Tensor) -> None:
+        """Collective. Write each rank's part of rank 0's `values`, a host buffer of `rows`, to its `destination`."""
+        if (boxes := self._boxes.get(name)) is None:
+            target = destination[rows]
         else:
-            parts = [(rank, slice_box(whole, box).contiguous()) for rank, box in enumerate(boxes) if rank]
-            self.ranks.send_tensors(parts)
-            buffer = slice_box(whole, boxes[0])
-        if buffer is not destination and destination.numel():
-            destination.copy_(buffer)
+            indexes, shard_rows = zip(*(_locate_rows(box, rows) for box in boxes), strict=True)
+            target = destination[shard_rows[self.ranks.rank]]
+        if values is None:
+            values = target if is_host_buffer(target) else allocate_buffer_for(target, target.shape)
+            self.ranks.broadcast_tensor(values) if boxes is None else self.ranks.receive_tensors([(0, values)])
+        elif boxes is None:
+            self.ranks.broadcast_tensor(values)
+        else:
+            self.ranks.send_tensors([(rank, values[index].contiguous()) for rank, index in enumerate(indexes) if rank])
+            values = values[indexes[0]]
+        if target.numel() and (values.device, values.data_ptr()) != (target.device, target.data_ptr()):
+            copy_values(target, values)
 
     def _exchange_boxes(self, shards: Tensors) -> dict[str, list[Box]]:
         """Return each rank's box of each tensor, after checking that they cover it."""
@@ -98,51 +108,47 @@ class ShardGroup:
                 raise SwarmLedgerError(f"the ranks' shards of {describe_tensor(name)} do not cover it exactly once")
         return {name: [table[name] for table in tables] for name in shards}
 
-    def _gather_shards(self, source_name: str, names: StateNames) -> Tensors:
+    def _gather_source_rows(self, source_name: str, requests: list[tuple[str, str, Rows]]) -> list[torch.Tensor]:
         source = self.sources[source_name]()
-        return {key: self._gather_tensor(name, source[key]) for key, name in names.items()}
+        return [self._gather_rows(name, rows, source[key]) for key, name, rows in requests]
 
     def _hash_shards(self, names: list[str]) -> dict[str, str]:
-        state, digests = get_state(self._module), dict[str, str]()
-        for name in names:
-            whole = self._gather_tensor(name, state[name])
-            digests |= hash_tensors({name: whole}, [name]) if self.ranks.rank == 0 else {}
+        state = get_state(self._module)
+
+        def iterate_parts(name: str) -> Iterator[memoryview]:
+            for rows in split_rows(self.whole_shapes[name], state[name].itemsize):
+                yield view_bytes(self._gather_rows(name, rows, state[name])).numpy().data
+
+        digests = {name: hash_tensor_bytes(iterate_parts(name)) for name in names}
         return self.ranks.run_on_rank_zero(lambda: digests)
 
-    def _gather_tensor(self, name: str, shard: torch.Tensor) -> torch.Tensor:
-        """Only rank 0 gets the whole tensor. The lowest of the ranks with the same box sends it."""
+    def _gather_rows(self, name: str, rows: Rows, shard: torch.Tensor) -> torch.Tensor:
+        """Other ranks than 0 get an empty tensor. The lowest of the ranks with the same box sends it."""
         owners = {box: rank for rank, box in reversed(list(enumerate(self._boxes[name])))}
+        own_values = shard[_locate_rows(self._boxes[name][self.ranks.rank], rows)[1]]
         if self.ranks.rank:
             if self.ranks.rank in owners.values():
-                self.ranks.send_tensors([(0, shard.cpu().contiguous())])
-            return shard
-        whole = allocate_tensor(self.whole_shapes[name], shard.dtype)
-        parts = {rank: slice_box(whole, box) for box, rank in owners.items()}
+                self.ranks.send_tensors([(0, read_to_host(own_values))])
+            return allocate_tensor([0], shard.dtype)
+        values = allocate_tensor(compute_rows_shape(self.whole_shapes[name], rows), shard.dtype)
+        parts = {rank: values[_locate_rows(box, rows)[0]] for box, rank in owners.items()}
         own_part = parts.pop(0)
         buffers = {rank: part.contiguous() for rank, part in parts.items()}
         self.ranks.receive_tensors(buffers.items())
-        for part, value in [(own_part, shard), *zip(parts.values(), buffers.values(), strict=True)]:
+        for part, value in [(own_part, own_values), *zip(parts.values(), buffers.values(), strict=True)]:
             if part is not value and part.numel():
-                part.copy_(value)
-        return whole
+                copy_values(part, value)
+        return values
 
 
-def is_host_buffer(tensor: torch.Tensor) -> bool:
-    """Return whether the tensor's memory has the bytes that a model file has for it."""
-    return tensor.is_cpu and tensor.is_contiguous()
-
-
-def split_batches(byte_counts: Mapping[str, int]) -> Iterator[list[str]]:
-    """Yield the keys in order, in groups of at most BATCH_BYTES or with one larger item."""
-    batch: list[str] = []
-    total_bytes = 0
-    for key, byte_count in byte_counts.items():
-        if total_bytes and total_bytes + byte_count > BATCH_BYTES:
-            yield batch
-            batch, total_bytes = [], 0
-        batch.append(key)
-        total_bytes += byte_count
-    yield batch
+def _locate_rows(box: Box, rows: Rows) -> tuple[tuple[slice, ...], Rows]:
+    """Return the index of the elements that are in both `box` and `rows`: within the rows, and within the box."""
+    index = tuple(slice(*bounds) for bounds in box)
+    if rows is ...:
+        return index, ...
+    begin = max(rows.start, index[0].start)
+    end = max(begin, min(rows.stop, index[0].stop))
+    return (slice(begin - rows.start, end - rows.start), *index[1:]), slice(begin - box[0][0], end - box[0][0])
 
 
 def _count_elements(box: Box) -> int:

@@ -3,8 +3,9 @@
 import cmath
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import Any, TypeVar
+from collections.abc import Callable, Collection, Mapping
+from contextlib import nullcontext
+from typing import Any, TypeGuard, TypeVar
 
 import ml_dtypes
 import numpy as np
@@ -16,17 +17,24 @@ from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.tensor_catalog import hash_tensor_bytes
 from swarmledger.merge.schema import SchemaError, describe_tensor
 from swarmledger.torch.dtensors import get_class_names, get_dtensor, get_local_tensor
+from swarmledger.torch.host_buffers import (
+    allocate_tensor,
+    copy_values,
+    iterate_bytes,
+    read_to_host,
+    split_rows,
+    view_bytes,
+)
 from swarmledger.torch.termination import defer_signals
 
 Tensors = dict[str, torch.Tensor]
 Result = TypeVar("Result")
 
 _SAMPLE_LENGTH = 64
-# Each thread may hold the CPU copy of a tensor.
+# Each thread may hold a tensor that `state` has loaded or converted.
 _MAX_HASH_THREAD_COUNT = 4
 # Below this size, passing the GIL to another thread takes longer than the work.
 _MIN_THREADED_BYTES = 512 * 1024
-_MIN_HUGE_PAGE_BYTES = 4 * 1024**2
 _COMPILE_ATTRIBUTE = "_orig_mod"
 _CHECKPOINT_ATTRIBUTE = "_checkpoint_wrapped_module"
 _IGNORED_NAME_COMPONENTS = (_COMPILE_ATTRIBUTE, _CHECKPOINT_ATTRIBUTE)
@@ -85,19 +93,27 @@ def _check_members(module: torch.nn.Module) -> None:
 
 
 def map_tensors(function: Callable[[str], Result], tensors: Mapping[str, torch.Tensor]) -> dict[str, Result]:
-    """Call `function` with each name. Large CPU tensors use the cores that PyTorch's own threads leave idle."""
-    # Another thread would use another stream of an accelerator.
-    large_names = {name for name, value in tensors.items() if value.is_cpu and value.nbytes >= _MIN_THREADED_BYTES}
-    results = {name: function(name) for name in tensors if name not in large_names}
-    if large_names:
+    """Call `function` with each name. Large tensors use the cores that PyTorch's own threads leave idle."""
+    # Each thread has its own current stream, which only CUDA's tensors get from this one.
+    streams = {
+        name: torch.cuda.current_stream(value.device) if value.is_cuda else None
+        for name, value in tensors.items()
+        if value.nbytes >= _MIN_THREADED_BYTES and (value.is_cpu or value.is_cuda)
+    }
+    results = {name: function(name) for name in tensors if name not in streams}
+
+    def call_function(name: str) -> None:
+        with nullcontext() if streams[name] is None else torch.cuda.stream(streams[name]):
+            results[name] = function(name)
+
+    if streams:
         with defer_signals():
-            thread_count = count_usable_cores() // torch.get_num_threads()
-            names = sorted(large_names, key=lambda name: -tensors[name].nbytes)
-            run_in_threads(lambda name: results.update({name: function(name)}), names, thread_count)
+            names = sorted(streams, key=lambda name: -tensors[name].nbytes)
+            run_in_threads(call_function, names, count_usable_cores() // torch.get_num_threads())
     return results
 
 
-def is_dense_tensor(value: object) -> bool:
+def is_dense_tensor(value: object) -> TypeGuard[torch.Tensor]:
     """Return whether `value` has its elements in its own strided storage. A wrapper subclass has none."""
     if not isinstance(value, torch.Tensor) or hasattr(value, "__tensor_flatten__"):
         return False
@@ -110,7 +126,11 @@ def are_identical(first: torch.Tensor, second: torch.Tensor) -> bool:
         return False
     if first.is_contiguous() and _get_storage_key(first) == _get_storage_key(second):
         return True
-    values = [_get_bytes(first), _get_bytes(second)]
+    return all(_have_equal_bytes(first[rows], second[rows]) for rows in split_rows(first.shape, first.itemsize))
+
+
+def _have_equal_bytes(*tensors: torch.Tensor) -> bool:
+    values = [view_bytes(read_to_host(tensor)) for tensor in tensors]
     # `equal` takes about the same time per element, whatever its size.
     if all(len(value) and not (len(value) | int(value.storage_offset()) | value.data_ptr()) % 8 for value in values):
         values = [value.view(torch.int64) for value in values]
@@ -121,19 +141,10 @@ def hash_tensors(state: Mapping[str, torch.Tensor], names: Collection[str]) -> d
     digests: dict[str, str] = {}
 
     def hash_tensor(name: str) -> None:
-        digests[name] = hash_tensor_bytes([_get_bytes(state[name]).numpy().data])
+        digests[name] = hash_tensor_bytes(iterate_bytes(state[name]))
 
     run_in_threads(hash_tensor, names, min(_MAX_HASH_THREAD_COUNT, count_usable_cores()))
     return {name: digests[name] for name in names}
-
-
-def view_bytes(tensor: torch.Tensor) -> torch.Tensor:
-    """Return the bytes of a contiguous tensor. Below two elements it may have any stride, which `view` refuses."""
-    return tensor.as_strided((tensor.numel(),), (1,)).view(torch.uint8)
-
-
-def _get_bytes(tensor: torch.Tensor) -> torch.Tensor:
-    return view_bytes(tensor.detach().cpu().contiguous())
 
 
 def is_finite(tensor: torch.Tensor) -> bool:
@@ -159,10 +170,17 @@ def map_parameters_to_state_names(
 ) -> dict[torch.nn.Parameter, str]:
     """Return a name in `get_state` for each parameter that has one. A wrapper may give it another name there."""
     state = get_state(module) if state is None else state
-    names = {_get_storage_key(value): name for name, value in state.items() if is_dense_tensor(value)}
-    values = {parameter: get_local_tensor(parameter) for parameter in module.parameters()}
-    keys = {key: _get_storage_key(value) for key, value in values.items() if is_dense_tensor(value) and key.numel()}
-    return {parameter: names[key] for parameter, key in keys.items() if key in names}
+    names = {value: normalize_name(name) for name, value in module.named_parameters() if value.numel()}
+    values = {parameter: value for parameter in names if is_dense_tensor(value := get_local_tensor(parameter))}
+    renamed_keys = {
+        parameter: _get_storage_key(value)
+        for parameter, value in values.items()
+        if not (is_dense_tensor(entry := state.get(names[parameter])) and entry.data_ptr() == value.data_ptr() != 0)
+    }
+    if renamed_keys:
+        state_names = {_get_storage_key(value): name for name, value in state.items() if is_dense_tensor(value)}
+        names |= {parameter: state_names.get(key, "") for parameter, key in renamed_keys.items()}
+    return {parameter: names[parameter] for parameter in values if names[parameter]}
 
 
 def _get_storage_key(tensor: torch.Tensor) -> tuple[object, ...]:
@@ -184,17 +202,9 @@ def group_aliases(state: Mapping[str, Any]) -> list[list[str]]:
     return list(groups.values())
 
 
-def allocate_tensor(shape: Iterable[int], dtype: torch.dtype) -> torch.Tensor:
-    """NumPy requests huge pages for a large array, so that its first write takes a fifth of the time."""
-    size = torch.Size(tuple(shape))
-    if (byte_count := size.numel() * dtype.itemsize) < _MIN_HUGE_PAGE_BYTES:
-        return torch.empty(size, dtype=dtype, device="cpu")
-    return torch.from_numpy(np.empty(byte_count, np.uint8)).view(dtype).view(size)
-
-
 def _copy_tensor(tensor: torch.Tensor) -> torch.Tensor:
     if type(tensor) is torch.Tensor and tensor.is_contiguous():
-        return allocate_tensor(tensor.shape, tensor.dtype).copy_(tensor)
+        return copy_values(allocate_tensor(tensor.shape, tensor.dtype), tensor)
     return tensor.to("cpu", copy=True)
 
 

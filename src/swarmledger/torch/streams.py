@@ -5,36 +5,48 @@ verified, and the trainer needs no second copy. See journal/trainer-memory.md.
 """
 
 import functools
+import itertools
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from swarmledger.client.buffers import allocate_buffer
 from swarmledger.client.model import Weights
 from swarmledger.client.readers import ModelReader
 from swarmledger.client.update import LazyWeights
-from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec, compute_tensor_size
-from swarmledger.torch.loading import map_plain_tensors
-from swarmledger.torch.selection import TensorSelection
-from swarmledger.torch.shards import ShardGroup, StateNames, is_host_buffer, split_batches
-from swarmledger.torch.state import (
-    Tensors,
+from swarmledger.merge.schema import NUMPY_DTYPES, TensorSpec
+from swarmledger.torch import host_buffers
+from swarmledger.torch.host_buffers import (
+    Rows,
+    allocate_buffer_for,
     allocate_tensor,
-    convert_to_array,
-    convert_to_tensor,
-    get_state,
-    map_tensors,
+    compute_rows_shape,
+    copy_values,
+    is_host_buffer,
+    read_to_host,
+    split_rows,
     view_bytes,
 )
+from swarmledger.torch.loading import map_plain_tensors
+from swarmledger.torch.selection import TensorSelection
+from swarmledger.torch.shards import ShardGroup, StateNames
+from swarmledger.torch.state import Tensors, convert_to_array, convert_to_tensor, get_state, map_tensors
 from swarmledger.torch.termination import defer_signals
 
 _ALIGNMENT_BYTES = 64
 _UPDATE_SOURCE = "update"
+
+
+class _Part(NamedTuple):
+    """Rows of a file's tensor. Without a `buffer_shape`, rank 0's own tensor has the file's bytes."""
+
+    name: str
+    rows: Rows = ...
+    buffer_shape: tuple[int, ...] | None = None
 
 
 class ModelReceiver:
@@ -49,7 +61,7 @@ class ModelReceiver:
         """Set it once a committed copy exists, from which the module can be restored."""
         self._module, self._selection, self._shards = module, selection, selection.shards
         self._state_names: StateNames = {}
-        self._whole_tensors: Tensors = {}
+        self._buffers: list[torch.Tensor] = []
         self._shards.ranks.collective_functions |= {"allocate": self._allocate_tensors, "scatter": self._scatter_batch}
 
     def receive_weights(self, reader: ModelReader) -> Weights:
@@ -58,23 +70,20 @@ class ModelReceiver:
         self._selection.check_whole_shapes({state_names[name]: spec.shape for name, spec in specs.items()})
         with defer_signals():
             ranks.call_on_all_ranks("allocate", reader.layout.tensors, state_names)
-        buffered_bytes = {
-            name: compute_tensor_size(spec) * (spec.shape != value.shape or not is_host_buffer(value))
-            for (name, spec), value in zip(specs.items(), self.tensors.values(), strict=True)
-        }
-        for names in split_batches(buffered_bytes):
-            self._whole_tensors = {name: self.tensors[name] for name in names}
-            for name in filter(buffered_bytes.get, names):
-                self._whole_tensors[name] = allocate_tensor(specs[name].shape, self.tensors[name].dtype)
+        for parts in _split_batches(self.tensors, ((name, spec.shape) for name, spec in specs.items())):
+            self._buffers = [
+                self.tensors[name] if shape is None else allocate_buffer_for(self.tensors[name], shape)
+                for name, _, shape in parts
+            ]
             # A signal's handler may use the module, as for a checkpoint.
             with defer_signals() if reader.writes_concurrently else nullcontext():
-                reader.read_into([view_bytes(value).numpy().data for value in self._whole_tensors.values()])
+                reader.read_into([view_bytes(value).numpy().data for value in self._buffers])
             with defer_signals():
-                ranks.call_on_all_ranks("scatter", names)
+                ranks.call_on_all_ranks("scatter", parts)
         return {}
 
     def clear(self) -> None:
-        self.tensors, self.overwritten_names, self._whole_tensors = {}, {}, {}
+        self.tensors, self.overwritten_names, self._buffers = {}, {}, []
 
     def _allocate_tensors(self, specs: Sequence[TensorSpec], state_names: StateNames) -> None:
         shard_names = self._shards.whole_shapes.keys()
@@ -108,11 +117,30 @@ class ModelReceiver:
                     targets[file_names[name]] = value
         return _select_disjoint_tensors(targets)
 
-    def _scatter_batch(self, names: list[str]) -> None:
-        whole_tensors, self._whole_tensors = self._whole_tensors, {}
-        for name in names:
-            self._shards.scatter_tensor(self._state_names[name], whole_tensors.get(name), self.tensors[name])
+    def _scatter_batch(self, parts: list[_Part]) -> None:
+        buffers, self._buffers = self._buffers, []
+        for (name, rows, shape), buffer in itertools.zip_longest(parts, buffers):
+            if shape is not None or self._shards.ranks.count > 1:
+                self._shards.scatter_rows(self._state_names[name], rows, buffer, self.tensors[name])
             torch.autograd.graph.increment_version(self.tensors[name])
+
+
+def _split_batches(tensors: Tensors, shapes: Iterable[tuple[str, tuple[int, ...]]]) -> Iterator[list[_Part]]:
+    """Yield the parts of a file's tensors in order, in groups whose buffers have at most BATCH_BYTES."""
+    batch: list[_Part] = []
+    total_bytes = 0
+    for name, shape in shapes:
+        if (value := tensors[name]).shape == shape and is_host_buffer(value):
+            batch.append(_Part(name))
+            continue
+        for rows in split_rows(shape, value.itemsize):
+            byte_count = math.prod(buffer_shape := compute_rows_shape(shape, rows)) * value.itemsize
+            if total_bytes and total_bytes + byte_count > host_buffers.BATCH_BYTES:
+                yield batch
+                batch, total_bytes = [], 0
+            batch.append(_Part(name, rows, buffer_shape))
+            total_bytes += byte_count
+    yield batch
 
 
 def offer_tensors(shards: ShardGroup, tensors: Tensors, state_names: StateNames) -> LazyWeights:
@@ -125,12 +153,17 @@ def offer_tensors(shards: ShardGroup, tensors: Tensors, state_names: StateNames)
             array_dtypes[value.dtype] = convert_to_array(name, allocate_tensor([0], value.dtype)).dtype
         types[name] = array_dtypes[value.dtype], shards.whole_shapes.get(state_names[name], tuple(value.shape))
 
-    def read_arrays(names: list[str]) -> Iterator[NDArray[Any]]:
-        for batch in split_batches({name: types[name][0].itemsize * math.prod(types[name][1]) for name in names}):
-            whole_tensors = shards.gather_tensors(_UPDATE_SOURCE, {name: state_names[name] for name in batch})
-            yield from (convert_to_array(name, whole_tensors.pop(name)) for name in batch)
+    def read_bytes(names: list[str]) -> Iterator[memoryview]:
+        for parts in _split_batches(tensors, ((name, types[name][1]) for name in names)):
+            # A constant of a file that was loaded before the module was sharded is whole.
+            sharded_names = {name for name, _, _ in parts if tensors[name].shape != types[name][1]}
+            requests = [(name, state_names[name], rows) for name, rows, _ in parts if name in sharded_names]
+            gathered = shards.gather_rows(_UPDATE_SOURCE, requests)[::-1] if requests else []
+            for name, rows, _ in parts:
+                value = gathered.pop() if name in sharded_names else read_to_host(tensors[name][rows])
+                yield view_bytes(value).numpy().data
 
-    return LazyWeights(types, read_arrays)
+    return LazyWeights(types, read_bytes)
 
 
 def allocate_copies(tensors: Tensors) -> Tensors:
@@ -149,7 +182,7 @@ def allocate_copies(tensors: Tensors) -> Tensors:
 
 def copy_tensors(tensors: Tensors) -> Tensors:
     copies = allocate_copies(tensors)
-    map_tensors(lambda name: copies[name].copy_(tensors[name]), tensors)
+    map_tensors(lambda name: copy_values(copies[name], tensors[name]), tensors)
     return copies
 
 

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge.schema import describe_tensor
 from swarmledger.torch.dtensors import get_local_tensor, is_dtensor
+from swarmledger.torch.host_buffers import view_bytes
 from swarmledger.torch.loading import load_tensors
-from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, map_tensors, normalize_name, view_bytes
+from swarmledger.torch.state import Tensors, get_state, is_dense_tensor, map_tensors, normalize_name
 
 _SAMPLE_LENGTH = 16
 # A contiguous sample is several times faster to copy, which matters only beside the step of a small tensor.
@@ -115,13 +116,16 @@ class ModuleTensors:
 
     def _find_locations(self, tensors: Tensors) -> _Locations:
         """A hook of `state_dict` may rename a tensor, but keeps its address."""
-        names_by_address = {value.data_ptr(): name for name, value in tensors.items() if value.numel()}
+        names_by_address: dict[int, str] = {}
         locations: _Locations = {}
         for path, layer in self._module.named_modules():
             for registry in (layer._parameters, layer._buffers):
                 for key, value in registry.items():
                     name = normalize_name(f"{path}.{key}".removeprefix("."))
                     if name not in tensors and is_dense_tensor(shard := get_local_tensor(value)):
+                        names_by_address = names_by_address or {
+                            item.data_ptr(): item_name for item_name, item in tensors.items() if item.numel()
+                        }
                         name = names_by_address.get(shard.data_ptr(), name)
                     if name in tensors and value is not None:
                         locations[name] = (_ShardLocation(value) if is_dtensor(value) else registry), key
