@@ -3,7 +3,7 @@
 All sites run on loopback and submit at the same instant. Each site's module must have the ledger's hash after every
 round, and a sample of its values must be the weighted mean of the updates, within the encoding's noise. Prints one JSON
 object per interface. Memory and disk space are peaks in model sizes, and a trainer's is rank 0's,
-without its module.
+without its module. The phases are the last site's in the last round, during which the first peer's CPU time is taken.
 """
 
 import argparse
@@ -18,10 +18,12 @@ from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
+import psutil
 import torch
 
 from benchmarks import run_benchmark
 from benchmarks.large_trainers import TRAINERS, WEIGHT_SCALE, NoiseModel, SiteRecord, TimedSite, import_interface
+from benchmarks.phase_times import read_phase_times
 from benchmarks.report import print_json
 from benchmarks.resources import read_anonymous_bytes, read_shared_memory_bytes
 from benchmarks.scenario import parse_positive_float, parse_positive_integer
@@ -113,7 +115,7 @@ def measure_interface(
     context = multiprocessing.get_context("spawn")
     barrier, trainers, pipes = context.Barrier(len(sites) * options.ranks), [], []
     for site in sites:
-        site.start(wait=False)
+        site.start(wait=False, env=os.environ | {"SWARMLEDGER_LOG_LEVEL": "DEBUG"})
         stack.callback(site.kill)
     for site in sites:
         site.wait_for_api()
@@ -126,6 +128,7 @@ def measure_interface(
         stack.callback(trainer.kill)
         trainers.append(trainer)
         pipes.append(pipe)
+    peer, cpu_samples = psutil.Process(sites[0].process.pid), []
     peaks, deadline = np.zeros(3), time.monotonic() + options.timeout_seconds
     while not all(pipe.poll() for pipe in pipes):
         for site in sites:
@@ -134,10 +137,14 @@ def measure_interface(
             raise HarnessError(f"a trainer has failed, or has not finished in {options.timeout_seconds:g} s")
         process_ids = trainers[0].pid, sites[0].process.pid
         peaks = np.maximum(peaks, [*map(read_memory_bytes, process_ids), read_disk_bytes(sites[0])])
+        cpu_samples.append((time.time(), sum(peer.cpu_times()[:2])))
         time.sleep(_SAMPLING_INTERVAL_SECONDS)
     records = [pipe.recv() for pipe in pipes]
     entries = [sites[0].get_entry(round_number) for round_number in range(options.rounds + 1)]
     blocked_seconds = np.max([record.blocked_seconds for record in records], axis=0).tolist()
+    start_time = records[0].start_times[-1]
+    phase_times = read_phase_times(site.log_path for site in sites)[options.rounds]
+    cpu_seconds = np.interp([start_time, start_time + blocked_seconds[-1]], *zip(*cpu_samples, strict=True))
     return {
         "interface": interface,
         "encoding": options.encoding,
@@ -147,6 +154,8 @@ def measure_interface(
         "disk_models": float(peaks[2] / model_bytes),
         "blocked_seconds": blocked_seconds,
         "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
+        "phase_seconds": {phase: max(times) - start_time for phase, times in phase_times.items()},
+        "peer_cpu_seconds": float(cpu_seconds[1] - cpu_seconds[0]),
         "trainer_memory_models": float((peaks[0] - records[0].module_bytes) / model_bytes),
         "peer_memory_models": float(peaks[1] / model_bytes),
     }

@@ -98,6 +98,8 @@ class SiteRecord:
 
     sample_count: int
     module_bytes: int = 0
+    start_times: list[float] = field(default_factory=list)
+    """The Unix time at which each blocked time began."""
     blocked_seconds: list[float] = field(default_factory=list)
     model_hashes: list[str] = field(default_factory=list)
     models: list[np.ndarray] = field(default_factory=list)
@@ -119,6 +121,7 @@ class TimedSite:
         time.sleep(max(0.0, self._start_time + self._options.training_seconds - time.monotonic()))
         self._barrier.wait()
         self._start_time = time.monotonic()
+        self.record.start_times.append(time.time())
 
     def record_model(self) -> None:
         if self.record.updates:

@@ -9,18 +9,24 @@ import datetime
 import re
 import statistics
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 
 _PHASES = ("submitted", "sealed", "reduced", "gathered", "stored", "proposed", "voted", "decided", "committed")
 _PHASE_LINE = re.compile(rf"^(\S+ \S+) DEBUG round ([1-9]\d*): ({'|'.join(_PHASES)})", re.MULTILINE)
 
 
-def print_phase_times(log_directory: Path) -> None:
+def read_phase_times(log_paths: Iterable[Path]) -> dict[int, dict[str, list[float]]]:
+    """Return the Unix times at which the peers reached each phase of each round."""
     times: dict[int, dict[str, list[float]]] = collections.defaultdict(lambda: collections.defaultdict(list))
-    for path in log_directory.glob("*.log"):
+    for path in log_paths:
         for timestamp, round_number, phase in _PHASE_LINE.findall(path.read_text()):
             times[int(round_number)][phase].append(datetime.datetime.fromisoformat(timestamp).timestamp())
-    for round_number, phases in sorted(times.items()):
+    return times
+
+
+def print_phase_times(log_directory: Path) -> None:
+    for round_number, phases in sorted(read_phase_times(log_directory.glob("*.log")).items()):
         start_time = min(phases["submitted"], default=0.0)
         descriptions = []
         for phase in filter(phases.get, _PHASES):
