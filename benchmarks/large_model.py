@@ -156,6 +156,7 @@ def measure_interface(
         "median_blocked_seconds": statistics.median(blocked_seconds[1:] or blocked_seconds),
         "phase_seconds": {phase: max(times) - start_time for phase, times in phase_times.items()},
         "peer_cpu_seconds": float(cpu_seconds[1] - cpu_seconds[0]),
+        "trainer_cpu_seconds": records[0].cpu_seconds[-1],
         "trainer_memory_models": float((peaks[0] - records[0].module_bytes) / model_bytes),
         "peer_memory_models": float(peaks[1] / model_bytes),
     }
@@ -181,6 +182,8 @@ def parse_options() -> argparse.Namespace:
     add("--interfaces", choices=TRAINERS, nargs="+", default=["callback"])
     add("--sites", type=parse_positive_integer, default=4)
     add("--ranks", type=parse_positive_integer, default=1, help="shard each site's model with FSDP2; only for callback")
+    add("--device", choices=["cpu", "cuda"], default="cpu", help="of the module; cuda only for the callbacks")
+    add("--evaluate", action="store_true", help="give the callbacks an evaluate_model that takes no time")
     add("--rounds", type=parse_positive_integer, default=3, help="the median omits the first")
     add("--threads", type=parse_positive_integer, default=4, help="PyTorch's threads in each trainer")
     add("--step-scale", type=parse_positive_float, default=0.03, help="a step's size relative to the weights")
@@ -191,6 +194,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.ranks > 1 and options.interfaces != ["callback"]:
         parser.error("--ranks needs --interfaces callback")
+    if options.device != "cpu" and not {"callback", "lightning", "transformers"}.issuperset(options.interfaces):
+        parser.error("--device cuda needs the interface callback, lightning or transformers")
     return options
 
 

@@ -7,13 +7,14 @@ import math
 import os
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 import numpy as np
 import torch
+from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
@@ -41,49 +42,56 @@ def list_shapes(parameter_count: int, tensor_count: int | None) -> list[tuple[in
     return layer * round(parameter_count / sum(map(math.prod, layer)))
 
 
+def get_shard(value: torch.Tensor) -> torch.Tensor:
+    return getattr(value, "_local_tensor", value).detach()
+
+
 class NoiseModel(torch.nn.Module):
     """A step adds a slice of one Gaussian pool to each tensor, which costs a single pass over the model."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options: argparse.Namespace, device: str = "cpu") -> None:
         super().__init__()
-        mesh = init_device_mesh("cpu", (options.ranks,)) if torch.distributed.is_initialized() else None
+        mesh = init_device_mesh(device, (options.ranks,)) if distributed.is_initialized() else None
         shapes, dtype = list_shapes(options.parameters, options.tensors), getattr(torch, options.dtype)
         self.layers = torch.nn.ModuleList(torch.nn.Module() for _ in shapes)
         for layer, shape in zip(self.layers, shapes, strict=True):
-            layer.weight = torch.nn.Parameter(torch.zeros(shape, dtype=dtype))
+            layer.weight = torch.nn.Parameter(torch.zeros(shape, dtype=dtype, device=device))
             if mesh is not None:
                 fully_shard(layer, mesh=mesh)
         pool_length = max(map(math.prod, shapes)) + 2**20
-        self._pool = torch.randn(pool_length, generator=torch.Generator().manual_seed(0)).to(dtype)
+        self._pool = torch.randn(pool_length, generator=torch.Generator().manual_seed(0)).to(device, dtype)
 
     def add_noise(self, scale: float, seed: list[int]) -> None:
         offsets = np.random.default_rng(seed).integers(2**20, size=len(self.layers)).tolist()
         for layer, offset in zip(self.layers, offsets, strict=True):
-            values = getattr(layer.weight.data, "_local_tensor", layer.weight.data).view(-1)
+            values = get_shard(layer.weight).view(-1)
             values.add_(self._pool[offset : offset + len(values)], alpha=scale)
 
-    def iterate_tensors(self, names: Iterable[str]) -> Iterator[torch.Tensor]:
-        state = self.state_dict()
-        for value in map(state.get, names):
-            yield value.full_tensor() if hasattr(value, "full_tensor") else value
-
     def sample_values(self) -> np.ndarray:
-        stride = sum(layer.weight.numel() for layer in self.layers) // _SAMPLE_LENGTH | 1
-        samples = [
-            value.view(-1)[::stride].to(torch.float32, copy=True) for value in self.iterate_tensors(self.state_dict())
-        ]
-        return torch.cat(samples).numpy()
+        """Of a sharded model, return a sample of this rank's shards."""
+        shards = [get_shard(layer.weight).view(-1) for layer in self.layers]
+        stride = sum(map(len, shards)) // _SAMPLE_LENGTH | 1
+        return torch.cat([shard[::stride].float() for shard in shards]).cpu().numpy()
 
     def compute_hash(self) -> str:
-        """Return the SHA-256 of the canonical file."""
-        dtype_name = {torch.float32: "F32", torch.bfloat16: "BF16"}[self._pool.dtype]
-        layout = ModelLayout(
-            TensorSpec(name, dtype_name, tuple(value.shape)) for name, value in self.state_dict().items()
-        )
-        digest = hashlib.sha256(layout.header)
-        for value in self.iterate_tensors(spec.name for spec in layout.tensors):
-            digest.update(value.view(torch.uint8).numpy())
-        return digest.hexdigest()
+        """Return the SHA-256 of the canonical file. Rank 0 hashes one shard at a time, which FSDP cuts along rows."""
+        dtype_name, state = {torch.float32: "F32", torch.bfloat16: "BF16"}[self._pool.dtype], self.state_dict()
+        layout = ModelLayout(TensorSpec(name, dtype_name, tuple(value.shape)) for name, value in state.items())
+        digest, is_sharded = hashlib.sha256(layout.header), distributed.is_initialized()
+        for spec in layout.tensors:
+            shard = get_shard(state[spec.name]).cpu()
+            if is_sharded and distributed.get_rank():
+                distributed.send(shard, 0)
+                continue
+            digest.update(shard.view(torch.uint8).numpy())
+            for rank in range(1, distributed.get_world_size() if is_sharded else 0):
+                buffer = np.empty(max(0, min(shard.nbytes, state[spec.name].nbytes - rank * shard.nbytes)), np.uint8)
+                distributed.recv(torch.from_numpy(buffer), rank)
+                digest.update(buffer)
+        hashes = [digest.hexdigest()]
+        if is_sharded:
+            distributed.broadcast_object_list(hashes, device=torch.device("cpu"))
+        return hashes[0]
 
     def view_arrays(self) -> dict[str, np.ndarray]:
         return {name: convert_to_array(name, value) for name, value in self.state_dict().items()}
@@ -101,6 +109,7 @@ class SiteRecord:
     start_times: list[float] = field(default_factory=list)
     """The Unix time at which each blocked time began."""
     blocked_seconds: list[float] = field(default_factory=list)
+    cpu_seconds: list[float] = field(default_factory=list)
     model_hashes: list[str] = field(default_factory=list)
     models: list[np.ndarray] = field(default_factory=list)
     updates: list[np.ndarray] = field(default_factory=list)
@@ -110,10 +119,13 @@ class TimedSite:
     """The time from `train_model` to `record_model` is the blocked time. All sites begin it together."""
 
     def __init__(self, index: int, directory: Path, options: argparse.Namespace, barrier: Barrier) -> None:
-        self.directory, self.round_count, self.model = directory, options.rounds, NoiseModel(options)
+        self.directory, self.round_count, self.model = directory, options.rounds, NoiseModel(options, options.device)
         self.record = SiteRecord(sample_count=1200 // (index + 1))
         self._index, self._options, self._barrier = index, options, barrier
-        self._start_time = 0.0
+        self._start_time = self._start_cpu_seconds = 0.0
+        self.callback_options = {"sample_count": self.record.sample_count, "sync_frequency": 1}
+        self.callback_options |= {"evaluate_model": lambda module: {"loss": 0.0}} if options.evaluate else {}
+        self.device = options.device
 
     def train_model(self) -> None:
         self.model.add_noise(WEIGHT_SCALE * self._options.step_scale, [self._index + 1, len(self.record.updates)])
@@ -122,10 +134,12 @@ class TimedSite:
         self._barrier.wait()
         self._start_time = time.monotonic()
         self.record.start_times.append(time.time())
+        self._start_cpu_seconds = time.process_time()
 
     def record_model(self) -> None:
         if self.record.updates:
             self.record.blocked_seconds.append(time.monotonic() - self._start_time)
+            self.record.cpu_seconds.append(time.process_time() - self._start_cpu_seconds)
         self._barrier.wait()
         self._start_time = time.monotonic()
         self.record.model_hashes.append(self.model.compute_hash())
@@ -133,7 +147,7 @@ class TimedSite:
 
 
 def run_callback(site: TimedSite) -> None:
-    callback = SwarmCallback(site.model, site.directory, sample_count=site.record.sample_count, sync_frequency=1)
+    callback = SwarmCallback(site.model, site.directory, **site.callback_options)
     callback.on_train_begin()
     site.record_model()
     for _ in range(site.round_count):
@@ -157,6 +171,16 @@ def run_client(site: TimedSite) -> None:
         task.submit(arrays, site.record.sample_count)
     del task
     load_weights(client.get_model().weights)
+
+
+def run_client_in_place(site: TimedSite) -> None:
+    client, arrays = Client(site.directory), site.model.view_arrays()
+    for task in client.iter_tasks(destination=arrays):
+        site.record_model()
+        site.train_model()
+        task.submit(arrays, site.record.sample_count)
+    client.get_model(destination=arrays)
+    site.record_model()
 
 
 def run_http(site: TimedSite) -> None:
@@ -209,9 +233,9 @@ def run_lightning(site: TimedSite) -> None:
         def on_train_end(self) -> None:
             site.record_model()
 
-    callbacks = [SwarmCallback(site.directory, sample_count=site.record.sample_count, sync_frequency=1)]
+    callbacks = [SwarmCallback(site.directory, **site.callback_options)]
     outputs = dict.fromkeys(("logger", "enable_checkpointing", "enable_progress_bar", "enable_model_summary"), False)
-    trainer = lightning.Trainer(accelerator="cpu", callbacks=callbacks, **outputs)
+    trainer = lightning.Trainer(accelerator=site.device, callbacks=callbacks, **outputs)
     trainer.fit(Module(), torch.utils.data.DataLoader(torch.zeros(site.round_count + 1)))
 
 
@@ -226,13 +250,13 @@ def run_transformers(site: TimedSite) -> None:
 
         on_train_end = on_step_begin
 
-    callback = SwarmCallback(site.directory, sample_count=site.record.sample_count, sync_frequency=1, schedule_length=9)
+    callback = SwarmCallback(site.directory, schedule_length=9, **site.callback_options)
     optimizer = _NoiseOptimizer(site)
     with tempfile.TemporaryDirectory(dir=site.directory.parent) as output_directory:
         outputs = {"save_strategy": "no", "logging_strategy": "no", "report_to": [], "disable_tqdm": True}
         trainer = transformers.Trainer(
             site.model,
-            transformers.TrainingArguments(output_directory, use_cpu=True, max_grad_norm=0, **outputs),
+            transformers.TrainingArguments(output_directory, use_cpu=site.device == "cpu", max_grad_norm=0, **outputs),
             train_dataset=[{"values": torch.zeros(1)}] * 100,
             callbacks=[callback, Recorder()],
             optimizers=(optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1.0)),
@@ -244,6 +268,7 @@ def run_transformers(site: TimedSite) -> None:
 TRAINERS = {
     "callback": run_callback,
     "client": run_client,
+    "client-in-place": run_client_in_place,
     "http": run_http,
     "lightning": run_lightning,
     "transformers": run_transformers,

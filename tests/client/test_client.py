@@ -275,3 +275,33 @@ def test_leaving_the_loop_before_the_last_round_warns(peer, client, caplog, max_
             break
         peer.commit()
     assert caplog.text.count("stops training") == warning_count
+
+
+def test_destination_receives_each_model_in_place(start_fake_peer):
+    peer = start_fake_peer(save(create_weights(1)), auto_commit=True, max_rounds=2)
+    client, arrays = Client(peer.site_directory), create_weights()
+    for task in client.iter_tasks(destination=arrays):
+        assert task.weights["matrix"] is arrays["matrix"]
+        np.testing.assert_equal(arrays, create_weights(task.round))
+        task.submit(create_weights(task.round + 1), 1)
+    assert client.get_model(destination=arrays).weights["count"] is arrays["count"]
+    np.testing.assert_equal(arrays, create_weights(3))
+
+
+@pytest.mark.parametrize(
+    ("create_changes", "problem"),
+    [
+        (lambda matrix: {"other": np.zeros(1)}, "only one of destination and the model has tensor 'other'"),
+        (lambda matrix: {"count": 0}, "'count' of destination must be a writable"),
+        (lambda matrix: {"count": np.array(0, np.int32)}, "numpy.ndarray of int64"),
+        (lambda matrix: {"matrix": matrix.T}, r"with shape \[60, 100\]"),
+        (lambda matrix: {"matrix": np.asfortranarray(matrix)}, "C-contiguous"),
+        (lambda matrix: {"matrix": np.broadcast_to(matrix, matrix.shape)}, "writable"),
+        (lambda matrix: {"count": matrix[1, :2].view(np.int64).reshape(())}, "shares memory with 'count'"),
+    ],
+)
+def test_unfit_destination_is_refused_before_any_write(client, create_changes, problem):
+    arrays = create_weights(5)
+    with pytest.raises(ValueError, match=problem):
+        next(client.iter_tasks(destination=arrays | create_changes(arrays["matrix"])))
+    np.testing.assert_equal(arrays, create_weights(5))
