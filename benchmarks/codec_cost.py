@@ -91,7 +91,7 @@ def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes
         return codec.measure_chunks({index: update[index]}, base, 100, scale)[index].payload
 
     def combine_chunk(index: int) -> Buffer:
-        return codec.combine_sums(index, [payloads[index]], SITE_COUNT, 4000, base[index], scale)
+        return codec.combine_sums({index: [payloads[index]]}, base, SITE_COUNT, 4000, scale)[index][0]
 
     def mask_chunk(index: int) -> None:
         apply_masks({index: bytearray(payloads[index])}, masks)
@@ -104,13 +104,14 @@ def report_ring_codec(layout: ModelLayout, base: list[bytes], update: list[bytes
     payloads = [encode_chunk(index) for index in all_indices]
     inputs = {index: [bytearray(payloads[index]) for _ in range(SITE_COUNT)] for index in owned_indices}
     merged = [combine_chunk(index) for index in all_indices]
+    decoder = create_codec(layout, codec.merged_encoding, "mean", None, b"")
     masks = [Mask(os.urandom(32), True) for _ in groups]
     seconds = {
         "encode": measure_cpu_seconds(encode_chunk, all_indices),
         "mask": measure_cpu_seconds(mask_chunk, all_indices),
         "sum": measure_cpu_seconds(sum_chunk, owned_indices),
         "combine": measure_cpu_seconds(combine_chunk, owned_indices),
-        "decode": measure_cpu_seconds(lambda i: codec.decode_merged(i, merged[i], base[i]), all_indices),
+        "decode": measure_cpu_seconds(lambda i: decoder.decode_merged(i, merged[i], base[i]), all_indices),
     }
     print_costs("secure", sum(map(len, payloads)) / layout.data_size, seconds)
 

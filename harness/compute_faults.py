@@ -21,6 +21,7 @@ from swarmledger.merge.codecs import Codec
 from swarmledger.merge.codecs.lossless import LosslessCodec
 from swarmledger.merge.codecs.quantized import QuantizedCodec
 from swarmledger.merge.ring.codec import RingCodec
+from swarmledger.merge.ring.payloads import PayloadEncoding
 from swarmledger.merge.ring.rotation import RunDecoding
 from swarmledger.merge.schema import Buffer
 from swarmledger.round.reduce import PlainReducer
@@ -90,13 +91,13 @@ class ComputeFaults:
         after("encoding", Codec, "encode_chunks", flip_encoding)
         after("encoding", RingCodec, "measure_chunks", self._flip_measured_chunk)
         after("mask", site_masks, "apply_masks", lambda _, payloads, __: flip_bit(choose([*payloads.values()])))
-        after("masked_sum", reduce, "_add_masked_updates", lambda chunk, *_: flip_bit(chunk.data))
+        after("masked_sum", reduce, "_add_masked_updates", lambda sums, *_: flip_bit(choose([*sums.values()]).data))
         after("decoding", decoding, "run_batch", lambda chunks, _: flip_mapped_value(chunks))
         after("partial_sum", PlainReducer, "sum_inputs", flip_result)
         after("partial_sum", reduce.MaskedReducer, "_unmask_chunks", lambda totals, *_: flip_mapped_value(totals))
-        for codec in (LosslessCodec, QuantizedCodec, RingCodec):
-            after("difference", codec, "combine_sums", flip_result)
+        after("difference", RingCodec, "combine_sums", flip_encoding)
         for codec in (LosslessCodec, QuantizedCodec):
+            after("difference", codec, "combine_sums", flip_result)
             self._replace_arguments("shared_sum", codec, "sum_inputs", _repeat_last_input)
             self._replace_arguments("shared_sum", codec, "create_merging_steps", _repeat_last_input)
         after("difference", Codec, "merge_chunks", flip_encoding)
@@ -111,7 +112,7 @@ class ComputeFaults:
         for name in ("sum_deltas", "sum_codes"):
             after("sum_kernel", native.kernels, name, lambda sums, *_: sums and (1.25 * np.frombuffer(sums)).tobytes())
         after("sum_kernel", native.kernels, "decode_runs", _negate_differences)
-        after("encoding_kernel", native.kernels, "encode_runs", _negate_codes)
+        after("encoding_kernel", native.kernels, "encode_payloads", _change_payloads)
         after("encoding_kernel", native.kernels, "run_calls", _change_encodings)
 
     def _scale_merged_sums(self, call: Any) -> Any:
@@ -180,19 +181,14 @@ def _skip_first_chunk(chunks: dict[int, Buffer], bases: dict[int, Buffer], *argu
     return chunks | {index: bases[index] for index in sorted(chunks)[:1]}, bases, *arguments
 
 
-def _negate_values(data: memoryview, dtype: type) -> None:
-    values: Any = np.frombuffer(data, dtype)
-    values *= -1
-
-
 def _negate_differences(_: object, runs: Iterable[RunDecoding]) -> None:
     for run in runs:
-        _negate_values(run.differences, np.float64)
+        np.frombuffer(run.differences)[:] *= -1
 
 
-def _negate_codes(_: object, runs: Any) -> None:
-    for run in runs:
-        _negate_values(run.codes, np.int32)
+def _change_payloads(_: object, jobs: Iterable[PayloadEncoding]) -> None:
+    for job in jobs:
+        np.frombuffer(job.payload, np.uint8)[:1] ^= 0x10
 
 
 def _change_encodings(results: list[Any], calls: Any) -> None:

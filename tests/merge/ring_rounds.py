@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from harness.reference_ring import reproduce_model
+from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.ring import lanes
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, choose_code_bits
@@ -73,8 +74,11 @@ class RingRound:
                 lanes.add_payload(sums[self.groups[name]], payload)
             for name, mask in masks.items():
                 lanes.subtract_payload(sums[self.groups[name]], mask)
-            arguments = (list(sums.values()), len(masks), total_sample_count, base_chunk, scale)
-            data += self.codec.decode_merged(index, self.codec.combine_sums(index, *arguments), base_chunk)
+            arguments = {index: [*sums.values()]}, {index: base_chunk}, len(masks), total_sample_count, scale
+            encoded, chunk = self.codec.combine_sums(*arguments)[index]
+            decoder = create_codec(self.layout, self.codec.merged_encoding, "mean", None, b"")
+            assert decoder.decode_merged(index, encoded, base_chunk) == chunk
+            data += chunk
         model, offset = {}, 0
         for spec in self.layout.tensors:
             base = self.base[spec.name]

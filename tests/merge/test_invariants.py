@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 from harness.reference_merge import merge_model
+from swarmledger.merge import native
 from swarmledger.merge.codecs import COMPRESSION_NAMES, create_codec
 from swarmledger.merge.ring import codec as ring_codec
-from swarmledger.merge.ring import lanes
+from swarmledger.merge.ring import lanes, payloads
 from swarmledger.merge.schema import NUMPY_DTYPES, SchemaError
 from tests.merge.helpers import FLOAT_NAMES, create_layout, split_chunks
 from tests.merge.ring_rounds import RingRound
@@ -163,7 +164,7 @@ def test_masked_sums_of_format_3_give_the_model_of_format_3():
     ring_round = RingRound(base, updates, merged_encoding="int2")
     scale = msgspec.structs.replace(ring_round.choose_scale(), format_version=3, has_row_flags=False)
     ring_round.codec = ring_codec.RingCodec(ring_round.layout, "mean", None, bytes(range(32)), 16, "int2", False)
-    with mock.patch.object(ring_codec.RunFigures, "has_negative", True):
+    with mock.patch.object(payloads, "NON_NEGATIVE_UNIT", 0), native.use_numpy_kernels():
         model = ring_round.merge_updates(scale)
     assert "format_version" not in ring_round.describe_entry(scale)["ring_scale"]
     assert get_bytes(model) == get_bytes(ring_round.compute_expected_model(scale))

@@ -14,7 +14,7 @@ from harness import reference_ring
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.merge import native
 from swarmledger.merge.layout import ModelLayout
-from swarmledger.merge.ring import lanes, rotation
+from swarmledger.merge.ring import lanes, payloads, rotation
 from swarmledger.merge.ring.codec import RingCodec, UpdateProfile
 from swarmledger.merge.ring.fitting import ScaleFitter, find_inaccurate_matrices
 from swarmledger.merge.ring.scale import RingScale, check_range, decode_scale, encode_scale
@@ -86,19 +86,40 @@ def test_kernels_agree_on_every_finite_16_bit_value(dtype_name):
     values = values[np.isfinite(values.astype("f4"))]
     element_type, signs = native.KERNEL_TYPES.index(dtype_name), rotation.create_signs(b"", 64)
 
-    def run_kernels(kernels, data, base, factor):
-        is_changed, codes = np.empty(14, bool), np.empty(64, np.int32)
+    table, key = np.array([element_type, 0, 64, 5, 3]).tobytes(), bytes(range(16))
+
+    def run_kernels(encode_payloads, decode_runs, data, base, factor):
+        payload, figures = bytearray(lanes.LANE_BYTES * (32 + 14 + 2)), np.empty(2)
         differences, is_unchanged = np.empty(64), np.arange(64) < 3
-        [figures] = kernels.compare_runs(((is_changed.data, data, base, element_type, 5, 3),))
-        peaks = kernels.encode_runs(((codes.data, data, base, element_type, factor, signs, 2**23 - 1, data[:16]),))
-        arrays = differences.data, is_unchanged.data, codes.astype(np.int64).data
-        kernels.decode_runs((rotation.RunDecoding(*arrays, base, element_type, 2 / factor, signs, True, True, True),))
-        return figures[1:], peaks, [item.tolist() for item in (is_changed, codes, differences, is_unchanged)]
+        inputs = data, base, table, np.array([factor]).data, data[:16], signs, key
+        encode_payloads((payloads.PayloadEncoding(payload, figures.data, *inputs, 24, True, False),))
+        arrays = differences.data, is_unchanged.data, lanes.unpack_payload(payload, 32, 24)[:64].data
+        decode_runs((rotation.RunDecoding(*arrays, base, element_type, 2 / factor, signs, True, True, True),))
+        return payload, figures[1], differences.tolist(), is_unchanged.tolist()
 
     for base in values.reshape(-1, 64):
         data = np.where(generator.random(64) < 0.2, generator.permutation(base), base)
         arguments = data.tobytes(), base.tobytes(), 2.0**18 / float(abs(base.astype("f8")).max())
-        assert run_kernels(native.kernels, *arguments) == run_kernels(rotation, *arguments)
+        expected = run_kernels(payloads.encode_payloads, rotation.decode_runs, *arguments)
+        assert run_kernels(native.kernels.encode_payloads, native.kernels.decode_runs, *arguments) == expected
+
+
+@requires_native
+@pytest.mark.parametrize(
+    "change",
+    [
+        *({"runs": np.array(run).tobytes()} for run in ([4, 0, 8, 4, 0], [1, 4, 8, 4, 0], [1, 0, 8, 4, 4])),
+        *({name: bytes(7)} for name in ("base", "factors", "digests", "signs", "flag_key")),
+        {"payload": bytearray(6 * lanes.LANE_BYTES)},
+        {"code_bits": 8},
+    ],
+)
+def test_native_encoding_refuses_inconsistent_sizes(change):
+    inputs = bytes(32), bytes(32), np.array([1, 0, 8, 4, 0]).tobytes(), bytes(8), bytes(16), bytes(8), bytes(16)
+    job = payloads.PayloadEncoding(bytearray(7 * lanes.LANE_BYTES), np.empty(2).data, *inputs, 16, True, False)
+    native.kernels.encode_payloads((job,))
+    with pytest.raises(ValueError, match="invalid"):
+        native.kernels.encode_payloads((job._replace(**change),))
 
 
 @seeded
@@ -378,6 +399,6 @@ def test_invalid_input_is_refused():
         with pytest.raises(SchemaError, match=message):
             codec.weigh_updates({"sité-0": UpdateProfile(1, 1.0, summary)}, groups)
     with pytest.raises(SchemaError, match="a sum of chunk 0 has 6 bytes"):
-        codec.combine_sums(0, [bytes(6)], 3, 6, ring_round.base_chunks[0], scale)
+        codec.combine_sums({0: [bytes(6)]}, ring_round.base_chunks, 3, 6, scale)
     with pytest.raises(SchemaError, match="payloads of 12 and 6 bytes"):
         lanes.add_payload(bytearray(12), bytes(6))

@@ -3,6 +3,7 @@
 The bound holds for every input, so it never rejects a correct merge. spec/merge.md derives its factors.
 """
 
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -52,21 +53,23 @@ def measure_distances(
             if NUMPY_DTYPES[dtype] in FLOAT_DTYPES:
                 data, base = (memoryview(item)[offset : offset + byte_count] for item in (chunk, bases[index]))
                 runs.append((index, dtype, RunInput(data, base, native.KERNEL_TYPES.index(dtype))))
+    noise_factors = {"F64": _FLOAT64_NOISE_FACTOR} | dict.fromkeys(("BF16", "F16") * is_masked, _DITHER_NOISE_FACTOR)
+    # The base's norm is its distance from zeros, and is measured next, while the cache has the base.
+    zeros = memoryview(bytes(layout.chunk_size if any(dtype in noise_factors for _, dtype, _ in runs) else 0))
+    jobs = [(run, run._replace(data=zeros[: len(run.base)]))[: 1 + (dtype in noise_factors)] for _, dtype, run in runs]
+    squares = iter(kernels.measure_runs(tuple(itertools.chain.from_iterable(jobs))))
     distances = dict.fromkeys(chunks, 0.0)
     invalid_indices = set()
-    for (index, dtype, run), (square, _) in zip(runs, kernels.measure_runs(tuple(r for *_, r in runs)), strict=True):
-        if not math.isfinite(square):
+    for index, dtype, run in runs:
+        if not math.isfinite(distance := math.sqrt(next(squares))):
             try:
                 check_chunk(layout, index, chunks[index])
             except SchemaError:
                 invalid_indices.add(index)
-        distance = math.sqrt(square)
-        if dtype == "F64" or (is_masked and dtype != "F32"):
+        if dtype in noise_factors:
             limits = ml_dtypes.finfo(NUMPY_DTYPES[dtype])
-            base_norm = math.sqrt(kernels.measure_runs((run._replace(data=bytes(len(run.base))),))[0][0])
-            base_norm += float(limits.tiny) * math.sqrt(len(run.base))
-            factor = _FLOAT64_NOISE_FACTOR if dtype == "F64" else _DITHER_NOISE_FACTOR
-            distance -= factor * float(limits.eps) * base_norm
+            base_norm = math.sqrt(next(squares)) + float(limits.tiny) * math.sqrt(len(run.base))
+            distance -= noise_factors[dtype] * float(limits.eps) * base_norm
         if distance > 0:
             distances[index] = math.hypot(distances[index], distance)
     return {index: None if index in invalid_indices else distance for index, distance in distances.items()}

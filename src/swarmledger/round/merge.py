@@ -152,10 +152,14 @@ class Merge:
         def compute_merged_chunk(index: int, chunks: Sequence[Buffer], base_chunk: Buffer) -> EncodedChunk:
             return arithmetic.combine_sums(index, [arithmetic.sum_inputs(index, chunks, base_chunk)], base_chunk)
 
-        run_stage = functools.partial(self.run_stage, base)
+        async def run_stage(
+            indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
+        ) -> None:
+            await self.run_stage(base, indices, inputs, output, apply_to_batch(compute))
+
         if self._state.members.group_count == 1:
             merge_batch = merge_batch or apply_to_batch(compute_merged_chunk)
-            return await self._run_batches(base, self.summed_chunks, inputs, self.difference.chunks, merge_batch)
+            return await self.run_stage(base, self.summed_chunks, inputs, self.difference.chunks, merge_batch)
         sums = {index: self._inputs.get_chunks(sum_id) for index, sum_id in self.sum_ids.items()}
         stages = [run_stage(self._combined_chunks, [*sums.values()], self.difference.chunks, arithmetic.combine_sums)]
         if inputs:
@@ -163,14 +167,9 @@ class Merge:
         await run_until_first(*stages)
 
     async def run_stage(
-        self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeChunk
-    ) -> None:
-        """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
-        await self._run_batches(base, indices, inputs, output, apply_to_batch(compute))
-
-    async def _run_batches(
         self, base: StoredModel, indices: list[int], inputs: list[ChunkSet], output: ChunkSet, compute: ComputeBatch
     ) -> None:
+        """Compute the chunks of `output` in the order of `indices`, which `set_assignment` changes in place."""
         check = StageCheck(self._health, is_merge=True, is_exhaustive=self.attempt > 0)
         running_indices: set[int] = set()
         start_lock = asyncio.Lock()

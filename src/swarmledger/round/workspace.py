@@ -46,9 +46,11 @@ class Workspace:
     def return_update_scratch(self, scratch: Scratch) -> None:
         self._update_scratch = scratch.reuse_buffers()
 
-    def get_mask_scratch(self) -> Scratch:
+    def get_mask_scratch(self, payload_bytes: int) -> Scratch:
         """Return an empty scratch for a secure round's pair masks and codes. The last round's become unusable."""
-        memory_bytes = min(4 * self._data_size, 5 * tuning.SCRATCH_MEMORY_BYTES)
+        # Memory that holds only a part of the codes saves little time.
+        max_bytes = 5 * tuning.SCRATCH_MEMORY_BYTES
+        memory_bytes = min(4 * self._data_size, max_bytes) if payload_bytes <= max_bytes else 0
         self._mask_scratch = (
             self._mask_scratch.reuse_buffers() if self._mask_scratch else Scratch(self._disk, memory_bytes)
         )

@@ -189,7 +189,10 @@ class QuantizedCodec(Codec):
             raise SchemaError(f"the sums of chunk {index} are not finite or exceed the magnitude limit")
         flag_inputs = tuple((DEFAULT_FLAGS if flags is None else flags, 1, None) for flags in group_flags)
         flags, has_flags = _check_flags(self._flag_kernels.intersect_flags(runs, flag_inputs, base))
-        return self._join_merged(index, exact, runs, differences, flags if has_flags else None, base)
+        codes = self._kernels.quantize_differences(runs, differences, base, self._derive_seed(""))
+        if not has_flags and not self._exact_layout.parts[index].has_16_bit_runs:
+            return _join_parts(exact, codes)
+        return run_steps(self._join_merged(index, exact, codes, flags if has_flags else None, base))[0]
 
     def create_merging_steps(
         self, index: int, inputs: Sequence[MergeInput], total_sample_count: int, base: Buffer, keeps_indices: bool
@@ -227,15 +230,16 @@ class QuantizedCodec(Codec):
         non_negative_runs: list[bool],
         is_unchanged: NDArray[np.bool],
         base: Buffer,
-    ) -> Buffer:
-        """Return the encoded merged chunk, given its exact part and the mean differences of its quantized runs."""
+    ) -> Steps[tuple[Buffer, Buffer]]:
+        """Quantize the mean `differences` of the runs now, and return the steps to the encoded and the merged chunk."""
         runs, exact_base = self._split_chunk(index, base)
         if exact_base:
             exact = delta.encode_delta(self._exact_layout, index, exact, exact_base)
         if not runs:
-            return _join_parts(exact, b"")
+            return self._join_merged(index, exact, b"", None, base)
         flags = constraints.encode_run_flags(runs, non_negative_runs, is_unchanged, base)
-        return self._join_merged(index, exact, runs, differences.data, flags, base)
+        codes = self._kernels.quantize_differences(runs, differences.data, base, self._derive_seed(""))
+        return self._join_merged(index, exact, codes, flags, base)
 
     def create_decoding_steps(self, index: int, encoded: Buffer, base: Buffer) -> Steps[Buffer]:
         runs, exact_base = self._split_chunk(index, base)
@@ -281,19 +285,17 @@ class QuantizedCodec(Codec):
         return exact_inputs, tuple(quantized_inputs), tuple(flag_inputs)
 
     def _join_merged(
-        self, index: int, exact: Buffer, runs: Quantization, differences: Buffer, flags: bytes | None, base: Buffer
-    ) -> bytes:
-        codes = self._kernels.quantize_differences(runs, differences, base, self._derive_seed(""))
+        self, index: int, exact: Buffer, codes: bytes, flags: bytes | None, base: Buffer
+    ) -> Steps[tuple[Buffer, Buffer]]:
         encoded = _join_parts(exact, codes)
-        has_16_bit_runs = self._exact_layout.parts[index].has_16_bit_runs
-        if flags is None and not has_16_bit_runs:
-            return encoded
-        chunk = self.decode_merged(index, encoded, base)
+        chunk = yield from self.create_decoding_steps(index, encoded, base)
         if flags is not None:
-            corrected = _check_flags(run_steps(_apply_flags(runs, flags, base, chunk)))
+            corrected = _check_flags((yield from _apply_flags(self._split_chunk(index, base)[0], flags, base, chunk)))
             if corrected != chunk:
                 encoded, chunk = _join_parts(exact, codes, flags), corrected
-        return run_steps(self._replace_by_shorter_delta(index, encoded, chunk, base)) if has_16_bit_runs else encoded
+        if self._exact_layout.parts[index].has_16_bit_runs:
+            encoded = yield from self._replace_by_shorter_delta(index, encoded, chunk, base)
+        return encoded, chunk
 
     def _replace_by_shorter_delta(
         self, index: int, encoded: bytes, chunk: Buffer, base: Buffer, seed: int = 0

@@ -107,33 +107,40 @@ typedef uint16_t Uint16 __attribute__((aligned(1), may_alias));
 enum { LANE_BYTES = 6, LANE_BITS = 8 * LANE_BYTES, NARROW_CODE_BITS = 16, EXTENDED_CODE_BITS = 24 };
 enum { NOISE_KEY_BYTES = 16 };
 
-/* A run starts at `first_column` of a row of `size` elements. */
+/* The part of a matrix in a chunk. It starts at the byte `offset`, and at `first_column` of a row. */
 typedef struct {
-    size_t size, first_column;
-} Rows;
+    int64_t type, offset, count, row_size, first_column;
+} MatrixRun;
 
+INLINE size_t count_rows(MatrixRun run) { return (run.first_column + run.count - 1) / run.row_size + 1; }
+
+/* ring/payloads.py describes the fields. `lane_count` is that of the payload, or 0 if there is none. */
 typedef struct {
-    int has_negative, has_negative_base;
-    double max_magnitude;
-} RunComparison;
+    const uint8_t *chunk, *base, *digests, *flag_key;
+    const MatrixRun *runs;
+    const Float64 *factors;
+    const int8_t *signs;
+    size_t run_count, lane_count;
+    int code_bits, has_row_flags, is_clipped;
+} PayloadEncoding;
+
+/* `flag_count` has the lanes at the end of a payload: the row flags, the runs' flags and the last lane. */
+typedef struct {
+    size_t code_count, row_count, max_run_count, packed_count, flag_count, scratch_size;
+} PayloadCounts;
 
 typedef struct {
     double factor;
     int keeps_zeros, removes_dither, is_non_negative;
 } Decoding;
 
-RunComparison compare_rows(uint8_t *is_changed, const uint8_t *data, Bytes base, ElementType type, Rows rows);
 double measure_run(const uint8_t *data, Bytes base, ElementType type);
-int changes_zeros(const uint8_t *data, Bytes base, ElementType type);
-float encode_run(
-    Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit, const uint8_t *noise_key
-);
+PayloadCounts count_payload_items(const PayloadEncoding *encoding);
+void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const PayloadEncoding *encoding);
 void decode_run(
     Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
     const int8_t *signs, Decoding decoding
 );
-void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits);
 void unpack_payload(Uint64 *codes, Bytes payload, size_t packed_count, int code_bits);
 void sum_samples(
     Float64 *sums, size_t sum_count, const uint8_t *data, const uint8_t *base, ElementType type, size_t stride, Bytes bins

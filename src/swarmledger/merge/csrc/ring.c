@@ -1,9 +1,11 @@
-/* The kernels of secure aggregation. ring/rotation.py and ring/lanes.py describe them, and give the same results. */
+/* The kernels of secure aggregation. ring/payloads.py, rotation.py and lanes.py give the same results. */
 #include "hadamard.h"
 #include "noise.h"
 
-enum { SUM_COUNT = 32, TILE_SIZE = 1024 };
+enum { SUM_COUNT = 32, TILE_SIZE = 128, NON_NEGATIVE_UNIT = 1 << 16 };
 #define MAX_SCALED_DIFFERENCE 0x1p30
+#define MAX_SCALED_NORM (MAX_SCALED_DIFFERENCE / 2)
+#define MAX_RELATIVE_DITHER 0x1p-8
 #define DITHER_UNIT ((1 - 0x1p-16) / 0x1p32)
 
 INLINE double sum_squares(const uint8_t *data, const uint8_t *base, size_t count, ElementType type) {
@@ -34,7 +36,7 @@ MULTIVERSION double measure_run(const uint8_t *data, Bytes base, ElementType typ
         is_found |= ((Bits)(((const Unaligned *)base.data)[i] << 1) == 0) &         \
                     ((Bits)(((const Unaligned *)data)[i] << 1) != 0)
 
-MULTIVERSION int changes_zeros(const uint8_t *data, Bytes base, ElementType type) {
+MULTIVERSION static int changes_zeros(const uint8_t *data, Bytes base, ElementType type) {
     int is_found = 0;
     if (type == F64) FIND_CHANGED_ZERO(uint64_t, Uint64);
     else if (type == F32) FIND_CHANGED_ZERO(uint32_t, Uint32);
@@ -60,13 +62,17 @@ MULTIVERSION int changes_zeros(const uint8_t *data, Bytes base, ElementType type
         *is_changed++ = changes != 0;                                                                  \
     }
 
-MULTIVERSION RunComparison compare_rows(
-    uint8_t *is_changed, const uint8_t *data, Bytes base, ElementType type, Rows rows
-) {
+typedef struct {
+    int has_negative, has_negative_base;
+    double max_magnitude;
+} RunComparison;
+
+MULTIVERSION static RunComparison compare_rows(uint8_t *is_changed, const uint8_t *data, Bytes base, MatrixRun run) {
     RunComparison result = {0};
+    ElementType type = (ElementType)run.type;
     uint64_t max_magnitude_bits = 0;
     size_t count = base.size / get_width(type);
-    for (size_t start = 0, stop = rows.size - rows.first_column; start < count; start = stop, stop += rows.size) {
+    for (size_t start = 0, stop = run.row_size - run.first_column; start < count; start = stop, stop += run.row_size) {
         stop = stop < count ? stop : count;
         if (type == F64) COMPARE_ROW(uint64_t, Uint64)
         else if (type == F32) COMPARE_ROW(uint32_t, Uint32)
@@ -90,7 +96,7 @@ INLINE void multiply_signs(Float32 *restrict values, const int8_t *signs, size_t
 }
 
 INLINE void scale_differences(
-    float *restrict values, const uint8_t *data, const uint8_t *base, int count, double factor, ElementType type
+    Float32 *restrict values, const uint8_t *data, const uint8_t *base, int count, double factor, ElementType type
 ) {
     for (int i = 0; i < count; i++) {
         double difference = load_float(data, i, type) - load_float(base, i, type);
@@ -103,39 +109,65 @@ INLINE float widen_16_bits(uint32_t bits, ElementType type) {
     return type == BF16 ? BIT_CAST(uint32_t, float, bits << 16) : widen_float16(bits);
 }
 
-/* Handles one tile of the noise. `type` is BF16 or F16. The gap between two of their values is exact in float32. */
+/* Handles at most TILE_SIZE elements. `type` is BF16 or F16. The gap between two of their values is exact in float32.
+ *
+ * Only the second loop has doubles, of which a vector holds half as many.
+ */
 INLINE void scale_dithered_differences(
-    float *restrict values, const uint8_t *data, const uint8_t *base, const int32_t *noise, int count, double factor,
+    Float32 *restrict values, const uint8_t *data, const uint8_t *base, const int32_t *noise, int count, double factor,
     ElementType type
 ) {
-    float site_values[NOISE_TILE_WORD_COUNT], base_values[NOISE_TILE_WORD_COUNT], spacings[NOISE_TILE_WORD_COUNT];
+    _Alignas(64) float site_values[TILE_SIZE], base_values[TILE_SIZE], spacings[TILE_SIZE];
     for (int i = 0; i < count; i++) {
         uint32_t bits = ((const Uint16 *)data)[i], magnitude = bits & 0x7FFF;
         site_values[i] = widen_16_bits(bits, type), base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
         spacings[i] = widen_16_bits(magnitude, type) - widen_16_bits(magnitude - (magnitude != 0), type);
     }
+    for (int i = 0; i < count; i++)
+        values[i] = (float)(((double)site_values[i] - base_values[i] + noise[i] * DITHER_UNIT * spacings[i]) * factor);
+    /* The limit is a float, so limiting after the rounding gives the same bits. */
+    int32_t limit_bits = BIT_CAST(float, int32_t, (float)MAX_SCALED_DIFFERENCE);
     for (int i = 0; i < count; i++) {
-        double difference = (double)site_values[i] - base_values[i] + noise[i] * DITHER_UNIT * spacings[i];
-        values[i] = (float)clamp_magnitude(difference * factor, MAX_SCALED_DIFFERENCE);
+        int32_t bits = ((Int32 *)values)[i], magnitude = bits & INT32_MAX;
+        ((Int32 *)values)[i] = (bits & INT32_MIN) | (magnitude < limit_bits ? magnitude : limit_bits);
     }
 }
 
-/* `noise_key` is NULL without dither. `values` is scratch memory for one float per element. `limit` is below 2^23. */
-MULTIVERSION float encode_run(
-    Int32 *codes, float *values, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs,
-    int limit, const uint8_t *noise_key
+/* Evaluates `call` for the tile at `start` of `total_count` elements. A whole tile's `count` is a compile-time constant. */
+#define CALL_FOR_TILE(start, total_count, call)           \
+    if ((total_count) - (start) >= TILE_SIZE) {           \
+        const int count = TILE_SIZE;                      \
+        call;                                             \
+    } else {                                              \
+        const int count = (int)((total_count) - (start)); \
+        call;                                             \
+    }
+
+INLINE void dither_run(
+    Float32 *values, const uint8_t *data, Bytes base, double factor, const uint8_t *noise_key, ElementType type
+) {
+    _Alignas(64) int32_t noise[NOISE_TILE_WORD_COUNT];
+    size_t total_count = base.size / 2;
+    for (size_t i = 0; i < total_count; i += TILE_SIZE) {
+        size_t noise_count = total_count - i < NOISE_TILE_WORD_COUNT ? total_count - i : NOISE_TILE_WORD_COUNT;
+        if (i % NOISE_TILE_WORD_COUNT == 0) expand_noise(noise, (const Uint32 *)noise_key, (uint32_t)i, (int)noise_count);
+        CALL_FOR_TILE(i, total_count, scale_dithered_differences(
+            values + i, data + 2 * i, base.data + 2 * i, noise + i % NOISE_TILE_WORD_COUNT, count, factor, type
+        ))
+    }
+}
+
+/* Returns the peak before the rounding. `noise_key` is NULL without dither. `limit` is below 2^23. */
+MULTIVERSION static float encode_run(
+    Int32 *codes, const uint8_t *data, Bytes base, ElementType type, double factor, const int8_t *signs, int limit,
+    const uint8_t *noise_key
 ) {
     size_t count = base.size / get_width(type), size = get_window_size(count);
     int32_t limit_bits = BIT_CAST(float, int32_t, (float)limit);
+    Float32 *values = (Float32 *)codes;
     if (!noise_key) DISPATCH_FLOAT(type, scale_differences, values, data, base.data, (int)count, factor);
-    for (size_t start = 0; noise_key && start < count; start += NOISE_TILE_WORD_COUNT) {
-        int32_t noise[NOISE_TILE_WORD_COUNT];
-        int tile_count = count - start < NOISE_TILE_WORD_COUNT ? (int)(count - start) : NOISE_TILE_WORD_COUNT;
-        const uint8_t *tile = data + 2 * start, *base_tile = base.data + 2 * start;
-        expand_noise(noise, (const Uint32 *)noise_key, (uint32_t)start, tile_count);
-        if (type == BF16) scale_dithered_differences(values + start, tile, base_tile, noise, tile_count, factor, BF16);
-        else scale_dithered_differences(values + start, tile, base_tile, noise, tile_count, factor, F16);
-    }
+    else if (type == BF16) dither_run(values, data, base, factor, noise_key, BF16);
+    else dither_run(values, data, base, factor, noise_key, F16);
     for (size_t start = 0;; start = count - size) {
         multiply_signs(values + start, signs + start, size);
         apply_hadamard(values + start, size);
@@ -144,12 +176,12 @@ MULTIVERSION float encode_run(
     /* Magnitudes order like their bit patterns, and an integer maximum is vectorized. */
     int32_t peak_bits = 0;
     for (size_t i = 0; i < count; i++) {
-        int32_t bits = BIT_CAST(float, int32_t, values[i]) & INT32_MAX;
+        int32_t sign = codes[i] >> 31, bits = codes[i] & INT32_MAX;
         peak_bits = bits > peak_bits ? bits : peak_bits;
         float magnitude = BIT_CAST(int32_t, float, bits < limit_bits ? bits : limit_bits);
         /* The sum's unit in the last place is 1, so its low bits are the magnitude, rounded with ties to even. */
         int32_t code = BIT_CAST(float, int32_t, magnitude + 0x1p23f) - BIT_CAST(float, int32_t, 0x1p23f);
-        codes[i] = BIT_CAST(float, int32_t, values[i]) < 0 ? -code : code;
+        codes[i] = (code ^ sign) - sign;
     }
     return BIT_CAST(int32_t, float, peak_bits);
 }
@@ -161,43 +193,47 @@ INLINE uint32_t is_zero(const uint8_t *array, int index, ElementType type) {
 
 /* Handles at most TILE_SIZE elements. No loop has both bytes and doubles, which would need more vector registers. */
 INLINE void scale_sums(
-    Float64 *restrict differences, uint8_t *restrict is_unchanged, float *restrict values, const uint8_t *base,
-    int count, Decoding decoding, ElementType type
+    Float64 *restrict differences, uint8_t *restrict is_unchanged, const float *sums, const uint8_t *base, int count,
+    Decoding decoding, ElementType type
 ) {
+    _Alignas(64) float values[TILE_SIZE], base_values[TILE_SIZE];
     uint32_t keeps_zeros = decoding.keeps_zeros, is_non_negative = decoding.is_non_negative;
     for (int i = 0; i < count; i++) {
         uint32_t is_kept = (keeps_zeros & is_zero(base, i, type)) | (is_unchanged[i] != 0);
-        values[i] = BIT_CAST(uint32_t, float, BIT_CAST(float, uint32_t, values[i]) & (is_kept - 1));
+        values[i] = BIT_CAST(uint32_t, float, BIT_CAST(float, uint32_t, sums[i]) & (is_kept - 1));
     }
     for (int i = 0; i < count; i++) differences[i] = values[i] * decoding.factor;
     if (get_width(type) != 2 || !decoding.removes_dither) return;
-    float base_values[TILE_SIZE];
     for (int i = 0; i < count; i++) base_values[i] = widen_16_bits(((const Uint16 *)base)[i], type);
     for (int i = 0; i < count; i++) {
-        double value = clamp_magnitude(base_values[i] + differences[i], type == BF16 ? 0x1.FEp127 : 0x1.FFCp15);
-        double rounded = copysign(round_to_16_bits(fabs(value), type), value);
+        double value = base_values[i] + differences[i], limit = type == BF16 ? 0x1.FEp127 : 0x1.FFCp15;
+        double rounded = copysign(round_to_16_bits(fabs(value) < limit ? fabs(value) : limit, type), value);
         differences[i] = rounded - base_values[i], values[i] = (float)rounded;
     }
     for (int i = 0; i < count; i++)
         is_unchanged[i] |= (values[i] == base_values[i]) & ~(is_non_negative & (base_values[i] < 0));
 }
 
-/* `values` is scratch memory for one float per element. */
+/* `values` is scratch memory for one float per element. The magnitude of `sums` is below 2^51. */
 MULTIVERSION void decode_run(
     Float64 *differences, uint8_t *is_unchanged, float *values, const Int64 *sums, Bytes base, ElementType type,
     const int8_t *signs, Decoding decoding
 ) {
-    size_t count = base.size / get_width(type), size = get_window_size(count);
-    for (size_t i = 0; i < count; i++) values[i] = (float)sums[i];
-    for (size_t start = count - size;; start = 0) {
+    size_t total_count = base.size / get_width(type), size = get_window_size(total_count);
+    /* AVX2 cannot convert 64-bit integers. The unit in the last place of this offset is 1. */
+    uint64_t offset_bits = BIT_CAST(double, uint64_t, 0x1.8p52);
+    for (size_t i = 0; i < total_count; i++)
+        values[i] = (float)(BIT_CAST(uint64_t, double, offset_bits + (uint64_t)sums[i]) - 0x1.8p52);
+    for (size_t start = total_count - size;; start = 0) {
         apply_hadamard(values + start, size);
         multiply_signs(values + start, signs + start, size);
         if (!start) break;
     }
-    for (size_t i = 0; i < count; i += TILE_SIZE) {
-        int tile_count = count - i < TILE_SIZE ? (int)(count - i) : TILE_SIZE;
+    for (size_t i = 0; i < total_count; i += TILE_SIZE) {
         const uint8_t *base_tile = base.data + i * get_width(type);
-        DISPATCH_FLOAT(type, scale_sums, differences + i, is_unchanged + i, values + i, base_tile, tile_count, decoding);
+        CALL_FOR_TILE(i, total_count, DISPATCH_FLOAT(
+            type, scale_sums, differences + i, is_unchanged + i, values + i, base_tile, count, decoding
+        ))
     }
 }
 
@@ -218,9 +254,75 @@ INLINE void pack_lanes(uint8_t *payload, Bytes codes, Bytes wide_codes, int code
     }
 }
 
-MULTIVERSION void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
+MULTIVERSION static void pack_payload(uint8_t *payload, Bytes codes, Bytes wide_codes, int code_bits) {
     if (code_bits == NARROW_CODE_BITS) pack_lanes(payload, codes, wide_codes, NARROW_CODE_BITS);
     else pack_lanes(payload, codes, wide_codes, EXTENDED_CODE_BITS);
+}
+
+MULTIVERSION static void encode_row_flags(Uint64 *flags, const uint8_t *is_changed, size_t count, const uint8_t *key) {
+    enum { TILE_ROW_COUNT = NOISE_TILE_WORD_COUNT / 2 };
+    int32_t noise[NOISE_TILE_WORD_COUNT];
+    for (size_t start = 0; start < count; start += TILE_ROW_COUNT) {
+        int row_count = count - start < TILE_ROW_COUNT ? (int)(count - start) : TILE_ROW_COUNT;
+        expand_noise(noise, (const Uint32 *)key, 2 * (uint32_t)start, 2 * row_count);
+        for (int i = 0; i < row_count; i++) flags[start + i] = is_changed[start + i] ? ((const Uint64 *)noise)[i] : 0;
+    }
+}
+
+PayloadCounts count_payload_items(const PayloadEncoding *encoding) {
+    PayloadCounts counts = {0};
+    for (const MatrixRun *run = encoding->runs; run < encoding->runs + encoding->run_count; run++) {
+        counts.code_count += run->count, counts.row_count += count_rows(*run);
+        counts.max_run_count = (size_t)run->count > counts.max_run_count ? (size_t)run->count : counts.max_run_count;
+    }
+    size_t field_count = LANE_BITS / encoding->code_bits;
+    counts.packed_count = (counts.code_count + field_count - 1) / field_count;
+    counts.flag_count = (encoding->has_row_flags ? counts.row_count : 0) + encoding->run_count + 1;
+    counts.scratch_size = 4 * (counts.code_count + field_count + counts.max_run_count) + counts.row_count;
+    if (encoding->lane_count > counts.packed_count) counts.scratch_size += 8 * (encoding->lane_count - counts.packed_count);
+    return counts;
+}
+
+/* Writes each run's energy and peak to `figures`. Each step follows the last while the run is in the cache. */
+void encode_payload(uint8_t *payload, Float64 *figures, uint8_t *scratch, const PayloadEncoding *encoding) {
+    PayloadCounts counts = count_payload_items(encoding);
+    size_t padded_count = counts.packed_count * (LANE_BITS / encoding->code_bits);
+    size_t wide_count = encoding->lane_count ? encoding->lane_count - counts.packed_count : 0;
+    Int32 *codes = (Int32 *)scratch, *unit_codes = codes + padded_count;
+    Uint64 *wide_codes = (Uint64 *)(unit_codes + counts.max_run_count);
+    uint8_t *is_changed = (uint8_t *)(wide_codes + wide_count);
+    size_t row_lane = wide_count - counts.flag_count, flag_lane = wide_count - 1 - encoding->run_count;
+    int limit = (1 << (encoding->code_bits - 1)) - 1;
+    memset(codes + counts.code_count, 0, 4 * (padded_count - counts.code_count));
+    memset(wide_codes, 0, 8 * wide_count);
+    for (size_t index = 0; index < encoding->run_count; index++) {
+        MatrixRun run = encoding->runs[index];
+        ElementType type = (ElementType)run.type;
+        const uint8_t *data = encoding->chunk + run.offset, *digest = encoding->digests + NOISE_KEY_BYTES * index;
+        Bytes base = {encoding->base + run.offset, run.count * get_width(type)};
+        double energy = measure_run(data, base, type), factor = encoding->factors[index], peak = 0;
+        RunComparison comparison = compare_rows(is_changed, data, base, run);
+        const uint8_t *noise_key = get_width(type) == 2 && energy != 0 ? digest : NULL;
+        double max_dither = noise_key ? MAX_RELATIVE_DITHER * comparison.max_magnitude : 0;
+        double norm = fmin(sqrt(energy) + max_dither * sqrt((double)run.count), MAX_DIFFERENCE);
+        if (wide_count && factor >= 0) {
+            peak = encode_run(codes, data, base, type, factor, encoding->signs, limit, noise_key) / factor;
+            int has_negative = comparison.has_negative || (encoding->is_clipped && comparison.has_negative_base);
+            wide_codes[flag_lane + index] = changes_zeros(data, base, type) + (has_negative ? 0 : NON_NEGATIVE_UNIT);
+            uint8_t key[NOISE_KEY_BYTES];
+            for (int i = 0; i < NOISE_KEY_BYTES; i++) key[i] = digest[i] ^ encoding->flag_key[i];
+            if (encoding->has_row_flags) encode_row_flags(wide_codes + row_lane, is_changed, count_rows(run), key);
+        } else if (wide_count) {
+            memset(codes, 0, 4 * run.count);
+        }
+        if (!norm) peak = 0;
+        else if (!(wide_count && 1 / MAX_SCALED_NORM < norm * factor && norm * factor < MAX_SCALED_NORM))
+            peak = norm * encode_run(unit_codes, data, base, type, 1 / norm, encoding->signs, limit, noise_key);
+        figures[2 * index] = energy, figures[2 * index + 1] = peak;
+        codes += run.count, row_lane += count_rows(run);
+    }
+    Bytes wide_bytes = {(const uint8_t *)wide_codes, 8 * wide_count};
+    if (wide_count) pack_payload(payload, (Bytes){scratch, 4 * padded_count}, wide_bytes, encoding->code_bits);
 }
 
 INLINE uint64_t extend_sign(uint64_t value, int bit_count) {

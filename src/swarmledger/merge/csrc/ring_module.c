@@ -1,22 +1,21 @@
 /* The functions of the module `_native` for secure aggregation.
  *
  * Most take a tuple of jobs, and release the GIL once for all of them: while the event loop is busy, taking the GIL back
- * costs more than the kernel of one chunk. ring/rotation.py and ring/lanes.py describe the arguments of each job.
+ * costs more than the kernel of one chunk. The modules of ring/ describe the arguments of each job.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
 #include "kernels.h"
 
-enum { MAX_JOB_BUFFER_COUNT = 5, SCRATCH_ALIGNMENT = 64 };
+enum { MAX_JOB_BUFFER_COUNT = 8, SCRATCH_ALIGNMENT = 64 };
 
 typedef struct {
     Py_buffer buffers[MAX_JOB_BUFFER_COUNT];
-    int type, limit, code_bits, sign, changes_zeros;
-    double factor, result;
+    int type, sign;
+    double result;
     Py_ssize_t stride;
-    Rows rows;
-    RunComparison comparison;
+    PayloadEncoding encoding;
     Decoding decoding;
     size_t scratch_size;
 } Job;
@@ -80,43 +79,12 @@ static int parse_measurement(PyObject *arguments, Job *job) {
 
 static void run_measurement(Job *job, void *scratch) {
     job->result = measure_run(job->buffers[0].buf, get_bytes(&job->buffers[1]), job->type);
-    job->changes_zeros = changes_zeros(job->buffers[0].buf, get_bytes(&job->buffers[1]), job->type);
 }
 
-static PyObject *build_measurement(const Job *job) {
-    return Py_BuildValue("dO", job->result, job->changes_zeros ? Py_True : Py_False);
-}
+static PyObject *build_float(const Job *job) { return PyFloat_FromDouble(job->result); }
 
 static PyObject *call_measure_runs(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_measurement, run_measurement, build_measurement});
-}
-
-static int parse_comparison(PyObject *arguments, Job *job) {
-    Py_buffer *data = &job->buffers[0], *base = &job->buffers[1], *is_changed = &job->buffers[2];
-    Py_ssize_t row_size, first_column;
-    if (!PyArg_Parse(arguments, "(w*y*y*inn)", is_changed, data, base, &job->type, &row_size, &first_column)) return 0;
-    job->rows = (Rows){row_size, first_column};
-    return check_arguments(
-        is_run_valid(data, base, job->type) && first_column >= 0 && first_column < row_size &&
-        (size_t)is_changed->len == (job->rows.first_column + base->len / get_width(job->type) - 1) / row_size + 1
-    );
-}
-
-static void run_comparison(Job *job, void *scratch) {
-    run_measurement(job, scratch);
-    job->comparison =
-        compare_rows(job->buffers[2].buf, job->buffers[0].buf, get_bytes(&job->buffers[1]), job->type, job->rows);
-}
-
-static PyObject *build_comparison(const Job *job) {
-    return Py_BuildValue(
-        "dNNNd", job->result, PyBool_FromLong(job->changes_zeros), PyBool_FromLong(job->comparison.has_negative),
-        PyBool_FromLong(job->comparison.has_negative_base), job->comparison.max_magnitude
-    );
-}
-
-static PyObject *call_compare_runs(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_comparison, run_comparison, build_comparison});
+    return run_jobs(jobs, (Kernel){parse_measurement, run_measurement, build_float});
 }
 
 static int parse_sampling(PyObject *arguments, Job *job) {
@@ -138,56 +106,52 @@ static PyObject *call_sample_runs(PyObject *module, PyObject *jobs) {
     return run_jobs(jobs, (Kernel){parse_sampling, run_sampling, build_none});
 }
 
-static int parse_encoding(PyObject *arguments, Job *job) {
-    Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    Py_buffer *noise_key = &job->buffers[4];
-    const char *format = "(w*y*y*idy*iy*)";
-    if (!PyArg_Parse(arguments, format, codes, data, base, &job->type, &job->factor, signs, &job->limit, noise_key))
-        return 0;
-    Py_ssize_t count = base->len / get_width(job->type);
-    job->scratch_size = count * sizeof(float);
-    return check_arguments(
-        is_run_valid(data, base, job->type) && codes->len == 4 * count && signs->len >= count && job->limit >= 0 &&
-        job->limit < 1 << (EXTENDED_CODE_BITS - 1) &&
-        (!noise_key->len || (noise_key->len == NOISE_KEY_BYTES && get_width(job->type) == 2))
-    );
-}
-
-static void run_encoding(Job *job, void *scratch) {
-    Py_buffer *codes = &job->buffers[0], *data = &job->buffers[1], *base = &job->buffers[2], *signs = &job->buffers[3];
-    const uint8_t *noise_key = job->buffers[4].len ? job->buffers[4].buf : NULL;
-    job->result = encode_run(
-        codes->buf, scratch, data->buf, get_bytes(base), job->type, job->factor, signs->buf, job->limit, noise_key
-    );
-}
-
-static PyObject *build_peak(const Job *job) { return PyFloat_FromDouble(job->result); }
-
-static PyObject *call_encode_runs(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_encoding, run_encoding, build_peak});
-}
-
 /* Returns 0 for an unsupported code size. */
 static int count_lane_fields(int code_bits) {
     return code_bits == NARROW_CODE_BITS || code_bits == EXTENDED_CODE_BITS ? LANE_BITS / code_bits : 0;
 }
 
-static int parse_packing(PyObject *arguments, Job *job) {
-    Py_buffer *payload = &job->buffers[0], *codes = &job->buffers[1], *wide_codes = &job->buffers[2];
-    if (!PyArg_Parse(arguments, "(w*y*y*i)", payload, codes, wide_codes, &job->code_bits)) return 0;
-    int field_count = count_lane_fields(job->code_bits);
+static int is_matrix_run_valid(MatrixRun run, Py_ssize_t chunk_size, Py_ssize_t sign_count) {
+    return (uint64_t)run.type <= F16 && run.count > 0 && run.count <= sign_count && run.offset >= 0 &&
+           run.offset <= chunk_size - run.count * get_width((ElementType)run.type) && run.first_column >= 0 &&
+           run.first_column < run.row_size && run.row_size < INT64_C(1) << 56;
+}
+
+static int parse_encoding(PyObject *arguments, Job *job) {
+    Py_buffer *payload = job->buffers, *figures = payload + 1, *chunk = payload + 2, *base = payload + 3;
+    Py_buffer *factors = payload + 4, *digests = payload + 5, *signs = payload + 6, *flag_key = payload + 7;
+    PayloadEncoding *encoding = &job->encoding;
+    PyObject *runs;
+    int code_bits, has_row_flags, is_clipped;
+    if (!PyArg_Parse(
+            arguments, "(w*w*y*y*Sy*y*y*y*ipp)", payload, figures, chunk, base, &runs, factors, digests, signs, flag_key,
+            &code_bits, &has_row_flags, &is_clipped
+        ))
+        return 0;
+    Py_ssize_t run_count = PyBytes_GET_SIZE(runs) / sizeof(MatrixRun);
+    *encoding = (PayloadEncoding){
+        chunk->buf, base->buf, digests->buf, flag_key->buf, (const MatrixRun *)PyBytes_AS_STRING(runs), factors->buf,
+        signs->buf, run_count, payload->len / LANE_BYTES, code_bits, has_row_flags, is_clipped,
+    };
+    int is_valid = count_lane_fields(code_bits) && chunk->len == base->len && base->len <= INT32_MAX &&
+                   figures->len == 16 * run_count && factors->len == 8 * run_count &&
+                   digests->len == NOISE_KEY_BYTES * run_count && flag_key->len == NOISE_KEY_BYTES;
+    for (Py_ssize_t i = 0; is_valid && i < run_count; i++)
+        is_valid = is_matrix_run_valid(encoding->runs[i], base->len, signs->len);
+    if (!check_arguments(is_valid)) return 0;
+    PayloadCounts counts = count_payload_items(encoding);
+    job->scratch_size = counts.scratch_size;
     return check_arguments(
-        field_count && codes->len % (4 * field_count) == 0 && wide_codes->len % 8 == 0 &&
-        payload->len == LANE_BYTES * (codes->len / (4 * field_count) + wide_codes->len / 8)
+        payload->len % LANE_BYTES == 0 && (!payload->len || encoding->lane_count >= counts.packed_count + counts.flag_count)
     );
 }
 
-static void run_packing(Job *job, void *scratch) {
-    pack_payload(job->buffers[0].buf, get_bytes(&job->buffers[1]), get_bytes(&job->buffers[2]), job->code_bits);
+static void run_encoding(Job *job, void *scratch) {
+    encode_payload(job->buffers[0].buf, job->buffers[1].buf, scratch, &job->encoding);
 }
 
-static PyObject *call_pack_payloads(PyObject *module, PyObject *jobs) {
-    return run_jobs(jobs, (Kernel){parse_packing, run_packing, build_none});
+static PyObject *call_encode_payloads(PyObject *module, PyObject *jobs) {
+    return run_jobs(jobs, (Kernel){parse_encoding, run_encoding, build_none});
 }
 
 static int parse_accumulation(PyObject *arguments, Job *job) {
@@ -268,10 +232,8 @@ static PyObject *call_unpack_payload(PyObject *module, PyObject *arguments) {
 
 PyMethodDef ring_methods[] = {
     {"measure_runs", call_measure_runs, METH_O, NULL},
-    {"compare_runs", call_compare_runs, METH_O, NULL},
     {"sample_runs", call_sample_runs, METH_O, NULL},
-    {"encode_runs", call_encode_runs, METH_O, NULL},
-    {"pack_payloads", call_pack_payloads, METH_O, NULL},
+    {"encode_payloads", call_encode_payloads, METH_O, NULL},
     {"accumulate_payloads", call_accumulate_payloads, METH_O, NULL},
     {"sum_lanes", call_sum_lanes, METH_O, NULL},
     {"decode_runs", call_decode_runs, METH_O, NULL},

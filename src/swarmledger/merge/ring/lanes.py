@@ -58,20 +58,18 @@ def count_packed_lanes(code_count: int, code_bits: int) -> int:
     return -(-code_count * code_bits // LANE_BITS)
 
 
-def pack_payloads(chunks: Sequence[tuple[NDArray[np.int32], NDArray[np.int64]]], code_bits: int) -> list[bytearray]:
-    """Return the payload of each (codes, wide codes).
+def pack_codes(codes: NDArray[np.int32], code_bits: int) -> NDArray[np.int64]:
+    """Return the packed lanes. The codes are padded to whole lanes, whose field j holds their j-th contiguous part."""
+    shifts = np.arange(0, LANE_BITS, code_bits)
+    fields = np.zeros((len(shifts), count_packed_lanes(len(codes), code_bits)), np.int64)
+    fields.reshape(-1)[: len(codes)] = codes
+    return np.asarray((fields << shifts[:, None]).sum(axis=0))
 
-    The codes are padded to whole lanes. Field j of the packed lanes holds their j-th contiguous part.
-    """
-    field_count = LANE_BITS // code_bits
-    if not native.is_enabled():
-        return [_pack_fields(codes.reshape(field_count, len(codes) // field_count), wide) for codes, wide in chunks]
-    jobs = tuple(
-        (native.allocate_buffer(LANE_BYTES * (len(codes) // field_count + len(wide))), codes.data, wide.data, code_bits)
-        for codes, wide in chunks
-    )
-    native.kernels.pack_payloads(jobs)
-    return [job[0] for job in jobs]
+
+def write_lanes(payload: bytearray, first_lane: int, lanes: NDArray[np.int64]) -> None:
+    high_offset = 4 * (len(payload) // LANE_BYTES)
+    np.frombuffer(payload, "<u4", len(lanes), 4 * first_lane)[:] = lanes
+    np.frombuffer(payload, "<u2", len(lanes), high_offset + 2 * first_lane)[:] = lanes >> 32
 
 
 def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> NDArray[np.int64]:
@@ -89,12 +87,6 @@ def unpack_payload(payload: Buffer, packed_lane_count: int, code_bits: int) -> N
 def wrap_lanes(values: NDArray[np.int64]) -> NDArray[np.int64]:
     """Return `values` modulo 2^48, in a lane's signed range."""
     return _extend_sign(values, LANE_BITS)
-
-
-def _pack_fields(fields: NDArray[np.int32], wide_codes: NDArray[np.int64]) -> bytearray:
-    shifts = np.arange(0, LANE_BITS, LANE_BITS // len(fields))
-    packed = (fields.astype(np.int64) << shifts[:, None]).sum(axis=0)
-    return bytearray(_encode_lanes(np.concatenate([packed, wide_codes])))
 
 
 def _accumulate_payloads(pairs: Iterable[tuple[bytearray | memoryview, Buffer]], sign: int) -> None:

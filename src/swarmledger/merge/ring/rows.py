@@ -5,9 +5,8 @@ is random to all others. So the sum shows whether any site changed the row, and 
 The values depend on a secret of the site and the round, so that those of a repeated update do not cancel in two sums.
 """
 
-import hashlib
-
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from swarmledger.merge.ring.lanes import LANE_BITS
@@ -17,9 +16,10 @@ from swarmledger.merge.ring.segments import MatrixRun
 _LANE_MASK = (1 << LANE_BITS) - 1
 
 
-def encode_row_flags(is_row_changed: NDArray[np.bool], run_digest: bytes, flag_seed: bytes) -> NDArray[np.int64]:
-    """`run_digest` depends on all values of the run."""
-    random_bytes = hashlib.shake_128(flag_seed + run_digest).digest(8 * len(is_row_changed))
+def encode_row_flags(is_row_changed: NDArray[np.bool], run_digest: bytes, flag_key: bytes) -> NDArray[np.int64]:
+    """`run_digest` depends on all values of the run. `flag_key` is secret, and has the same size."""
+    key = bytes(first ^ second for first, second in zip(run_digest, flag_key, strict=True))
+    random_bytes = blake3(key).digest(8 * len(is_row_changed))
     return np.where(is_row_changed, np.frombuffer(random_bytes, "<i8") & _LANE_MASK, 0)
 
 

@@ -6,6 +6,7 @@ runs of one matrix: it has one peak in an update's summary, and one step in the 
 
 import functools
 import math
+from array import array
 from typing import NamedTuple
 
 import numpy as np
@@ -71,6 +72,8 @@ class RingLayout:
                 self._add_vector(spec, byte_ranges)
         all_runs = [run for runs in self.matrix_runs for run in runs]
         run_sizes = [run.code_range.stop - run.code_range.start for run in all_runs]
+        self.run_tables = [b"".join(map(_encode_run, runs)) for runs in self.matrix_runs]
+        """For each chunk, the int64 type, byte offset, element count, row size and first column of its matrix runs."""
         self.max_run_size = max(run_sizes, default=0)
         self.run_segments = np.array([run.segment for run in all_runs], np.intp)
         self.run_vectors = np.array(
@@ -133,6 +136,11 @@ class RingLayout:
 
 # A codec lasts for one round, and a layout for the study.
 get_ring_layout = functools.lru_cache(maxsize=4)(RingLayout)
+
+
+def _encode_run(run: MatrixRun) -> bytes:
+    count = run.code_range.stop - run.code_range.start
+    return array("q", (run.element_type, run.byte_range.start, count, run.row_size, run.first_column)).tobytes()
 
 
 def _list_byte_ranges(layout: ModelLayout) -> list[tuple[TensorSpec, dict[int, slice]]]:

@@ -142,13 +142,13 @@ def _merge_masked_updates(code_bits: int) -> _Stages:
     apply_masks(sums, masks)
     # A wrong keystream would cancel in the merged model.
     yield [*sums.values(), _encode_distance(squared_distance)]
-    chunks = []
     apply_masks(sums, masks, is_removal=True)
-    for index, base in bases.items():
-        apply_checksums([sums[index]], is_removal=True)
-        encoded = codec.combine_sums(index, [sums[index]], len(updates), sum(_SAMPLE_COUNTS), base, scale)
-        chunks.append(codec.decode_merged(index, encoded, base))
-    yield chunks
+    apply_checksums([*sums.values()], is_removal=True)
+    merged = codec.combine_sums(
+        {index: [sums[index]] for index in sums}, bases, len(updates), sum(_SAMPLE_COUNTS), scale
+    )
+    decoder = create_codec(layout, codec.merged_encoding, "mean", None, b"")
+    yield [chunk if chunk == decoder.decode_merged(i, data, bases[i]) else b"" for i, (data, chunk) in merged.items()]
 
 
 _CASES = (
@@ -161,8 +161,8 @@ _CASES = (
     _Case("int4", "clipped_mean", ("54d542a16ff82f94", "e6197b22e513c5f5")),
     _Case("int2", "mean", ("716f1118cd9e4dcf", "b6646047ac584d82")),
     _Case("int2", "clipped_mean", ("716f1118cd9e4dcf", "ed628468740401a9")),
-    _Case("masked", "mean", ("bc520a406eb0f269", "0d6186238b54f47a"), 16),
-    _Case("masked", "mean", ("781a72bf2ef792f9", "0d6186238b54f47a"), 24),
+    _Case("masked", "mean", ("90c9a4a4c63a5ac4", "0d6186238b54f47a"), 16),
+    _Case("masked", "mean", ("4684e3998f8c5ba4", "0d6186238b54f47a"), 24),
 )
 
 # Without `csrc/`, an update has raw bytes in place of its lossless deltas. The merged model is the same.

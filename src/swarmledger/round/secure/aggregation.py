@@ -16,7 +16,6 @@ from swarmledger.ledger.signing import Key
 from swarmledger.masking.ring import RoundRing, has_format_2_scale
 from swarmledger.masking.seeds import Keyring
 from swarmledger.masking.sketches import apply_sketch_pad
-from swarmledger.merge.codecs import create_codec
 from swarmledger.merge.ring.scale import decode_scale
 from swarmledger.protocol.failure_detector import FailureDetector
 from swarmledger.protocol.messages import Directive, SeedRequest, SharesRequest
@@ -63,14 +62,14 @@ class MaskedAggregation:
             state=state,
             key=key,
             ring=ring,
-            difference_codec=create_codec(layout, self.merged_encoding, "mean", None, b""),
             inputs=inputs,
             seeds=self._seeds,
             get_decided_list=self._get_decided_list,
             get_stored_plan_id=self._get_stored_plan_id,
         )
         mask_check = MaskCheck(key, history, layout.chunk_count, services.kernel_health)
-        self._pair_masks = PairMasks(keyring, services.workspace.get_mask_scratch(), ring, mask_check)
+        mask_scratch = services.workspace.get_mask_scratch(ring.narrowest_codec.payload_bytes)
+        self._pair_masks = PairMasks(keyring, mask_scratch, ring, mask_check)
         self._can_mask = masking_key is not None or key not in state.masking_keys_by_member
         self._mask_job = services.context.create_job()
         self._publisher = UpdatePublisher(ring, keyring, self._pair_masks, self._seeds, inputs, services)

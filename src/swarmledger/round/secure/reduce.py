@@ -11,12 +11,10 @@ from swarmledger.ledger.state import StudyState
 from swarmledger.masking.checksums import apply_checksums
 from swarmledger.masking.ring import RoundRing
 from swarmledger.masking.seeds import Mask
-from swarmledger.merge.codecs import Codec
-from swarmledger.merge.manifest import hash_chunk, hash_chunks
+from swarmledger.merge.manifest import hash_chunks
 from swarmledger.merge.ring.codec import WrongMaskError
 from swarmledger.merge.ring.lanes import sum_payloads
 from swarmledger.merge.schema import Buffer
-from swarmledger.merge.steps import run_batch
 from swarmledger.protocol.messages import compute_plan_id
 from swarmledger.protocol.phases import log_phase
 from swarmledger.protocol.sum_holders import assign_sum_holders
@@ -40,7 +38,6 @@ class MaskedRound(NamedTuple):
     state: StudyState
     key: Key
     ring: RoundRing
-    difference_codec: Codec
     inputs: Inputs
     seeds: SeedExchange
     get_decided_list: Callable[[], MaskedList | None]
@@ -147,13 +144,9 @@ class MaskedReducer:
         self, sums: Mapping[int, Sequence[Buffer]], bases: Mapping[int, Buffer]
     ) -> dict[int, EncodedChunk]:
         counts = len(self.merge.updates), self.merge.sample_count
-        encoded = {
-            index: self._codec.combine_sums(index, sums[index], *counts, bases[index], self._scale) for index in sums
-        }
-        create_steps = self._round.difference_codec.create_decoding_steps
-        decoded = run_batch({index: create_steps(index, data, bases[index]) for index, data in encoded.items()})
-        pairs = zip(encoded.items(), hash_chunks([*decoded.values()]), strict=True)
-        return {index: EncodedChunk(data, digest, self._codec.merged_encoding) for (index, data), digest in pairs}
+        merged = self._codec.combine_sums(sums, bases, *counts, self._scale)
+        pairs = zip(merged.items(), hash_chunks([chunk for _, chunk in merged.values()]), strict=True)
+        return {index: EncodedChunk(data, digest, self._codec.merged_encoding) for (index, (data, _)), digest in pairs}
 
     async def _unmask_sums(self, base: StoredModel) -> None:
         changed = self._round.inputs.changed
@@ -189,6 +182,6 @@ class MaskedReducer:
         return {self.masked_sum_id: FetchSpec(Priority.PARTIAL_SUMS, self._masked_sum, sources, chunk_bytes)}
 
 
-def _add_masked_updates(index: int, updates: Sequence[Buffer], base: Buffer) -> EncodedChunk:
-    [total] = sum_payloads([updates])
-    return EncodedChunk(total, hash_chunk(total))
+def _add_masked_updates(updates: Mapping[int, list[Buffer]], bases: Mapping[int, Buffer]) -> dict[int, EncodedChunk]:
+    totals = sum_payloads([*updates.values()])
+    return dict(zip(updates, map(EncodedChunk, totals, hash_chunks(totals)), strict=True))

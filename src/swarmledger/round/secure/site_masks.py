@@ -61,7 +61,7 @@ class PairMasks:
     """
 
     def __init__(self, keyring: Keyring, scratch: Scratch, ring: RoundRing, check: MaskCheck) -> None:
-        self.check = check
+        self._check = check
         self.scratch = scratch
         self._masks = keyring.list_pair_masks()
         self._chunks = ChunkSet(scratch)
@@ -78,18 +78,19 @@ class PairMasks:
         for end in range(ring.chunk_count, 0, -batch_size):
             await runtime.run_blocking(functools.partial(self._store_masks, range(max(0, end - batch_size), end)))
 
-    def add_masks(self, payloads: Mapping[int, bytearray]) -> None:
+    def add_masks(self, payloads: Mapping[int, bytearray], self_mask: Mask) -> None:
         """Safe to call from several threads. A sum that was stored for codes of another size is discarded."""
         self._used_indices.update(payloads)
         taken = {index: self._chunks.take_chunk(index) for index in payloads}
         stored = {index: chunk for index, chunk in taken.items() if chunk and len(chunk.data) == len(payloads[index])}
         if stored:
             add_payloads((payloads[index], chunk.data) for index, chunk in stored.items())
+            self._check.add_masks({index: payloads[index] for index in stored}, [self_mask])
         if remaining := {index: payload for index, payload in payloads.items() if index not in stored}:
-            self.check.add_masks(remaining, self._masks)
+            self._check.add_masks(remaining, [*self._masks, self_mask])
 
     def _store_masks(self, indices: Iterable[int]) -> None:
         get_size = self._ring.narrowest_codec.get_payload_size
         payloads = {index: bytearray(get_size(index)) for index in indices if index not in self._used_indices}
-        self.check.add_masks(payloads, self._masks)
+        self._check.add_masks(payloads, self._masks)
         self._chunks.store_chunks({index: EncodedChunk(payload, b"") for index, payload in payloads.items()})

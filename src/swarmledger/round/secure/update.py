@@ -63,8 +63,7 @@ class MaskedUpdate:
 
     def store_payloads(self, payloads: Mapping[int, bytearray]) -> None:
         """Mask `payloads` in place, and add them to `chunks`. Safe to call from several threads."""
-        self._pair_masks.add_masks(payloads)
-        self._pair_masks.check.add_masks(payloads, [self._self_mask])
+        self._pair_masks.add_masks(payloads, self._self_mask)
         digests = dict(zip(payloads, hash_chunks([*payloads.values()]), strict=True))
         self.chunks.store_chunks({index: EncodedChunk(data, digests[index]) for index, data in payloads.items()})
 
@@ -203,8 +202,9 @@ class StagedSubmission(Submission):
         layout = get_ring_layout(self._layout)
         if chunks := {index: chunk for index, chunk in chunks.items() if index not in self._sketches}:
             for index, chunk in chunks.items():
-                names = find_undecayed_matrices(layout, index, chunk, bases[index], self._step_count)
-                self._undecayed_names.update(names)
+                if any(run.name not in self._undecayed_names for run in layout.matrix_runs[index]):
+                    names = find_undecayed_matrices(layout, index, chunk, bases[index], self._step_count)
+                    self._undecayed_names.update(names)
             self._sketches.update(compute_chunk_sketches(layout, chunks, bases))
 
 
