@@ -7,7 +7,7 @@ from simulator.schedule import Fault
 from swarmledger.ledger.entry import find_masked_list
 from swarmledger.masking import ring
 from swarmledger.merge.ring.scale import decode_scale
-from swarmledger.round.secure import masks
+from swarmledger.round.secure import site_masks
 from tests.simulator.scenarios import assert_scenario_passes, wait_for_more_rounds, wait_until
 
 
@@ -30,6 +30,6 @@ def test_first_round_with_narrow_codes_is_merged(monkeypatch, phase, stores_mask
         await wait_for_more_rounds(study, 2)
 
     monkeypatch.setattr(ring, "MIN_NARROW_START_BYTES", 0)
-    monkeypatch.setattr(masks, "_MAX_UNSTORED_MASK_COUNT", 0 if stores_masks else 8)
+    monkeypatch.setattr(site_masks, "_MAX_UNSTORED_MASK_COUNT", 0 if stores_masks else 8)
     monkeypatch.setattr(ring.RoundRing, "select_scale", select_narrow_scale)
     assert_scenario_passes(run_scenario, 5, parameter_count=2000, secure_aggregation=True)
