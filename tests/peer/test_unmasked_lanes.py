@@ -13,11 +13,11 @@ RECORDER_SOURCE = """
 import pathlib
 from swarmledger.merge.ring.codec import RingCodec
 
-def record_sum(codec, index, group_sums, *arguments, combine_sums=RingCodec.combine_sums):
+def record_sum(codec, group_sums, *arguments, combine_sums=RingCodec.combine_sums):
     # The self-test's model has several chunks.
     if codec._layout.chunk_count == 1:
-        pathlib.Path(__file__).with_name("sum").write_bytes(group_sums[0])
-    return combine_sums(codec, index, group_sums, *arguments)
+        pathlib.Path(__file__).with_name("sum").write_bytes(group_sums[0][0])
+    return combine_sums(codec, group_sums, *arguments)
 
 RingCodec.combine_sums = record_sum
 """
