@@ -17,6 +17,7 @@ from simulator.reference import Tensors, train_model
 from simulator.schedule import Schedule
 from simulator.site import Site
 from swarmledger.errors import RequestError
+from swarmledger.ledger.code import find_code_hash
 from swarmledger.peer import queries
 from swarmledger.peer.peer import Peer
 from swarmledger.peer.submission import UpdateRequest, get_update_outcome, submit_update
@@ -65,7 +66,10 @@ class Trainer:
         generator = self._generator
         tensors, sample_count = self._train_update(base_round, base_model_hash, base)
         scores = {} if self._site.is_slow_evaluator else {"accuracy": generator.random()}
-        request = UpdateRequest(base_round + 1, base_model_hash, sample_count, base_model_metrics=scores)
+        code_hash = find_code_hash(self._peer.history.state.settings)
+        request = UpdateRequest(
+            base_round + 1, base_model_hash, sample_count, base_model_metrics=scores, code_hash=code_hash
+        )
         update_hash = await self._submit_update(request, tensors)
         while (outcome := await get_update_outcome(self._peer, request.round))["state"] == "pending":
             with contextlib.suppress(RequestError):

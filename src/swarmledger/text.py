@@ -34,6 +34,8 @@ def format_change(change: Mapping[str, Any]) -> str:
             key: "" if value is None else json.dumps(value, ensure_ascii=False)
             for key, value in change["settings"].items()
         }
+        if isinstance(code := change["settings"].get("code"), dict):
+            texts["code"] = json.dumps({key: code.get(key) for key in ("command", "archive_hash")}, ensure_ascii=False)
         return "set " + " ".join(f"{key}={text}" for key, text in texts.items())
     if change["type"] == "revert":
         return f"revert to round {change['round']}"
@@ -49,6 +51,12 @@ def format_change(change: Mapping[str, Any]) -> str:
     replacement = f" by {change['replacement']}" if "replacement" in change else ""
     site = f" as site {change['site_id']}" if "site_id" in change else ""
     return f"{change['type']} {change['member']}{replacement} ({change['fingerprint']}){site}"
+
+
+def format_approval(approval: str) -> str:
+    """Format the `approval` of a study's code."""
+    texts = {"trusted": "approved by trusted_code_authors", "none": "not approved"}
+    return f"{texts.get(approval, approval)} at this site"
 
 
 def format_bytes(byte_count: float) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import secrets
 from collections.abc import Coroutine
 from pathlib import Path
@@ -26,6 +27,7 @@ from swarmledger.ledger.commands.studies import (
     iterate_studies,
 )
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
+from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import require_own_records, wait_for_leader_log
 from swarmledger.runtime.tasks import run_shielded_request
@@ -49,7 +51,7 @@ async def list_studies(request: web.Request) -> web.Response:
 
 
 async def create_studies(request: web.Request) -> web.Response:
-    """The body has the drafts, whose sizes are in the query, and then the initial model's canonical file."""
+    """The body has the drafts, whose sizes are in the query, then any code's archive, and the initial model."""
     supervisor, query = request.app[SUPERVISOR], parse_query(request, _CreationQuery)
     sizes = list(map(int, query.draft_sizes.split(",")))
     if len(sizes) > MAX_SWEEP_STUDY_COUNT or max(sizes) > MAX_GENESIS_BYTES:
@@ -62,6 +64,7 @@ async def create_studies(request: web.Request) -> web.Response:
             await asyncio.to_thread(parse_draft, await _read_bytes(request, size), consortium_id) for size in sizes
         ]
         await supervisor.consent.check_proposal(drafts, query.invites_all)
+        archive = await _receive_archive(request, drafts)
         await _receive_model(request, drafts[0], model_path)
     except BaseException as error:
         model_path.unlink(missing_ok=True)
@@ -71,7 +74,7 @@ async def create_studies(request: web.Request) -> web.Response:
 
     async def propose_studies() -> dict[str, Any]:
         try:
-            proposal_id = await supervisor.consent.propose_studies(drafts, query.invites_all, model_path)
+            proposal_id = await supervisor.consent.propose_studies(drafts, query.invites_all, model_path, archive)
         finally:
             await asyncio.to_thread(model_path.unlink)
         return await _describe_approval(supervisor, proposal_id) | {"studies": [draft.name for draft in drafts]}
@@ -227,6 +230,19 @@ async def _read_bytes(request: web.Request, byte_count: int) -> bytes:
     if byte_count:
         raise RequestError("upload_interrupted", "the request body ended early or stalled")
     return b"".join(parts)
+
+
+async def _receive_archive(request: web.Request, drafts: list[Draft]) -> bytes:
+    file_ids = {tuple(list_settings_files(draft.template.settings)) for draft in drafts}
+    if len(file_ids) > 1:
+        raise RequestError("invalid_proposal", "the studies of a proposal need the same code archive")
+    for file_id in file_ids.pop():
+        if hashlib.sha256(archive := await _read_bytes(request, file_id.byte_count)).digest() != file_id.content_hash:
+            raise RequestError(
+                "invalid_proposal", f"the archive does not have the SHA-256 {file_id.content_hash.hex()}"
+            )
+        return archive
+    return b""
 
 
 async def _receive_model(request: web.Request, draft: Draft, path: Path) -> None:

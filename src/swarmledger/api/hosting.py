@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from aiohttp import web
 
-from swarmledger.api import handover
+from swarmledger.api import code, handover
 from swarmledger.api.listener import ApiListener, StudyEndpoint
 from swarmledger.api.process_tuning import tune_process
 from swarmledger.api.server import RouteOverrides, create_application
@@ -127,6 +127,8 @@ class PeerHost:
         limiter = self.api_listener.limiter
         application = create_application(hosted.peer, limiter, overrides)
         application[handover.CHANNELS] = handover.ChannelTable(hosted.peer, hosted.site.path)
+        application[code.APPROVAL_READER] = approval_reader = code.ApprovalReader(hosted.peer, hosted.site)
+        application.cleanup_ctx.append(approval_reader.follow_approvals)
         application.on_shutdown.append(_close_channels)
         return application
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from aiohttp import web
 
+from swarmledger.api.code import describe_code
 from swarmledger.api.handling import PEER, create_json_response, get_view
 from swarmledger.api.warnings import find_warnings, log_warnings
 from swarmledger.api.warnings.site import forecast_disk, get_required_link_rate
@@ -38,6 +39,7 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "max_rounds": state.settings.max_rounds,
         "max_steps_per_round": state.settings.max_steps_per_round,
         "preprocessing_fingerprint": state.settings.preprocessing_fingerprint,
+        "code": state.settings.code and describe_code(view, state.settings.code),
         "initial_max_rounds": view.history.genesis.settings.max_rounds,
         "initial_max_steps_per_round": view.history.genesis.settings.max_steps_per_round,
         "secure_aggregation": state.settings.secure_aggregation,

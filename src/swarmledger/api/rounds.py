@@ -42,6 +42,7 @@ class _UpdateQuery(msgspec.Struct):
     base_model_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")]
     sample_count: int
     preprocessing_fingerprint: str | None = None
+    code_hash: str | None = None
     step_count: int | None = None
     metrics: str = "{}"
     base_model_metrics: str = "{}"
@@ -109,7 +110,7 @@ async def _stream_model(request: web.Request, model: StoredModel) -> web.StreamR
 
 async def put_update(request: web.Request) -> web.Response:
     if CHANNEL_HEADER not in request.headers:
-        return await _submit_update(request, request.content_length, _read_body(request))
+        return await _submit_update(request, request.content_length, read_body(request))
     with request.app[CHANNELS].use_channel(request.headers[CHANNEL_HEADER]) as channel:
         length_text = request.headers.get(UPDATE_LENGTH_HEADER, "")
         if not re.fullmatch(r"[1-9][0-9]{0,17}", length_text):
@@ -125,6 +126,7 @@ async def _submit_update(request: web.Request, content_length: int | None, body:
         base_model_hash=bytes.fromhex(query.base_model_hash),
         sample_count=query.sample_count,
         preprocessing_fingerprint=query.preprocessing_fingerprint,
+        code_hash=query.code_hash and query.code_hash.lower(),
         step_count=query.step_count,
         metrics=_parse_metrics("metrics", query.metrics),
         base_model_metrics=_parse_metrics("base_model_metrics", query.base_model_metrics),
@@ -146,7 +148,7 @@ def _parse_metrics(name: str, text: str) -> dict[str, float]:
         raise RequestError("invalid_update", f"{name} must be a flat JSON object of finite numbers: {error}") from error
 
 
-async def _read_body(request: web.Request) -> AsyncIterator[bytes]:
+async def read_body(request: web.Request) -> AsyncIterator[bytes]:
     while not request.content.at_eof():
         try:
             async with asyncio.timeout(BODY_IDLE_TIMEOUT_SECONDS):

@@ -6,7 +6,17 @@ from typing import NamedTuple
 
 from aiohttp import web
 
-from swarmledger.api import dashboard, evaluations, governance, handover, monitoring, rounds, status_check, trainer
+from swarmledger.api import (
+    code,
+    dashboard,
+    evaluations,
+    governance,
+    handover,
+    monitoring,
+    rounds,
+    status_check,
+    trainer,
+)
 from swarmledger.api.access import create_access_check
 from swarmledger.api.connections import ConnectionLimiter
 from swarmledger.api.dashboard_scores import ScoreCache
@@ -33,6 +43,7 @@ _STATUS_CODES = {
         "future_round",
         "wrong_base_model",
         "preprocessing_mismatch",
+        "code_mismatch",
         "conflicting_update",
         "finished",
         "forked",
@@ -64,6 +75,7 @@ def create_application(peer: Peer, limiter: ConnectionLimiter, overrides: RouteO
         *rounds.READ_ROUTES,
         *evaluations.READ_ROUTES,
         *governance.READ_ROUTES,
+        *code.READ_ROUTES,
     ]
     full_routes = [
         *status_check.FULL_ROUTES,
@@ -72,6 +84,7 @@ def create_application(peer: Peer, limiter: ConnectionLimiter, overrides: RouteO
         *trainer.FULL_ROUTES,
         *handover.FULL_ROUTES,
         *governance.FULL_ROUTES,
+        *code.FULL_ROUTES,
     ]
     public_handlers = {route.handler for route in public_routes}
     full_handlers = {route.handler for route in (*full_routes, *overrides.full)}

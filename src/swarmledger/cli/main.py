@@ -31,6 +31,7 @@ _MODULE_BY_COMMAND = {
     "member": "governance",
     "study": "governance",
     "proposal": "governance",
+    "code": "code",
     "token": "tokens",
     "cluster": "cluster",
 }

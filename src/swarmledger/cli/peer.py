@@ -1,5 +1,6 @@
 """`run`, `status`, `dashboard`, `confirm-disk` and `end-training`."""
 
+import shlex
 import time
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ from swarmledger.cli.site_wide import map_studies
 from swarmledger.cli.studies import print_studies
 from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
-from swarmledger.text import format_bytes, format_list
+from swarmledger.text import format_approval, format_bytes, format_list
 
 _STATUS_FIELDS = ("name", "state", "voting", "trainer", "committed_round", "model_round", "last_merged_round", "leader")
 _TRAINING_FIELDS = "trainer", "model_round", "last_merged_round", "seconds_left"
@@ -158,6 +159,8 @@ def _summarize_status(status: dict[str, Any]) -> dict[str, object]:
     }
     if "studies" in status:
         return {name: value for name, value in fields.items() if name not in _TRAINING_FIELDS}
+    if code := status.get("code"):
+        fields["code"] = f"{code['hash'][:16]}, {format_approval(code['approval'])}: {shlex.join(code['command'])}"
     if catch_up := status["catch_up"]:
         progress = f"{format_bytes(catch_up['bytes_done'])} of {format_bytes(catch_up['bytes_total'])}"
         estimate = "" if catch_up["seconds_left"] is None else f", about {catch_up['seconds_left']:.0f} s left"

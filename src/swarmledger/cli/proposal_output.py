@@ -8,6 +8,8 @@ from swarmledger.ledger.settings import flatten_table
 from swarmledger.text import format_bytes, format_change, format_list
 
 _ID_PREFIX_LENGTH = 16
+# `code show` names the author, once it has verified the signature.
+_HIDDEN_KEYS = "code.author", "code.signature"
 _EXPLANATION_BY_STATE = {
     "pending": "The other members approve it with `swarmledger proposal approve SITE_DIR {id_prefix}`; "
     "`swarmledger proposal list` shows how many must.",
@@ -74,6 +76,7 @@ def _print_study_settings(proposal_id: str, change: dict[str, Any]) -> None:
         ["  model:", model],
     ]
     tables = [dict(flatten_table(study["settings"])) for study in change["studies"]]
+    tables = [{key: value for key, value in table.items() if key not in _HIDDEN_KEYS} for table in tables]
     for key in dict.fromkeys(key for table in tables for key, value in table.items() if value is not None):
         texts = [json.dumps(table.get(key), ensure_ascii=False) for table in tables]
         rows.append([f"  {key}:", texts[0] if len(set(texts)) == 1 else " | ".join(texts)])

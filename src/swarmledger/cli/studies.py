@@ -1,6 +1,7 @@
 """`study create`, `study list` and `study delete`: the commands of a consortium."""
 
 import contextlib
+import hashlib
 import itertools
 import json
 import secrets
@@ -18,11 +19,13 @@ from swarmledger.cli.output import print_json, print_line, print_table, show_pro
 from swarmledger.cli.proposal_output import print_proposal
 from swarmledger.client.http import ApiConnection
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.code import sign_code
 from swarmledger.ledger.commands.studies import MAX_SWEEP_STUDY_COUNT, check_study_name
 from swarmledger.ledger.genesis import Genesis, StudyOrigin
 from swarmledger.ledger.members import INCARNATION_SIZE, Member, normalize_name
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import StudySettings, check_best_mode, update_settings
+from swarmledger.ledger.shared_files import FileId
 from swarmledger.site.directory import Site
 from swarmledger.text import format_list
 
@@ -36,6 +39,7 @@ _CREATION_TIMEOUT_SECONDS = 3600
 @click.argument("study_path", metavar="STUDY_TOML", type=INPUT_FILE)
 @click.option("--model", "model_path", type=MODEL_PATH, help="The initial model. Optional with --continue-from.")
 @click.option("--members", "member_names", metavar="NAME,...", help="The invited sites. Default: all, and later ones.")
+@click.option("--code", "code_directory", metavar="DIR", type=DIRECTORY, help="The training code that [code] runs.")
 @click.option("--sweep", "sweeps", metavar="KEY=V1,V2,...", multiple=True, help="One study per value. Repeatable.")
 @click.option("--continue-from", metavar="STUDY_DIR", type=DIRECTORY, help="A site directory of the study to continue.")
 @click.option("--round", "round_number", type=ROUND_NUMBER, help="The round of that study to continue from.")
@@ -46,6 +50,7 @@ def create_study(
     study_path: Path,
     model_path: Path | None,
     member_names: str | None,
+    code_directory: Path | None,
     sweeps: tuple[str, ...],
     continue_from: Path | None,
     round_number: int | None,
@@ -53,8 +58,10 @@ def create_study(
     as_json: bool,
 ) -> None:
     """Propose and approve a study of a consortium. Each invited site gets the settings and the model from its peer."""
+    from swarmledger.cli.code import pack_directory
     from swarmledger.cli.founding import compare_with_predecessor, hash_model_file, read_predecessor
     from swarmledger.cli.records import print_fork_notice
+    from swarmledger.code.approvals import ApprovalStore
     from swarmledger.site.checkpoints import check_complete_checkpoint
     from swarmledger.site.founding import create_genesis, encode_genesis
     from swarmledger.site.model_file import ModelFile
@@ -64,12 +71,15 @@ def create_study(
     if (continue_from is None) != (round_number is None):
         raise click.UsageError("--continue-from and --round must be passed together")
     site = open_consortium(site_directory)
-    settings_list = expand_sweeps(read_study_settings(study_path), sweeps)
+    archive = pack_directory(code_directory, site) if code_directory else b""
+    archive_id = FileId(hashlib.sha256(archive).digest(), len(archive)) if archive else None
+    settings_list = expand_sweeps(read_study_settings(study_path, archive_id), sweeps)
     with SiteReader(site) as reader:
         reader.check_database()
         consortium_id, members = reader.history.state.study_id, list(reader.history.state.members)
         # Every member's release supports the consortium's format.
         version = reader.history.state.configuration.next_format_version
+    settings_list = [_sign_settings(settings, site, consortium_id) for settings in settings_list]
     invited = [
         replace(member, incarnation=bytes(INCARNATION_SIZE)) for member in _select_members(members, member_names)
     ]
@@ -97,8 +107,12 @@ def create_study(
         drafts = [
             encode_genesis(_create_template(genesis, consortium_id)) for genesis in _fix_first_sums(site, geneses)
         ]
-        model_parts = itertools.chain([layout.header], blocks)
-        response = _post_drafts(site_directory, drafts, member_names is None, model_parts, layout.file_size)
+        model_parts = itertools.chain([archive, layout.header], blocks)
+        response = _post_drafts(
+            site_directory, drafts, member_names is None, model_parts, len(archive) + layout.file_size
+        )
+    for code, name in {item.code: item.name for item in settings_list if item.code}.items():
+        ApprovalStore(site).approve_code(code, archive, name)
     print_proposal(response, as_json)
     if not as_json:
         for name in response["studies"]:
@@ -199,6 +213,11 @@ def _fix_first_sums(site: Site, geneses: list[Genesis]) -> list[Genesis]:
         else genesis
         for genesis in geneses
     ]
+
+
+def _sign_settings(settings: StudySettings, site: Site, consortium_id: bytes) -> StudySettings:
+    code = settings.code and sign_code(settings.code, site.read_private_key(), consortium_id, settings.name)
+    return replace(settings, code=code)
 
 
 def _create_template(genesis: Genesis, consortium_id: bytes) -> Genesis:

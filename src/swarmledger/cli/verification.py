@@ -156,6 +156,9 @@ def _print_summary(summary: dict[str, Any], as_json: bool, conclusion: str) -> N
     columns = ("member", "fingerprint", "update_count", "first_round", "last_round", "last_sample_count")
     rows = [[contributor[column] for column in columns] for contributor in summary["contributors"]]
     print_table([[column.upper().replace("_", " ") for column in columns], *rows])
+    for version in summary.get("code_versions", ()):
+        code_text = f"the code {version['code']['hash']}" if version["code"] else "no code"
+        print_line(f"The updates of rounds {version['first_round']} to {version['last_round']} declared {code_text}.")
     if evaluations := summary.get("evaluations"):
         rows = [row for evaluation in evaluations for row in _format_score_rows(evaluation)]
         print_table([["EVALUATED BY", "SAMPLE COUNT", "METRICS"], *rows])

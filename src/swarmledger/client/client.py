@@ -19,6 +19,7 @@ from swarmledger.client.presence import TrainerLease, announce_training
 from swarmledger.client.retry import MIN_DELAY_SECONDS, Backoff, logger
 from swarmledger.client.task import Outcome, Task, fetch_outcome
 from swarmledger.client.update import Metrics, create_evaluation
+from swarmledger.code_hash import check_code_hash, get_declared_code_hash
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.preprocessing import check_preprocessing_fingerprint
 
@@ -224,10 +225,13 @@ class Client:
         )
 
     def _fetch_trainer_status(self) -> Status:
-        """Refuse another preprocessing before any training. A peer that is behind may have an outdated setting."""
+        """Refuse other preprocessing or code before any training. A peer that is behind may have outdated settings."""
         status = self.get_status()
         if status["state"] in ("ready", "paused", "finished") or self._can_train(status):
             check_preprocessing_fingerprint(self._preprocessing_fingerprint, status.get("preprocessing_fingerprint"))
+        # A dry run may test code that is not proposed yet.
+        if status["state"] in ("ready", "paused") and not self.dry_run:
+            check_code_hash(get_declared_code_hash(), (status.get("code") or {}).get("hash"))
         return status
 
     def _select_receiver(self, destination: Weights | None) -> WeightReceiver:

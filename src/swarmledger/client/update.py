@@ -20,6 +20,7 @@ from numpy.typing import ArrayLike, NDArray
 from swarmledger.channels import UPDATE_LENGTH_HEADER
 from swarmledger.client.http import ApiConnection
 from swarmledger.client.model import TRANSFER_TIMEOUT_SECONDS, Model
+from swarmledger.code_hash import get_declared_code_hash
 from swarmledger.errors import RequestError
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import check_sample_count, check_update_fields
@@ -97,6 +98,8 @@ class Update:
         path = f"/v1/rounds/{self.round}/update?{urlencode(self._query)}"
         if preprocessing_fingerprint is not None:
             path += "&" + urlencode({"preprocessing_fingerprint": preprocessing_fingerprint})
+        if code_hash := get_declared_code_hash():
+            path += "&" + urlencode({"code_hash": code_hash})
         file_size, parts = str(len(self._header) + self._layout.data_size), self._iterate_parts()
         with connection.use_channel() as channel:
             if channel is None:

@@ -32,6 +32,7 @@ from swarmledger.site.model_file import ModelFile
 from swarmledger.site.studies import has_genesis, prepare_consent, read_draft_content
 from swarmledger.storage.disk import LocalDisk
 from swarmledger.storage.models import ModelFiles, create_layout
+from swarmledger.storage.shared_files import store_content
 from swarmledger.text import format_list
 
 
@@ -95,8 +96,10 @@ class StudyConsent:
             self._check_members(drafts[0])
             await asyncio.to_thread(self._budget.check_new_studies, [draft.template for draft in drafts])
 
-    async def propose_studies(self, drafts: Sequence[Draft], invites_all: bool, model_path: Path) -> bytes:
-        """Return the proposal's ID. The repetition of a request approves the same one, and supplies a lost model."""
+    async def propose_studies(
+        self, drafts: Sequence[Draft], invites_all: bool, model_path: Path, archive: bytes
+    ) -> bytes:
+        """Return the proposal's ID. The repetition of a request approves the same one, and supplies lost files."""
         root = self._root
         async with self.lock:
             await commit_barrier(root)
@@ -105,7 +108,7 @@ class StudyConsent:
                 await self._approve_proposal(proposal)
                 for study, draft in zip(proposal.studies, drafts, strict=True):
                     if not study.final_keys:
-                        await asyncio.to_thread(self._install_model, draft, model_path)
+                        await asyncio.to_thread(self._install_files, draft, model_path, archive)
                 return proposal.proposal_id
             invited_keys: tuple[Key, ...] = tuple(member.key for member in drafts[0].template.founders)
             min_founder_count = max(draft.compute_min_updates() for draft in drafts)
@@ -123,7 +126,7 @@ class StudyConsent:
             await asyncio.to_thread(check_first_sums, self._site, drafts, invited_keys, min_founder_count)
             incarnations = [await self._prepare_directory(draft) for draft in drafts]
             for draft in drafts:
-                await asyncio.to_thread(self._install_model, draft, model_path)
+                await asyncio.to_thread(self._install_files, draft, model_path, archive)
             draft_hashes = tuple(draft.compute_hash() for draft in drafts)
             study_names = tuple(draft.name for draft in drafts)
             operation = ProposeStudies(study_names, draft_hashes, invited_keys, min_founder_count, tuple(incarnations))
@@ -237,10 +240,12 @@ class StudyConsent:
         await self._host_study(draft.name)
         return incarnation
 
-    def _install_model(self, draft: Draft, model_path: Path) -> None:
+    def _install_files(self, draft: Draft, model_path: Path, archive: bytes) -> None:
         data_path = self._site.studies_path / draft.name / DATA_NAME
         data_path.parent.mkdir(parents=True, exist_ok=True)
         files = ModelFiles(LocalDisk(data_path), create_layout(draft.template))
+        if archive:
+            store_content(LocalDisk(data_path), archive)
         # A study that has later models may have pruned the initial one.
         if not (files.list_models() and has_genesis(data_path.parent)):
             ModelFile(model_path).install(files, draft.template.model_hash)

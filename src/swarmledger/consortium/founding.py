@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from swarmledger.documents import decode_json
+from swarmledger.ledger.code import remove_signature
 from swarmledger.ledger.commands.study_records import Consent
 from swarmledger.ledger.encoding import LedgerError, encode_value
 from swarmledger.ledger.genesis import Genesis, check_genesis, parse_genesis
@@ -41,8 +42,10 @@ def parse_draft(content: bytes, consortium_id: bytes) -> Draft:
 def is_same_request(first: Draft, second: Draft) -> bool:
     """Return whether two drafts differ only in what a repetition of `study create` changes."""
     first_value, second_value = (
-        encode_value(replace(draft.template, created_at_milliseconds=0, founders=(), origin=None))
-        for draft in (first, second)
+        encode_value(
+            replace(item, created_at_milliseconds=0, settings=remove_signature(item.settings), founders=(), origin=None)
+        )
+        for item in (first.template, second.template)
     )
     return first_value == second_value
 

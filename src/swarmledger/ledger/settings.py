@@ -13,6 +13,7 @@ from swarmledger.ledger.formats.format_1 import upgrade_settings
 from swarmledger.ledger.formats.rules import get_format_rules
 
 MAX_SETTINGS_BYTES = 64 * 1024
+MAX_CODE_ARCHIVE_BYTES = 64 * 1024 * 1024
 DEFAULT_MAX_GROUP_SIZE = 64
 DEFAULT_MIN_UPDATES = 3
 """With two updates, each of the two sites can compute the other's from the merged model."""
@@ -57,6 +58,19 @@ class Retention(_Table, frozen=True):
         return (self.keep_last or 1) >= (other.keep_last or 1)
 
 
+_HexKey = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+
+
+class StudyCode(_Table, frozen=True):
+    """The archive is a shared file. `ledger/code.py` has the code's hash and its signature."""
+
+    command: Annotated[tuple[Annotated[str, Meta(pattern=r"\A[^\x00]*\Z")], ...], Meta(min_length=1)]
+    archive_hash: _HexKey
+    archive_bytes: Annotated[int, Meta(ge=1, le=MAX_CODE_ARCHIVE_BYTES)]
+    author: _HexKey | None = None
+    signature: Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")] | None = None
+
+
 class StudySettings(_Table, frozen=True):
     """A setting that is added later needs the default None or False, which the study ID does not cover."""
 
@@ -85,6 +99,7 @@ class StudySettings(_Table, frozen=True):
     """The fewest updates of the first merge. See `consortium/first_sums.py`."""
     max_rollback_count: Annotated[int, Meta(ge=0, le=2**40)] | None = None
     """The most members that are rolled back undetected at one time. None stands for one less than a majority."""
+    code: StudyCode | None = None
 
     @property
     def effective_clip_distance(self) -> float:

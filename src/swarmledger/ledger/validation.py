@@ -3,6 +3,7 @@
 import functools
 from collections.abc import Container
 
+from swarmledger.ledger.code import compute_code_prefix
 from swarmledger.ledger.commands.machine import CommandChecker
 from swarmledger.ledger.encoding import (
     HASH_SIZE,
@@ -67,6 +68,8 @@ def validate_entry(state: StudyState, entry: Entry, attested_keys: Container[Key
     _check_masked_entry(state, entry)
     if entry.masking_keys and not entry.rules.has_masking_keys:
         raise LedgerError(f"entry {entry.round} has masking_keys, which format {entry.format_version} lacks")
+    if next_state.settings.code and not entry.rules.has_code:
+        raise LedgerError(f"entry {entry.round} has the setting code, which format {entry.format_version} lacks")
     check_masking_keys(entry.masking_keys, next_state.members)
     if entry.rules.has_one_way_secure_aggregation:
         check_one_way_setting(state.settings.secure_aggregation, next_state.settings.secure_aggregation)
@@ -98,6 +101,8 @@ def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested:
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
     check_code_bits(state, header)
+    if header.code_prefix != compute_code_prefix(state.settings):
+        raise LedgerError(f"the update of {name!r} does not declare the code of round {state.round + 1}")
     if not is_attested and not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")
 

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from swarmledger.ledger.code import find_code_hash
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import CommittedEntry, Decision, UpdateHeader, find_masked_list
 from swarmledger.ledger.formats.rules import get_format_rules
@@ -23,6 +24,7 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.scores import Scoreboard, SiteScores
+from swarmledger.ledger.settings import StudySettings
 from swarmledger.ledger.signing import format_fingerprint
 from swarmledger.packing import expand_map
 
@@ -52,6 +54,7 @@ def describe_genesis(history: History) -> dict[str, Any]:
         "clip_distance": genesis.settings.clip_distance,
         "compression": genesis.settings.compression,
         "secure_aggregation": genesis.settings.secure_aggregation,
+        **describe_code(genesis.settings),
     }
 
 
@@ -60,6 +63,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
     entry = committed.entry
     members, next_members = history.get_members(entry.round), history.get_members(entry.round + 1)
     settings = history.get_settings(entry.round)
+    code_hash = find_code_hash(settings)
     # A later entry may give a learner a name, which must not change this description.
     names = {member.key: member.name for member in (*members, *next_members)} if entry.awaited_keys else {}
     awaited_names = [names.get(key) or format_fingerprint(key) for key in entry.awaited_keys]
@@ -75,12 +79,12 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "proposed_at": _format_time(entry.proposed_at_milliseconds),
         "members": [member.name for member in members],
         "next_members": [member.name for member in next_members],
-        "updates": [_describe_update(update, members, entry.format_version) for update in entry.updates],
+        "updates": [_describe_update(update, members, entry.format_version, code_hash) for update in entry.updates],
         "excluded": [
             {"member": members[index].name, "reason": reason.name.lower()} for index, reason in entry.excluded
         ],
         "excluded_updates": [
-            _describe_update(update, members, entry.format_version) for update in entry.excluded_updates
+            _describe_update(update, members, entry.format_version, code_hash) for update in entry.excluded_updates
         ],
         # An audit bundle of an earlier format stores this description, so a new field must be absent from it.
         **({"deadline_extended_for": awaited_names} if awaited_names else {}),
@@ -106,6 +110,7 @@ def describe_entry(history: History, committed: CommittedEntry) -> dict[str, Any
         "clip_distance": settings.clip_distance,
         "compression": settings.compression,
         "secure_aggregation": settings.secure_aggregation,
+        **describe_code(settings),
         **(
             {"ring_scale": msgspec.msgpack.decode(expand_map(masked.scale))}
             if (masked := find_masked_list(entry.decisions))
@@ -198,7 +203,17 @@ def _describe_decision(decision: Decision, members: MemberSet) -> dict[str, Any]
     }
 
 
-def _describe_update(update: UpdateHeader, members: MemberSet, format_version: int) -> dict[str, Any]:
+def describe_code(settings: StudySettings) -> dict[str, Any]:
+    if (code := settings.code) is None:
+        return {}
+    return {
+        "code": {"hash": find_code_hash(settings), "command": list(code.command), "archive_hash": code.archive_hash}
+    }
+
+
+def _describe_update(
+    update: UpdateHeader, members: MemberSet, format_version: int, code_hash: str | None
+) -> dict[str, Any]:
     matrix_distance = update.matrix_distance if math.isfinite(update.matrix_distance) else None
     return {
         "member": members.get_member(update.signer).name,
@@ -216,6 +231,7 @@ def _describe_update(update: UpdateHeader, members: MemberSet, format_version: i
         **({"matrix_distance": matrix_distance} if get_format_rules(format_version).has_matrix_distances else {}),
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
         **({"code_bits": update.code_bits} if update.code_bits else {}),
+        **({"code_hash": code_hash} if update.code_prefix else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }
 

@@ -4,6 +4,9 @@ from swarmledger import tuning
 from swarmledger.archive.catch_up import CatchUp
 from swarmledger.archive.download import Download, DownloadServices
 from swarmledger.archive.downloader import Downloader
+from swarmledger.archive.file_download import FileDownloader
+from swarmledger.archive.file_replication import FileReplication
+from swarmledger.archive.file_store import FileStore
 from swarmledger.archive.holders import find_holders
 from swarmledger.archive.model_server import ModelServer
 from swarmledger.archive.model_store import ModelStore
@@ -17,6 +20,8 @@ from swarmledger.protocol.messages import (
     ChunkProbeRequest,
     DataRequest,
     Directive,
+    FileChunkRequest,
+    FileManifestRequest,
     ModelChunkRequest,
     ModelId,
     ModelManifestRequest,
@@ -101,6 +106,11 @@ class DataPath:
             bandwidth=bandwidth,
             kernel_health=self.kernel_health,
             context=context,
+        )
+        file_store = FileStore(disk, layout.chunk_size, context)
+        file_downloader = FileDownloader(file_store, scheduler, client, context)
+        self.files = FileReplication(
+            signer.key, history, file_store, file_downloader, self._services.pacer, lambda: detector.online, context
         )
         context.tasks.start_task(context.runtime.run_blocking(MaskedSumFiles(disk, history.state.round).remove_files))
         self.masking_keys = MaskingKeyRotation(signer.key, history, disk, context)
@@ -190,6 +200,10 @@ class DataPath:
                 return await self._serve_model_chunks(source, request)
             case ModelManifestRequest():
                 return await self._model_server.serve_manifest(request.model_hash)
+            case FileChunkRequest():
+                return await self.files.serve_chunks(request)
+            case FileManifestRequest():
+                return self.files.store.get_manifest(request.file_id)
             case ChunkProbeRequest():
                 return create_probe_reply()
             case ProbeRequest():

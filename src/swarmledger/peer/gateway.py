@@ -1,10 +1,10 @@
 """The peer's boundary to the network: who may connect and ask for what.
 
-| Key | Entries | Models | Updates and proposals |
+| Key | Entries | Models and shared files | Updates and proposals |
 |---|---|---|---|
 | Member | all | all | all |
 | Learner (an approved joiner) | all | all | reads proposals |
-| Former member | up to its last round | that of its last round | none |
+| Former member | up to its last round | the model of its last round | none |
 | Any other | none | none | none |
 
 Only members and learners may use relays and send large frames.
@@ -24,6 +24,7 @@ from swarmledger.protocol.messages import (
     MESSAGE_DECODER,
     REQUEST_DECODER,
     EntriesRequest,
+    FileRequest,
     ForwardedRequest,
     ModelChunkRequest,
     ModelManifestRequest,
@@ -116,7 +117,7 @@ class Gateway:
         if isinstance(request, ModelSurveyRequest):
             return self._replica.is_participant(source)
         if self._may_read_all(source):
-            return isinstance(request, RoundRequest | ModelManifestRequest | ModelChunkRequest)
+            return isinstance(request, RoundRequest | ModelManifestRequest | ModelChunkRequest | FileRequest)
         if (departure := self._history.departures.get(source)) is None:
             return False
         if isinstance(request, ModelManifestRequest | ModelChunkRequest):

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import sqlite3
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 from swarmledger import tuning
 from swarmledger.archive.backfill import Backfill
@@ -22,7 +22,7 @@ from swarmledger.ledger.entry import Decision, Entry
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.secure_mode import is_secure_after
-from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE
+from swarmledger.ledger.settings import DEFAULT_MAX_GROUP_SIZE, StudyCode
 from swarmledger.ledger.signing import Key, Signer
 from swarmledger.ledger.state import StudyState, create_initial_state
 from swarmledger.peer.commands import CommandSubmitter
@@ -41,8 +41,10 @@ from swarmledger.protocol.messages import (
     DataProgress,
     DataStatus,
     DeferralRequest,
+    FileCopiesRequest,
     ForwardedRequest,
     ModelCopiesRequest,
+    ModelId,
     ModelSurveyRequest,
     ReplicaRequest,
     Request,
@@ -229,6 +231,8 @@ class Peer:
         self._maintained_round = history.state.round
         self._maintained_at = -math.inf
         self._stepped_at = math.inf
+        self.code_approvals: Mapping[StudyCode, str] = {}
+        """The site's decisions, which the API reads from its files. They only appear in the status."""
         self.serve_consortium: Callable[[Key, ConsortiumRequest], Awaitable[bytes]] | None = None
 
     @property
@@ -302,9 +306,7 @@ class Peer:
             is_receiving_from=lambda key: self.links.is_receiving_from(key, self.replica.detector.heartbeat_seconds),
             has_tried_every_address=lambda: self.dialer.has_tried_every_address,
             has_model_file=lambda model_hash: model_hash in self.store.held,
-            holds_model=lambda model: (
-                self.store.holds_model(model) and not self.data.session.gather.is_model_rejected(model)
-            ),
+            holds_model=self._may_vote_for_model,
             may_claim_incarnation=self._may_claim_incarnation,
             get_layout=lambda: self.layout,
             get_update_bytes=lambda: self.data.session.update_bytes,
@@ -317,8 +319,16 @@ class Peer:
     def is_disk_stalled(self) -> bool:
         return self._disk_watchdog.is_stalled
 
+    def _may_vote_for_model(self, model: ModelId) -> bool:
+        """The genesis's code may be at one founder only. So the first merge also needs a majority that holds that."""
+        is_first_merge = model.model_hash != self.history.state.model_hash == self.history.genesis.model_hash
+        if is_first_merge and self.data.files.lacks_settings_file():
+            return False
+        return self.store.holds_model(model) and not self.data.session.gather.is_model_rejected(model)
+
     def _may_claim_incarnation(self, incarnation: bytes) -> bool:
         has_records = not self.history.state.needs_import or self.key not in self.history.state.members
+        has_records = has_records and not self.data.files.is_awaiting_copy()
         return self.model_handover.may_claim_incarnation(incarnation) and has_records
 
     def _run_step(self, lag_seconds: float | None) -> StepResult:
@@ -334,6 +344,7 @@ class Peer:
                 return self._finish_step(deadline)
             self._maintain_links()
             self._check_disk()
+        self.data.files.advance(self.pending.proposals, is_current=quorum.is_current)
         replica.advance(self.now)
         self.commands.send_batch()
         self.driver.start_actions()
@@ -489,6 +500,7 @@ class Peer:
             ),
             degraded_links=self.data.health.list_degraded_members(),
             non_serving_members=self.data.health.list_degraded_members(is_unserved=True),
+            file_prefixes=self.data.files.list_held_prefixes(),
             verified_removal_prefixes=self.removal_readiness.list_verified_prefixes(),
             accepted_removal_prefixes=self.removal_readiness.list_accepted_prefixes(),
         )
@@ -526,6 +538,8 @@ class Peer:
                 if self.serve_consortium is None:
                     raise RpcError("this peer runs no consortium")
                 return await self.serve_consortium(source, request)
+            case FileCopiesRequest():
+                return self.data.files.count_copies(request.file_id)
             case ModelCopiesRequest():
                 return await self.copy_survey.serve_copies(request)
             case ModelSurveyRequest():

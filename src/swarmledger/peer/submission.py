@@ -7,7 +7,9 @@ from typing import Any
 
 import msgspec
 
+from swarmledger.code_hash import check_code_hash
 from swarmledger.errors import RequestError
+from swarmledger.ledger.code import compute_code_prefix, find_code_hash
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields
 from swarmledger.ledger.masked_sums import EarlierSum
@@ -111,6 +113,7 @@ def _check_round(peer: Peer, request: UpdateRequest) -> None:
         expected, actual = state.model_hash.hex(), request.base_model_hash.hex()
         raise RequestError("wrong_base_model", f"round {request.round} starts from model {expected}, not {actual}")
     check_preprocessing_fingerprint(request.preprocessing_fingerprint, state.settings.preprocessing_fingerprint)
+    check_code_hash(request.code_hash, find_code_hash(state.settings))
     if state.configuration.is_paused:
         raise RequestError("paused", "the study is paused")
     if cause := peer.find_unmet_requirement():
@@ -142,7 +145,9 @@ async def _read_update(
             metrics=request.metrics,
             base_model_metrics=request.base_model_metrics,
         )
-        return await submission.read_update(request, body, base)
+        # `_check_round` has compared the trainer's code hash with that of these settings.
+        code_prefix = compute_code_prefix(peer.history.state.settings)
+        return msgspec.structs.replace(await submission.read_update(request, body, base), code_prefix=code_prefix)
     except (LedgerError, SchemaError) as error:
         raise RequestError("invalid_update", str(error)) from error
     except (CorruptModelError, MismatchError) as error:

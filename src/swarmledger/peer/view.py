@@ -4,10 +4,12 @@ import dataclasses
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmledger.archive.file_replication import FileReplication
 from swarmledger.consensus.acceptor import is_trusted_voter
 from swarmledger.consensus.proposer import count_reboot_quorum
 from swarmledger.ledger.history import History
 from swarmledger.ledger.segment import Fork
+from swarmledger.ledger.settings import StudyCode
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import StudyState
 from swarmledger.merge.layout import ModelLayout
@@ -78,6 +80,8 @@ class PeerView:
     missing_models: Mapping[int, bytes]
     lost_hashes: Collection[bytes]
     list_under_replicated_rounds: Callable[[], list[int]]
+    files: FileReplication
+    code_approvals: Mapping[StudyCode, str]
     # The network.
     neighbors: Sequence[Key]
     links: Mapping[Key, Link]
@@ -168,6 +172,8 @@ def create_view(peer: Peer) -> PeerView:
         missing_models=peer.store.missing,
         lost_hashes=peer.model_replicas.lost_hashes,
         list_under_replicated_rounds=peer.model_replicas.list_under_replicated_rounds,
+        files=peer.data.files,
+        code_approvals=peer.code_approvals,
         neighbors=peer.get_neighbors(),
         links=peer.links.by_key,
         link_mismatches=peer.links.mismatches,

@@ -27,6 +27,7 @@ from swarmledger.ledger.governance import (
 from swarmledger.ledger.history import History
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.secure_mode import check_mode_separation
+from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.signing import Key, verify_record
 from swarmledger.ledger.state import StudyState, apply_changes, is_claim_applicable
 from swarmledger.protocol.admissions import check_single_key
@@ -112,6 +113,7 @@ def _select_changes(
                     raise LedgerError("a majority of the next members has not stored the model")
                 _check_readiness(state, proposal_id, proposal.change, next_configuration.members, online)
                 _check_reachability(pending, next_configuration.members, online)
+            _check_files(proposal.change, configuration, next_configuration, online)
         except LedgerError as error:
             reasons[proposal_id] = str(error)
             waiting_ids.append(proposal_id)
@@ -217,6 +219,19 @@ def _check_readiness(
                 f"them, start {change.name!r}, or repeat the command with --accept-model-loss at a majority; a member "
                 "that lacks models may need disk space"
             )
+
+
+def _check_files(
+    change: Change, configuration: Configuration, next_configuration: Configuration, online: Mapping[Key, Status]
+) -> None:
+    """A file that no online member holds delays no change of the members, which could not lose it."""
+    new_ids = set(list_settings_files(next_configuration.settings)) - set(list_settings_files(configuration.settings))
+    prefixes, members = {file_id.prefix for file_id in new_ids}, next_configuration.members
+    if isinstance(change, MembershipChange):
+        prefixes = {item for key in online if key in configuration.members for item in online[key].file_prefixes}
+    for prefix in prefixes:
+        if sum(key in members and prefix in status.file_prefixes for key, status in online.items()) < members.majority:
+            raise LedgerError("a majority of the next members has not stored the code's archive yet")
 
 
 def _check_support(

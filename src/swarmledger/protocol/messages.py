@@ -23,6 +23,7 @@ from swarmledger.ledger.masking_keys import MaskingKeyOffer
 from swarmledger.ledger.members import MemberSet
 from swarmledger.ledger.no_merge import NoMergeReport
 from swarmledger.ledger.segment import Segment
+from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
@@ -139,6 +140,8 @@ class DataStatus(Record, frozen=True):
     has_mismatch: bool = False
     has_faulty_kernels: bool = False
     """`round/checks/health.py` defines both."""
+    file_prefixes: tuple[bytes, ...] = ()
+    """The shared files that the ledger names and the peer holds. See `archive/file_replication.py`."""
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash
@@ -512,6 +515,24 @@ class ModelChunkRequest(Record, frozen=True, tag=24):
     is_backfill: bool = False
 
 
+class FileManifestRequest(Record, frozen=True, tag=80):
+    """The reply has the digest of each chunk of a shared file. Its chunks have the size of the model's."""
+
+    file_id: FileId
+
+
+class FileChunkRequest(Record, frozen=True, tag=81):
+    file_id: FileId
+    indices: list[int]
+    is_backfill: bool
+
+
+class FileCopiesRequest(Record, frozen=True, tag=82):
+    """The reply is the number of members of which the receiver hears that they hold the shared file."""
+
+    file_id: FileId
+
+
 class ProbeRequest(Record, frozen=True, tag=26):
     """The reply is `padding` itself."""
 
@@ -535,9 +556,10 @@ def get_max_request_chunks(layout: ModelLayout) -> int:
 
 
 Message = Heartbeat | ReportRequest | Directive | Commit | LeaverNotice | ForkNotice | CommandBatch
-ChunkRequest = RoundChunkRequest | ModelChunkRequest
+FileRequest = FileManifestRequest | FileChunkRequest
+ChunkRequest = RoundChunkRequest | ModelChunkRequest | FileChunkRequest
 SeedRequest = SharesRequest | ReleaseRequest
-DataRequest = ChunkRequest | SeedRequest | ModelManifestRequest | ProbeRequest | ChunkProbeRequest
+DataRequest = ChunkRequest | SeedRequest | FileManifestRequest | ModelManifestRequest | ProbeRequest | ChunkProbeRequest
 
 
 class ForwardedRequest(Record, frozen=True, tag=27):
@@ -558,6 +580,7 @@ Request = (
     | ForwardedRequest
     | ModelCopiesRequest
     | ModelSurveyRequest
+    | FileCopiesRequest
 )
 
 MESSAGE_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

@@ -54,6 +54,7 @@ class UpdateRequest:
     content_length: int | None = None
     evaluation_sample_count: int | None = None
     preprocessing_fingerprint: str | None = None
+    code_hash: str | None = None
 
 
 class ChunkFigures(NamedTuple):

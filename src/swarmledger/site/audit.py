@@ -28,7 +28,7 @@ from swarmledger.ledger.scores import Scoreboard
 from swarmledger.ledger.signing import Key, format_fingerprint
 from swarmledger.ledger.state import StudyState, apply_entry
 from swarmledger.ledger.tensor_catalog import describe_frozen_tensors
-from swarmledger.ledger.views import describe_entry, describe_genesis
+from swarmledger.ledger.views import describe_code, describe_entry, describe_genesis
 from swarmledger.site.audit_scores import (
     ModelScores,
     collect_scores,
@@ -145,6 +145,14 @@ def _decode_records(contents: Sequence[bytes], record_type: type[RecordT], subje
         raise SwarmLedgerError(f"{subject} is malformed: {error}") from None
 
 
+def _record_code(versions: list[dict[str, Any]], state: StudyState, update_count: int) -> None:
+    """Add the updates of the round after `state`. A version is a run of merges whose updates declared one code."""
+    code = describe_code(state.settings).get("code")
+    if not versions or versions[-1]["code"] != code:
+        versions.append({"code": code, "first_round": state.round + 1, "update_count": 0})
+    versions[-1] |= {"last_round": state.round + 1, "update_count": versions[-1]["update_count"] + update_count}
+
+
 def _summarize_entries(
     genesis: Genesis,
     contents: Iterable[bytes],
@@ -159,6 +167,7 @@ def _summarize_entries(
     undone_ranges.append(range(model_round + 1, outline.entry_count + 1))
     entry_view, later_names, entry_count = describe_genesis(history), dict[Key, str](), 0
     contributors: dict[Key, dict[str, Any]] = {}
+    code_versions: list[dict[str, Any]] = []
     first_rounds, departures, scoreboard = {genesis.model_hash: 0}, dict[Key, Departure](), Scoreboard()
     rules = get_format_rules(format_version)
     for state, committed in verify_entries(history.state, contents):
@@ -180,7 +189,10 @@ def _summarize_entries(
         is_withheld = (
             rules.withholds_tensors and entry.model_hash == state.model_hash and find_masked_list(entry.decisions)
         )
-        for update in () if is_withheld or any(entry.round in rounds for rounds in undone_ranges) else entry.updates:
+        updates = () if is_withheld or any(entry.round in rounds for rounds in undone_ranges) else entry.updates
+        if updates:
+            _record_code(code_versions, state, len(updates))
+        for update in updates:
             # A worker refuses the update of a non-member, but may not have yet.
             if update.signer not in contributors and update.signer in state.members:
                 contributors[update.signer] = {
@@ -208,6 +220,7 @@ def _summarize_entries(
         "predecessor": format_genesis(genesis)["predecessor"],
         **({"frozen_tensors": frozen_tensors} if frozen_tensors else {}),
         "contributors": sorted(contributors.values(), key=lambda item: (item["member"], item["first_round"])),
+        **({"code_versions": code_versions} if any(item["code"] for item in code_versions) else {}),
         "last_round": entry_count,
         "reverted_by": next(iter(reverting_rounds), None),
         "entry": entry_view,

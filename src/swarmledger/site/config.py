@@ -36,6 +36,7 @@ _COMMENTS = {
     "require_secure_aggregation": "Whether to refuse this site's updates while the study's secure_aggregation is off.",
     "require_min_updates": "Refuse this site's updates while the study's min_updates is lower.",
     "trusted_proposers": "The fingerprints of the members whose new studies this site approves by itself.",
+    "trusted_code_authors": "The fingerprints of the keys whose training code this site runs without a review.",
     "max_memory_bytes": "The memory that a consortium's studies may reserve together.",
     "max_disk_bytes": "The disk space that a consortium's studies may take together.",
     "max_study_disk_bytes": "The disk space that one study of a consortium may take.",
@@ -57,6 +58,7 @@ class SiteConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     require_secure_aggregation: bool | None = None
     require_min_updates: Annotated[int, msgspec.Meta(ge=1, le=MAX_MEMBER_COUNT)] | None = None
     trusted_proposers: list[str] | None = None
+    trusted_code_authors: list[str] | None = None
     max_memory_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     max_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
     max_study_disk_bytes: Annotated[int, msgspec.Meta(ge=1)] | None = None
@@ -99,10 +101,9 @@ def parse_config(table: dict[str, Any]) -> SiteConfig:
         raise SwarmLedgerError(f"{min(keys)} has no effect in a study's directory; move it to the site's peer.toml")
     if not config.is_consortium_study and (config.api_tls_certificate is None) != (config.api_tls_key is None):
         raise SwarmLedgerError("set both api_tls_certificate and api_tls_key, or neither")
-    if config.trusted_proposers:
-        config = msgspec.structs.replace(
-            config, trusted_proposers=list(map(_parse_fingerprint, config.trusted_proposers))
-        )
+    for key in ("trusted_proposers", "trusted_code_authors"):
+        if texts := getattr(config, key):
+            config = msgspec.structs.replace(config, **{key: [_parse_fingerprint(key, text) for text in texts]})
     if not config.name:
         raise SwarmLedgerError("name must not be empty")
     if config.listen == config.api_listen:
@@ -110,10 +111,10 @@ def parse_config(table: dict[str, Any]) -> SiteConfig:
     return config
 
 
-def _parse_fingerprint(text: str) -> str:
+def _parse_fingerprint(key: str, text: str) -> str:
     digits = re.sub(r"[-\s]", "", text)
     if not re.fullmatch("[0-9a-fA-F]{32}", digits):
-        raise SwarmLedgerError(f"trusted_proposers: {text!r} is no fingerprint; `swarmledger member list` shows them")
+        raise SwarmLedgerError(f"{key}: {text!r} is no fingerprint; `swarmledger member list` shows them")
     return bytes.fromhex(digits).hex("-", 2)
 
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.code import remove_signature
 from swarmledger.ledger.formats.format_4_consent import UnmaskingConsent
 from swarmledger.ledger.history import History
 from swarmledger.ledger.settings import StudySettings, flatten_table
@@ -30,7 +31,7 @@ class SettingChange(NamedTuple):
 
 
 def _flatten_settings(settings: StudySettings) -> dict[str, Any]:
-    return dict(flatten_table(msgspec.to_builtins(settings)))
+    return dict(flatten_table(msgspec.to_builtins(remove_signature(settings))))
 
 
 def list_setting_changes(old: StudySettings, new: StudySettings) -> list[SettingChange]:

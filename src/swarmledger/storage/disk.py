@@ -42,7 +42,7 @@ _LOG_INDEX_STRIDE_BYTES = 4096
 # The index takes 32 KiB, and the file system needs blocks to describe its extents.
 _LOG_INDEX_SPACE_BYTES = 64 * 1024
 _COMPLETED_WRITES_FIELD_INDEX = 4
-_DIRECTORIES = ("masked", "models", "partial", "scratch")
+_DIRECTORIES = ("files", "masked", "models", "partial", "scratch")
 
 
 class File(Protocol):

@@ -16,6 +16,11 @@ function renderSection(id, ...children) {
   updateChildren(getElement(id), createElement("div", {}, ...children));
 }
 
+function createCodeBadge({ hash, command, approval, is_approved: isApproved }) {
+  const text = `code ${hash.slice(0, 12)}: ${approval === "none" ? "not approved" : approval} here`;
+  return createElement("span", { class: `badge ${isApproved ? "good" : "caution"}`, title: command.join(" ") }, text);
+}
+
 function renderPage() {
   const { data, problem, receivedAt } = feed;
   renderSection("notice", problem ?? "", problem && data ? ` This page shows the state of ${formatDateTime(receivedAt)}.` : "");
@@ -29,6 +34,7 @@ function renderPage() {
   renderSection("study", data.study_name);
   renderSection("state", createElement("span", { class: `badge ${tone}` }, label));
   renderSection("mode", isHistoryUnknown(data) ? "" : data.mode);
+  renderSection("code", status.code ? createCodeBadge(status.code) : "");
   renderSection("identity", "This site: ", createName(status.name),
     ` · study ${status.study_id.slice(0, 12)} · swarmledger ${data.version}`, ` · ${formatTime(receivedAt)}`);
   renderSection("summary", createCards(data));

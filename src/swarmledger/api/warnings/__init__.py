@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from swarmledger.api.warnings import exclusions, ledger, liveness, members, models, no_merge, scores, site, training
 from swarmledger.api.warnings.alert import Alert
+from swarmledger.api.warnings.code import check_files
 from swarmledger.api.warnings.mismatches import check_mismatches
 from swarmledger.peer.view import PeerView
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
@@ -29,6 +30,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         return [
             *members.check_stalled_disks(view),
             *models.check_replicas(view),
+            *check_files(view),
             *exclusions.check_unmerged_founders(view),
             *training.check_withheld_tensors(view.state),
             *training.check_index_conflict(view.history),
@@ -43,6 +45,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *no_merge.check_merges(view),
         # The members that hold the models may be missing from this peer's ledger.
         *(() if view.has_lost_majority else models.check_replicas(view)),
+        *check_files(view),
         *check_mismatches(view),
         *scores.check_score_drop(view.history),
         *training.check_withheld_tensors(view.state),

@@ -12,6 +12,7 @@ AlertCode = Literal[
     "round_overdue",
     "thin_quorum",
     "model_lost",
+    "code_missing",
     "under_replicated",
     "min_updates",
     "no_merge",

@@ -53,6 +53,7 @@ class FormatRules:
         """The log orders approvals and evaluations. Before, an entry has the signed records that it relies on."""
         self.has_masking_keys = version >= 5
         self.has_narrow_updates = version >= 5
+        self.has_code = version >= 5
 
 
 @functools.cache

@@ -1,0 +1,138 @@
+"""Keeps every shared file (`ledger/shared_files.py`) at every member, and serves them.
+
+A status lists the required files that its sender holds. A peer that lacks one downloads it from those neighbors, at
+the backfill's priority unless it is in use or proposed. `protocol/changes.py` defers a change of the members, and a
+setting that names a new file, until a majority of the next members holds the files.
+"""
+
+import asyncio
+import functools
+from collections.abc import Callable, Mapping
+
+from swarmledger.archive.file_download import FileDownloader
+from swarmledger.archive.file_store import FileStore
+from swarmledger.ledger.governance import Proposal
+from swarmledger.ledger.history import History
+from swarmledger.ledger.shared_files import FileId, FileIndex, list_settings_files
+from swarmledger.ledger.signing import Key
+from swarmledger.protocol.failure_detector import Observation
+from swarmledger.protocol.messages import ChunkReply, FileChunkRequest
+from swarmledger.runtime.context import TaskContext
+from swarmledger.runtime.tasks import TRANSIENT_ERRORS, Signal, run_until_first
+from swarmledger.transfer.chunks import pack_chunks
+from swarmledger.transfer.pacer import BACKFILL_RANK, Pacer
+from swarmledger.transfer.scheduler import Priority
+from swarmledger.transport.network import BufferList
+from swarmledger.transport.rpc import BulkReply, RpcError
+
+PRUNING_INTERVAL_SECONDS = 600.0
+
+
+class FileReplication:
+    def __init__(
+        self,
+        key: Key,
+        history: History,
+        store: FileStore,
+        downloader: FileDownloader,
+        pacer: Pacer,
+        get_online: Callable[[], Mapping[Key, Observation]],
+        context: TaskContext,
+    ) -> None:
+        self.store = store
+        self.index = FileIndex(history)
+        self._key = key
+        self._history = history
+        self._downloader = downloader
+        self._pacer = pacer
+        self._get_online = get_online
+        self._context = context
+        self._indexed_proposals: Mapping[bytes, Proposal] | None = None
+        self._tasks: dict[FileId, asyncio.Task[None]] = {}
+        self._changed = Signal()
+        self._pruning_job = context.create_job()
+
+    def advance(self, proposals: Mapping[bytes, Proposal], *, is_current: bool) -> None:
+        """Call this in every step."""
+        self.index_files(proposals)
+        required_ids = self.index.required_ids
+        for file_id, task in list(self._tasks.items()):
+            if task.done() or file_id in self.store.manifests or file_id not in required_ids:
+                self._tasks.pop(file_id).cancel()
+        for file_id in self.list_missing_files():
+            if file_id not in self._tasks:
+                self._tasks[file_id] = self._context.tasks.start_task(self._obtain_file(file_id))
+        self._changed.notify()
+        if self.store.manifests and is_current and self._history.is_complete and self._pruning_job.is_idle:
+            self._pruning_job.start(self._prune_files())
+            self._pruning_job.delay(PRUNING_INTERVAL_SECONDS)
+
+    def index_files(self, proposals: Mapping[bytes, Proposal]) -> None:
+        """`proposals` must be a new object after each change of the history."""
+        if proposals is not self._indexed_proposals:
+            self.index.index_files(proposals.values())
+            self._indexed_proposals = proposals
+
+    def list_missing_files(self) -> list[FileId]:
+        return [file_id for file_id in self.index.required_ids if file_id not in self.store.manifests]
+
+    def list_held_prefixes(self) -> tuple[bytes, ...]:
+        return tuple(file_id.prefix for file_id in self.index.required_ids if file_id in self.store.manifests)
+
+    def list_holders(self, file_id: FileId) -> list[Key]:
+        """Return the other online peers that hold the file."""
+        observations, prefix = self._get_online().items(), file_id.prefix
+        return [key for key, seen in observations if key != self._key and prefix in seen.status.file_prefixes]
+
+    def count_copies(self, file_id: FileId) -> int:
+        """Count the members' copies. With several groups, only the leader hears every member."""
+        keys = self.list_holders(file_id) + [self._key] * (file_id in self.store.manifests)
+        return sum(key in self._history.state.members for key in keys)
+
+    def lacks_settings_file(self) -> bool:
+        return any(item not in self.store.manifests for item in list_settings_files(self._history.state.settings))
+
+    def is_awaiting_copy(self) -> bool:
+        """Return whether this peer can still fetch a file that fewer than a majority of the members hold."""
+        majority = self._history.state.members.majority
+        return any(0 < self.count_copies(file_id) < majority for file_id in self.list_missing_files())
+
+    async def serve_chunks(self, request: FileChunkRequest) -> BulkReply:
+        store, indices = self.store, request.indices
+        store.get_manifest(request.file_id)
+        chunk_count = store.count_chunks(request.file_id)
+        if not (0 < len(indices) <= store.batch_size and min(indices) >= 0 and max(indices) < chunk_count):
+            raise RpcError(f"expected 1 to {store.batch_size} chunk indices below {chunk_count}, got {indices}")
+        if request.is_backfill:
+            await self._pacer.acquire_send_budget(BACKFILL_RANK, len(indices) * store.chunk_size)
+
+        async def produce_reply() -> tuple[ChunkReply, BufferList]:
+            return pack_chunks(await store.read_chunks(request.file_id, indices))
+
+        return BulkReply(produce_reply)
+
+    async def _obtain_file(self, file_id: FileId) -> None:
+        context, list_holders = self._context, functools.partial(self.list_holders, file_id)
+
+        def get_priority() -> Priority:
+            return Priority.MODEL if file_id in self.index.current_ids else Priority.BACKFILL
+
+        async def download_file(priority: Priority) -> None:
+            """End when the download is useless, or has the wrong priority. The next one keeps its chunks."""
+            await run_until_first(
+                self._downloader.download_file(file_id, priority, list_holders),
+                self._changed.wait_until(lambda: not list_holders() or get_priority() is not priority),
+            )
+
+        while file_id not in self.store.manifests:
+            try:
+                await self.store.load_file(file_id)
+                if file_id not in self.store.manifests:
+                    if await self._changed.wait_until(list_holders, context.get_timeout_seconds()):
+                        await download_file(get_priority())
+            except TRANSIENT_ERRORS as error:
+                context.tasks.on_transient_error(error)
+                await asyncio.sleep(context.get_timeout_seconds())
+
+    async def _prune_files(self) -> None:
+        await self.store.prune_files(self.index.required_ids)

@@ -1,0 +1,55 @@
+"""Shared files: content-addressed files of which the ledger records the hash, and which every member stores.
+
+This module says which files a ledger names. `archive/file_replication.py` copies them.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from swarmledger.ledger.code import find_proposed_code
+from swarmledger.ledger.governance import Proposal
+from swarmledger.ledger.history import History
+from swarmledger.ledger.settings import StudyCode, StudySettings
+
+_PREFIX_BYTES = 8
+
+
+class FileId(NamedTuple):
+    content_hash: bytes
+    """The SHA-256 of the file."""
+    byte_count: int
+
+    @property
+    def prefix(self) -> bytes:
+        """What a status lists. It covers the size, so that a record with a wrong size matches no stored file."""
+        return self.content_hash[:_PREFIX_BYTES] + self.byte_count.to_bytes(_PREFIX_BYTES).lstrip(b"\0")
+
+
+def get_archive_id(code: StudyCode) -> FileId:
+    return FileId(bytes.fromhex(code.archive_hash), code.archive_bytes)
+
+
+def list_settings_files(settings: StudySettings) -> list[FileId]:
+    return [] if settings.code is None else [get_archive_id(settings.code)]
+
+
+class FileIndex:
+    """The files that a member must store."""
+
+    def __init__(self, history: History) -> None:
+        self.current_ids: dict[FileId, None] = {}
+        """Those of the settings in effect and of the open proposals."""
+        self.required_ids: dict[FileId, None] = {}
+        """Also those of earlier settings, so that every round can be reproduced."""
+        self._history = history
+        self._earlier_ids: dict[int, list[FileId]] = {}
+
+    def index_files(self, proposals: Iterable[Proposal]) -> None:
+        """Call this after each change of the history or of the open `proposals`."""
+        history, settings = self._history, self._history.state.settings
+        for round_number in history.settings_rounds:
+            if round_number not in self._earlier_ids:
+                self._earlier_ids[round_number] = list_settings_files(history.get_settings(round_number))
+        proposed_codes = filter(None, (find_proposed_code(settings, proposal.change) for proposal in proposals))
+        self.current_ids = dict.fromkeys([*list_settings_files(settings), *map(get_archive_id, proposed_codes)])
+        self.required_ids = self.current_ids | {item: None for items in self._earlier_ids.values() for item in items}

@@ -1,0 +1,99 @@
+"""Which files of a directory leave the site."""
+
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from harness.processes import run_command
+from swarmledger.code.selection import select_files
+from swarmledger.errors import SwarmLedgerError
+from swarmledger.ledger.shared_files import FileId
+from swarmledger.site.directory import Site
+from swarmledger.site.study_file import read_study_settings
+
+
+def write_tree(directory, texts):
+    for path, text in texts.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_text(text)
+
+
+def test_generated_files_and_the_secrets_of_the_site_are_left_out(tmp_path):
+    run_command("init", tmp_path / "site", "--name", "a", "--outbound-only")
+    site = Site(tmp_path / "site")
+    generated = [".git/HEAD", "pkg/.git", "pkg/__pycache__/a.pyc", "env/pyvenv.cfg", "env/lib/module.py"]
+    secrets = {
+        ".env": "PASSWORD=1",
+        "copy.txt": site.read_api_token(),
+        "key.txt": site.identity_key_path.read_text(),
+        "pkg/gpu.token": "x",
+        "pkg/gpu.txt": f"trainer-{'0' * 64}\n",
+    }
+    write_tree(tmp_path, {"train.py": "", "pkg/tokens.py": "", **dict.fromkeys(generated, ""), **secrets})
+    selection = select_files(tmp_path, site)
+    assert list(selection.files) == ["pkg/tokens.py", "train.py"]
+    assert selection.secret_paths == [*secrets, "site"]
+
+    (tmp_path / "train.py").write_text(f"TOKEN = {site.read_read_token()!r}")
+    with pytest.raises(SwarmLedgerError, match=r"train\.py contains the secret in .*read\.token"):
+        select_files(tmp_path, site)
+    with pytest.raises(SwarmLedgerError, match="is a site directory"):
+        select_files(site.path, site)
+
+
+@pytest.mark.parametrize(
+    ("create_path", "message"), [(lambda path: path.symlink_to("."), "symbolic link"), (os.mkfifo, "no regular file")]
+)
+def test_special_file_is_refused_unless_it_is_ignored(tmp_path, create_path, message):
+    create_path(tmp_path / "data")
+    with pytest.raises(SwarmLedgerError, match=message):
+        select_files(tmp_path, None)
+    (tmp_path / ".gitignore").write_text("data\n")
+    assert list(select_files(tmp_path, None).files) == [".gitignore"]
+
+
+def test_directory_that_its_repository_ignores_has_only_its_own_rules(tmp_path):
+    write_tree(tmp_path, {".git/HEAD": "", ".gitignore": "review/\n*.json\n", "review/config.json": ""})
+    assert list(select_files(tmp_path / "review", None).files) == ["config.json"]
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+@pytest.mark.parametrize("seed", range(60))
+def test_ignored_files_are_those_of_git(tmp_path, seed):
+    generator, names = random.Random(seed), ["a", "data", "b.py"]
+    patterns = [*names, "*.py", "*.npy", "data/", "/data", "a/*", "a/**", "**/a/c.npy", "*/", "*", "?.py", "/a/data/"]
+    patterns += ["**", "a/**/", "a/**/e", "e  ", "e\\ ", "#e", "[cd].*", "*/a"]
+    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "GIT_CONFIG_NOSYSTEM": "1"}
+    subprocess.run(["git", "init", "-q", tmp_path], env=environment, check=True)
+
+    def create_rules():
+        return "".join(f"{generator.choice(['', '!'])}{pattern}\n" for pattern in generator.sample(patterns, 3))
+
+    directories = ["/".join(["src", *generator.choices(names, k=generator.randrange(4))]) for _ in range(12)]
+    write_tree(tmp_path, {f"{path}/{generator.choice(['c.npy', 'd.py', 'e'])}": "" for path in directories})
+    write_tree(tmp_path, {f"{path}/.gitignore": create_rules() for path in directories[:3]})
+    write_tree(tmp_path, {".git/info/exclude": create_rules(), ".gitignore": f"{create_rules()}!/src\n"})
+    arguments = ["git", "ls-files", "--others", "--exclude-standard"]
+    listing = subprocess.run(arguments, cwd=tmp_path / "src", env=environment, capture_output=True, text=True)
+    assert set(select_files(tmp_path / "src", None).files) == set(listing.stdout.splitlines())
+
+
+@pytest.mark.parametrize(
+    ("text", "has_archive", "message"),
+    [
+        ('[code]\ncommand = ["python"]', False, "pass --code DIR"),
+        ("", True, r"--code needs the table \[code\]"),
+        ('[code]\ncommand = "python train.py"', True, r"command = \["),
+        ("[code]\ncommand = []", True, "code.command"),
+        ('[code]\ncommand = ["python", 1]', True, "code.command"),
+        ('[code]\ncommand = ["python"]\nmax_rounds = 3', True, "move it above"),
+        ('[code]\ncommand = ["python"]\narchive_hash = "0"', True, "only the key command"),
+    ],
+)
+def test_code_table_needs_a_command_and_an_archive(tmp_path, text, has_archive, message):
+    (tmp_path / "study.toml").write_text(f'name = "study"\n{text}\n')
+    with pytest.raises(SwarmLedgerError, match=message):
+        read_study_settings(tmp_path / "study.toml", FileId(bytes(32), 1) if has_archive else None)
