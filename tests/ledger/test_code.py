@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from swarmledger.ledger.code import compute_code_prefix, find_author, sign_code
+from swarmledger.ledger.code import compute_code_hash_prefix, find_author, sign_code
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.governance import SetSettings
 from swarmledger.ledger.settings import StudyCode
@@ -16,14 +16,14 @@ CODE = {"command": ["python", "train.py"], "archive_hash": "ab" * 32, "archive_b
 @pytest.mark.parametrize("values", [{"code.command": ["sh"]}, {"code.archive_hash": "cd" * 32}, {"code": None}])
 def test_update_of_replaced_code_is_invalid_from_the_next_round(values):
     study = Study(code=CODE)
-    old_prefix = compute_code_prefix(study.state.settings)
+    old_prefix = compute_code_hash_prefix(study.state.settings)
     with pytest.raises(LedgerError, match="does not declare the code of round 1"):
         validate_entry(study.state, study.create_entry([study.create_update(0)]))
-    study.commit_change(SetSettings(values), updates=[study.create_update(0, code_prefix=old_prefix)])
+    study.commit_change(SetSettings(values), updates=[study.create_update(0, code_hash_prefix=old_prefix)])
     with pytest.raises(LedgerError, match="does not declare the code of round 2"):
-        validate_entry(study.state, study.create_entry([study.create_update(0, code_prefix=old_prefix)]))
-    new_prefix = compute_code_prefix(study.state.settings)
-    study.commit_entry(study.create_entry([study.create_update(0, code_prefix=new_prefix)]))
+        validate_entry(study.state, study.create_entry([study.create_update(0, code_hash_prefix=old_prefix)]))
+    new_prefix = compute_code_hash_prefix(study.state.settings)
+    study.commit_entry(study.create_entry([study.create_update(0, code_hash_prefix=new_prefix)]))
 
 
 def test_signature_names_its_author_only_for_the_signed_code_and_study():

@@ -23,8 +23,8 @@ def find_code_hash(settings: StudySettings) -> str | None:
     return None if settings.code is None else compute_code_hash(settings.code).hex()
 
 
-def compute_code_prefix(settings: StudySettings) -> bytes:
-    """Return the `code_prefix` of every update in a round with `settings`."""
+def compute_code_hash_prefix(settings: StudySettings) -> bytes:
+    """Return the `code_hash_prefix` of every update in a round with `settings`."""
     return b"" if settings.code is None else compute_code_hash(settings.code)[:_PREFIX_BYTES]
 
 

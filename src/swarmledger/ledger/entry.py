@@ -52,7 +52,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     Only headers of format 4 have `matrix_digests`.
     `decayed_matrices` has the indices of the matrices that a masked update changes only by undeclared weight decay.
     `code_bits` is the width of a narrow update (`ledger/narrow_updates.py`), and 0 for the study's encoding.
-    `code_prefix` is the start of the code hash that the trainer declared. The round's settings have all of it.
+    `code_hash_prefix` is the start of the code hash that the trainer declared. The round's settings have all of it.
     """
 
     round: int
@@ -75,7 +75,7 @@ class UpdateHeader(SignedRecord, frozen=True):
     matrix_digests: bytes = b""
     decayed_matrices: tuple[int, ...] = ()
     code_bits: int = 0
-    code_prefix: bytes = b""
+    code_hash_prefix: bytes = b""
 
 
 class ExclusionReason(enum.IntEnum):

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Container
 
-from swarmledger.ledger.code import compute_code_prefix
+from swarmledger.ledger.code import compute_code_hash_prefix
 from swarmledger.ledger.commands.machine import CommandChecker
 from swarmledger.ledger.encoding import (
     HASH_SIZE,
@@ -101,7 +101,7 @@ def check_update_header(state: StudyState, header: UpdateHeader, *, is_attested:
     )
     check_sample_count("evaluation_sample_count", header.evaluation_sample_count)
     check_code_bits(state, header)
-    if header.code_prefix != compute_code_prefix(state.settings):
+    if header.code_hash_prefix != compute_code_hash_prefix(state.settings):
         raise LedgerError(f"the update of {name!r} does not declare the code of round {state.round + 1}")
     if not is_attested and not verify_record(state.study_id, header):
         raise LedgerError(f"the update of {name!r} has an invalid signature")

@@ -231,7 +231,7 @@ def _describe_update(
         **({"matrix_distance": matrix_distance} if get_format_rules(format_version).has_matrix_distances else {}),
         **({"amplitudes": update.amplitudes.hex()} if update.amplitudes else {}),
         **({"code_bits": update.code_bits} if update.code_bits else {}),
-        **({"code_hash": code_hash} if update.code_prefix else {}),
+        **({"code_hash": code_hash} if update.code_hash_prefix else {}),
         **({"index_digest": update.index_digest.hex()} if update.index_digest else {}),
     }
 

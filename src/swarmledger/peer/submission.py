@@ -9,7 +9,7 @@ import msgspec
 
 from swarmledger.code_hash import check_code_hash
 from swarmledger.errors import RequestError
-from swarmledger.ledger.code import compute_code_prefix, find_code_hash
+from swarmledger.ledger.code import compute_code_hash_prefix, find_code_hash
 from swarmledger.ledger.encoding import LedgerError
 from swarmledger.ledger.entry import MAX_SAMPLE_COUNT, Entry, UpdateHeader, check_update_fields
 from swarmledger.ledger.masked_sums import EarlierSum
@@ -146,8 +146,10 @@ async def _read_update(
             base_model_metrics=request.base_model_metrics,
         )
         # `_check_round` has compared the trainer's code hash with that of these settings.
-        code_prefix = compute_code_prefix(peer.history.state.settings)
-        return msgspec.structs.replace(await submission.read_update(request, body, base), code_prefix=code_prefix)
+        code_hash_prefix = compute_code_hash_prefix(peer.history.state.settings)
+        return msgspec.structs.replace(
+            await submission.read_update(request, body, base), code_hash_prefix=code_hash_prefix
+        )
     except (LedgerError, SchemaError) as error:
         raise RequestError("invalid_update", str(error)) from error
     except (CorruptModelError, MismatchError) as error:
