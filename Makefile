@@ -9,7 +9,7 @@ unexport PYTHONDONTWRITEBYTECODE
 CORE_COUNT := $(shell nproc 2>/dev/null || echo 2)
 PYTEST := $(BIN)/pytest --dist worksteal
 
-.PHONY: demo test test-slow test-all test-simulated install-all lint spec check
+.PHONY: demo test test-slow test-all test-simulated test-nnunet install-all lint spec check
 
 demo: $(VENV)/.installed
 	$(BIN)/swarmledger demo
@@ -25,6 +25,9 @@ test-all: test test-slow
 # The short and long tests that need neither real time nor PyTorch.
 test-simulated: $(VENV)/.installed-dev
 	$(PYTEST) -n $(CORE_COUNT) tests/simulator tests/merge $(PYTEST_ARGUMENTS)
+
+test-nnunet: $(VENV)/nnunet/.installed
+	$(VENV)/nnunet/bin/python -m pytest tests/agent/test_nnunet.py $(PYTEST_ARGUMENTS)
 
 install-all: $(VENV)/.installed-examples
 
@@ -60,3 +63,11 @@ $(VENV)/.installed-torch: | $(BIN)/pip
 $(VENV)/.installed-examples: pyproject.toml | $(VENV)/.installed-torch
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev,examples]'
 	touch $(VENV)/.installed $(VENV)/.installed-dev $@
+
+# nnU-Net extends the environment in a directory of its own: its torchvision would break the import of Transformers.
+$(VENV)/nnunet/.installed: | $(VENV)/.installed-dev $(VENV)/.installed-torch
+	$(BIN)/python -m venv --without-pip $(@D)
+	$(BIN)/python -c 'import site; print(f"import site; site.addsitedir({site.getsitepackages()[0]!r})")' \
+		>"$$($(@D)/bin/python -c 'import site; print(site.getsitepackages()[0])')/parent.pth"
+	$(@D)/bin/python -m pip install --quiet --disable-pip-version-check nnunetv2==2.8.1 torch==2.13.0
+	touch $@

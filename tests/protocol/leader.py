@@ -34,6 +34,7 @@ STATUS = {
     "is_disk_stalled": False,
     "trainer_state": TrainerState.TRAINING,
     "has_had_trainer": True,
+    "is_trainer_queued": False,
 }
 PROGRESS = {
     "submit_seconds": 1.2,

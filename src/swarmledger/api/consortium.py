@@ -30,6 +30,7 @@ from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import require_own_records, wait_for_leader_log
+from swarmledger.peer.view import create_view
 from swarmledger.runtime.tasks import run_shielded_request
 from swarmledger.storage.models import create_layout
 from swarmledger.versions import SOFTWARE_VERSION
@@ -198,7 +199,13 @@ async def refuse_trainer(request: web.Request) -> web.Response:
 def _describe_status(request: web.Request) -> dict[str, Any]:
     supervisor, status = request.app[SUPERVISOR], monitoring.describe_status(get_view(request))
     warnings = status["warnings"] + [alert.message for alert in supervisor.find_warnings()]
-    return status | {"warnings": warnings, "studies": supervisor.describe_studies()}
+    agents = [
+        {"study": name, **agent}
+        for name, runner in sorted(supervisor.runners.items())
+        if runner.peer is not None
+        for agent in monitoring.describe_agents(create_view(runner.peer))
+    ]
+    return status | {"warnings": warnings, "studies": supervisor.describe_studies(), "agents": agents}
 
 
 def _decode_response(response: web.Response) -> Any:

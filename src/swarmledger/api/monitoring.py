@@ -14,6 +14,7 @@ from swarmledger.ledger.encoding import LEDGER_FORMAT_VERSION
 from swarmledger.ledger.history import History
 from swarmledger.ledger.reverts import list_reverted_ranges
 from swarmledger.ledger.signing import Key, format_fingerprint
+from swarmledger.peer.agents import list_member_statuses
 from swarmledger.peer.view import PeerView, create_view
 from swarmledger.storage.compression_advice import describe_advice
 
@@ -48,10 +49,19 @@ def describe_status(view: PeerView) -> dict[str, Any]:
         "last_merged_round": view.history.last_merged_rounds.get(view.key),
         "quorum_margin": None if view.state.is_finished and view.state.members.group_count > 1 else view.quorum_margin,
         "catch_up": view.catch_up and view.catch_up._asdict(),
+        "agents": describe_agents(view),
         "warnings": [alert.message for alert in find_warnings(view)],
         "bytes_sent": view.bytes_sent,
         "bytes_received": view.bytes_received,
     }
+
+
+def describe_agents(view: PeerView) -> list[dict[str, Any]]:
+    return [
+        {"member": view.get_name(key), "state": status.agent.state.name.lower(), "exit_code": status.agent.exit_code}
+        for key, status in list_member_statuses(view).items()
+        if status.agent is not None
+    ]
 
 
 def describe_members(view: PeerView) -> list[dict[str, Any]]:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from aiohttp import web
 
 from swarmledger.api import (
+    agent,
     code,
     dashboard,
     evaluations,
@@ -82,6 +83,7 @@ def create_application(peer: Peer, limiter: ConnectionLimiter, overrides: RouteO
         *rounds.FULL_ROUTES,
         *evaluations.FULL_ROUTES,
         *trainer.FULL_ROUTES,
+        *agent.FULL_ROUTES,
         *handover.FULL_ROUTES,
         *governance.FULL_ROUTES,
         *code.FULL_ROUTES,

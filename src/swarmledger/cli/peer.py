@@ -1,5 +1,6 @@
 """`run`, `status`, `dashboard`, `confirm-disk` and `end-training`."""
 
+import collections
 import shlex
 import time
 from pathlib import Path
@@ -58,6 +59,7 @@ def status_command(site_directory: Path, check: bool, no_verify: bool, as_json: 
         print_fields(_summarize_status(status))
         if status.get("studies"):
             print_studies(status["studies"])
+        _print_agents(status["agents"])
         for warning in status["warnings"]:
             print_line(f"warning: {warning}")
     if check and status["warnings"]:
@@ -113,6 +115,17 @@ def end_training_command(site_directory: Path, as_json: bool) -> None:
     """
     result = ApiConnection.from_site(site_directory).request_json("POST", "/v1/trainer/end")
     print_result(result, as_json, "The rounds no longer wait for this site, until a trainer starts here.")
+
+
+def _print_agents(agents: list[dict[str, Any]]) -> None:
+    """One line for each study, state and exit code."""
+    names_by_label = collections.defaultdict(list)
+    for agent in agents:
+        study = f" of {agent['study']}" if "study" in agent else ""
+        exit_code = "" if agent["exit_code"] is None else f", last exit code {agent['exit_code']}"
+        names_by_label[f"agents{study}: {agent['state']}{exit_code}"].append(agent["member"])
+    for label, names in names_by_label.items():
+        print_line(f"{label}: {format_list(names)}")
 
 
 def _check_peer(connection: ApiConnection, no_verify: bool) -> Any:

@@ -24,7 +24,7 @@ class TrustedAuthorities(NamedTuple):
 
     def start_tls(self, stream: socket.socket, host: str) -> ssl.SSLSocket:
         try:
-            context = _create_verifying_context(self.path and "\n".join(_read_certificates(self.path)))
+            context = _create_verifying_context(self.path and "\n".join(read_certificates(self.path)))
         except ssl.SSLError as error:
             raise SwarmLedgerError(f"{self.path} has an invalid certificate: {error}") from error
         try:
@@ -42,7 +42,7 @@ class PinnedCertificate(NamedTuple):
     path: Path
 
     def start_tls(self, stream: socket.socket, host: str) -> ssl.SSLSocket:
-        certificate = _read_certificates(self.path)[0]
+        certificate = read_certificates(self.path)[0]
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         tls_stream = _perform_handshake(context, stream, host)
@@ -57,7 +57,7 @@ class PinnedCertificate(NamedTuple):
 Verification = TrustedAuthorities | PinnedCertificate
 
 
-def _read_certificates(path: Path) -> list[str]:
+def read_certificates(path: Path) -> list[str]:
     if not (certificates := _CERTIFICATE_PATTERN.findall(read_text(path, _MAX_FILE_BYTES))):
         raise SwarmLedgerError(f"{path} has no certificate in PEM format")
     return certificates

@@ -487,6 +487,7 @@ class Peer:
             is_catching_up=catch_up.is_progressing or (replica.is_far_behind and has_recent_commit),
             trainer_state=self.get_trainer_state(),
             has_had_trainer=self.trainer.has_started,
+            agent=self.trainer.get_agent_report(self.now),
             is_link_too_slow=catch_up.is_link_too_slow,
             stored_plan_id=session.stored_plan_id,
             has_mismatch=self.data.kernel_health.has_mismatch,

@@ -23,11 +23,13 @@ from swarmledger.errors import RequestError
 from swarmledger.ledger.entry import ExclusionReason
 from swarmledger.ledger.history import History
 from swarmledger.ledger.signing import Key
+from swarmledger.protocol.agent_report import AgentReport, AgentState
 from swarmledger.protocol.messages import TrainerState
 from swarmledger.runtime.context import TaskContext
 from swarmledger.storage.database import Database
 
 MAX_LEASE_COUNT = 16
+_AGENT_TIMEOUT_SECONDS = 15.0
 _ENDED_NAME = "has_training_ended"
 _MISSED_REASONS = ExclusionReason.DEADLINE_MISSED, ExclusionReason.TRAINER_LOST
 
@@ -54,6 +56,8 @@ class TrainerTracker:
         """Whether a lease has closed after the last sign of training."""
         self._active_round = 0
         """The round that was open at the last sign of training, or 0 without one."""
+        self._agent_report: AgentReport | None = None
+        self._agent_reported_at = 0.0
 
     @property
     def state(self) -> TrainerState:
@@ -77,6 +81,19 @@ class TrainerTracker:
         return len(recent) >= count and all(
             recent[index].get(self._key) in _MISSED_REASONS for index in range(-count, 0)
         )
+
+    def get_agent_report(self, now: float) -> AgentReport | None:
+        """An agent repeats its report until the study has finished."""
+        report, is_expired = self._agent_report, now > self._agent_reported_at + _AGENT_TIMEOUT_SECONDS
+        if report is not None and is_expired and report.state is not AgentState.FINISHED:
+            return AgentReport(AgentState.OFFLINE, report.exit_code)
+        return report
+
+    def record_agent_report(self, report: AgentReport, now: float) -> None:
+        is_changed = report != self.get_agent_report(now)
+        self._agent_report, self._agent_reported_at = report, now
+        if is_changed:
+            self._context.on_change()
 
     async def record_training(self) -> None:
         """Call when a trainer takes a task or sends an update, even one that is refused."""

@@ -43,7 +43,7 @@ class UpdateCollector:
         ) * self._state.settings.round_interval_seconds
         """How long after the deadline updates that form no list wait for more. An online site may have no trainer, so
         the wait has a limit. It grows with each round without a merge, so that a trainer of any speed is merged."""
-        self._min_trainer_count = None if last_merge_round else self._state.settings.min_ready_trainers
+        self._is_first_merge = not last_merge_round
         self._last_stalled_at = -math.inf
         """When the round last lacked `min_updates` after its deadline."""
         self._extended_until: float | None = None
@@ -174,7 +174,8 @@ class UpdateCollector:
         self.outliers = self._state.find_outliers(updates.values())
 
     def _can_merge(self, update_count: int) -> bool:
-        if len(self._table.started) < (self._min_trainer_count or 0):
+        min_trainer_count = self._state.settings.min_ready_trainers or 0
+        if self._is_first_merge and (len(self._table.started) < min_trainer_count or self._table.queued):
             return False
         has_space = len(self._table.storing & self._table.voter_keys) >= self._state.members.majority
         return has_space and update_count >= self._state.min_updates and not self._state.configuration.is_paused

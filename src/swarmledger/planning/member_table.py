@@ -37,6 +37,8 @@ class MemberTable:
         """Those of `expected` whose trainers work on one."""
         self.started: set[Key] = set()
         """The members that have reported a trainer, even if they are offline now."""
+        self.queued: set[Key] = set()
+        """The members whose agents have yet to start their trainers."""
         self.rekeying: set[Key] = set()
         """The members that can announce no update until an entry has replaced their lost masking keys."""
         self.submitting: set[Key] = set()
@@ -70,6 +72,7 @@ class MemberTable:
                 key_set.discard(key)
             self.faulty.discard(key)
             self.rekeying.discard(key)
+            self.queued.discard(key)
             self.announced.pop(key, None)
             self.results.pop(key, None)
             previous_announcement = self.streaming.pop(key, None)
@@ -127,6 +130,7 @@ class MemberTable:
             (self.expected, is_expected),
             (self.training, is_expected and status.trainer_state is TrainerState.TRAINING),
             (self.submitting, key not in self.announced and is_current and (status.is_receiving_update or is_refused)),
+            (self.queued, status.is_trainer_queued),
         ):
             if is_included:
                 key_set.add(key)

@@ -27,6 +27,7 @@ from swarmledger.ledger.shared_files import FileId
 from swarmledger.ledger.signing import Key
 from swarmledger.ledger.state import Checkpoint, StudyState
 from swarmledger.merge.layout import ModelLayout
+from swarmledger.protocol.agent_report import AgentReport
 from swarmledger.protocol.attestations import Attestation
 from swarmledger.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
@@ -142,6 +143,12 @@ class DataStatus(Record, frozen=True):
     """`round/checks/health.py` defines both."""
     file_prefixes: tuple[bytes, ...] = ()
     """The shared files that the ledger names and the peer holds. See `archive/file_replication.py`."""
+    agent: AgentReport | None = None
+
+    @property
+    def is_trainer_queued(self) -> bool:
+        """The first merge waits for such a site, so that a study does not run without a site that has fewer slots."""
+        return self.agent is not None and self.agent.state.is_queued and self.trainer_state is not TrainerState.REFUSED
 
     def has_space_for(self, model_hash: bytes) -> bool:
         has_merged = self.merge_result is not None and self.merge_result.model.model_hash == model_hash

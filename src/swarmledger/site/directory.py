@@ -41,6 +41,8 @@ DATA_NAME = "data"
 STUDIES_NAME = "studies"
 TOKENS_NAME = "tokens"
 CODE_APPROVALS_NAME = "code-approvals"
+AGENT_CONFIG_NAME = "agent.toml"
+AGENT_LOCK_NAME = "agent.lock"
 # The files that only the directory of a consortium's study has.
 DRAFT_NAME = "draft.json"
 SUSPENSION_NAME = "suspended.json"
@@ -162,7 +164,8 @@ class Site:
 
     def check_output_path(self, path: Path) -> None:
         """Refuse an output file that would replace a part of this site."""
-        names = *_FILE_NAMES, DATA_NAME, TOKENS_NAME, CODE_APPROVALS_NAME, _SEEDS_NAME, _LOCK_NAME
+        local_names = TOKENS_NAME, CODE_APPROVALS_NAME, AGENT_CONFIG_NAME, AGENT_LOCK_NAME, _SEEDS_NAME, _LOCK_NAME
+        names = *_FILE_NAMES, DATA_NAME, *local_names
         study_names = *names, DRAFT_NAME, SUSPENSION_NAME, RESTORED_NAME, DELETED_NAME
         study_paths = {config_path.parent for config_path in self.root_path.glob(f"{STUDIES_NAME}/*/{CONFIG_NAME}")}
         own_paths = [parent / name for parent in {self.path, self.root_path} for name in names]

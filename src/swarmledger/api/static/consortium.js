@@ -3,6 +3,7 @@
 import { computeAxis } from "./charts.js";
 import { createElement, createName, createNote, createSvgElement, formatCode, formatNumber, updateChildren } from "./elements.js";
 import { LOGIN_HELP, NO_ANSWER, fetchWithToken, readToken } from "./feed.js";
+import { createAgents } from "./lists.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000, COLOR_COUNT = 8;
 const WIDTH = 960, HEIGHT = 260, LEFT = 64, RIGHT = 950, TOP = 10, BOTTOM = 236;
@@ -25,6 +26,8 @@ function renderPage() {
   renderSection("identity", "This site: ", createName(status.name),
     ` · ${status.members.length} members · ${formatCode(status.state)} · swarmledger ${version}`);
   renderSection("warnings", status.warnings.map((text) => createElement("li", { class: "caution" }, createElement("span", {}, text))));
+  renderSection("agents", createAgents(status.agents));
+  getElement("agents-panel").hidden = !status.agents.length;
   const metrics = [...new Set(studies.flatMap(({ scores }) => Object.keys(scores ?? {})))].sort();
   const metric = metrics.includes(getElement("metric").value) ? getElement("metric").value : metrics[0];
   renderSection("metric", metrics.map((value) => createElement("option", { value }, value)));

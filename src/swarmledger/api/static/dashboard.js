@@ -7,7 +7,7 @@ import { createElement, createName, createNote, formatDateTime, formatTime, upda
 import { Feed } from "./feed.js";
 import { createGrid, createLegend } from "./grid.js";
 import { getHealth, isHistoryUnknown } from "./health.js";
-import { createChanges, createProposals, createWarnings } from "./lists.js";
+import { createAgents, createChanges, createProposals, createWarnings } from "./lists.js";
 
 const getElement = (id) => document.getElementById(id);
 const feed = new Feed(renderPage);
@@ -49,6 +49,8 @@ function renderPage() {
   const isInvalid = feed.selectedRound === null && (value !== "" || validity.badInput);
   renderSection("details", isInvalid ? createNote(`Enter a whole number from 0 to ${status.committed_round}.`)
     : createRoundDetails(data, feed.selectedRound ?? status.committed_round));
+  renderSection("agents", createAgents(status.agents));
+  getElement("agents-panel").hidden = !status.agents.length;
   renderSection("charts", createCharts(data));
   renderSection("proposals", createProposals(data));
   renderSection("changes", createChanges(data));

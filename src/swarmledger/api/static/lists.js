@@ -1,4 +1,4 @@
-// The warnings, the pending proposals and the history of changes.
+// The warnings, the agents, the pending proposals and the history of changes.
 
 import { createElement, createNameList, createNote, formatCode, formatDateTime } from "./elements.js";
 import { getWarningTone } from "./health.js";
@@ -13,6 +13,16 @@ export function createWarnings(warnings, isStale, memberNames) {
 
 function createWarning(tone, title, parts) {
   return createElement("li", { class: tone }, createElement("strong", {}, title), createElement("span", {}, parts));
+}
+
+// One item for each study, state and exit code.
+export function createAgents(agents) {
+  const namesByLabel = new Map();
+  for (const { study, member, state, exit_code: exitCode } of agents) {
+    const label = `${study ? `${study}: ` : ""}${state}${exitCode === null ? "" : `, last exit code ${exitCode}`}`;
+    namesByLabel.set(label, [...(namesByLabel.get(label) ?? []), member]);
+  }
+  return [...namesByLabel].map(([label, names]) => createElement("li", {}, label, createNote(createNameList(names))));
 }
 
 export function createProposals({ proposals, may_lack_rounds: mayLackRounds }) {

@@ -12,6 +12,7 @@ from swarmledger.api.warnings import exclusions, ledger, liveness, members, mode
 from swarmledger.api.warnings.alert import Alert
 from swarmledger.api.warnings.code import check_files
 from swarmledger.api.warnings.mismatches import check_mismatches
+from swarmledger.peer.agents import is_study_queued
 from swarmledger.peer.view import PeerView
 from swarmledger.runtime.tasks import TRANSIENT_ERRORS
 
@@ -35,14 +36,14 @@ def find_warnings(view: PeerView) -> list[Alert]:
             *training.check_withheld_tensors(view.state),
             *training.check_index_conflict(view.history),
         ]
-    unreachable = members.find_unreachable_neighbors(view)
+    unreachable, is_queued = members.find_unreachable_neighbors(view), is_study_queued(view)
     return [
         *members.check_quorum(view, unreachable),
         *members.check_stalled_disks(view),
         *ledger.check_unconfirmed_disks(view),
         *ledger.check_undecidable_round(view),
         *liveness.check_overdue_rounds(view),
-        *no_merge.check_merges(view),
+        *(() if is_queued else no_merge.check_merges(view)),
         # The members that hold the models may be missing from this peer's ledger.
         *(() if view.has_lost_majority else models.check_replicas(view)),
         *check_files(view),
@@ -54,7 +55,7 @@ def find_warnings(view: PeerView) -> list[Alert]:
         *training.check_step_counts(view.history),
         *members.check_best_metric(view),
         *site.check_admission(view),
-        *site.check_trainer(view),
+        *(alert for alert in site.check_trainer(view) if not is_queued or alert.code != "trainer_stopped"),
         *site.check_disk(view),
         *site.check_link_rate(view),
         *liveness.check_degraded_links(view),

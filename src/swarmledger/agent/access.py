@@ -1,0 +1,74 @@
+"""How a run reaches the peer. A study has at most one valid token of the agent, so no earlier run can submit."""
+
+import contextlib
+import socket
+from pathlib import Path
+
+from cryptography import x509
+
+from swarmledger.agent.config import AgentConfig
+from swarmledger.agent.runs import Run
+from swarmledger.client.http import TOKEN_FILE_VARIABLE, URL_VARIABLE, ApiConnection
+from swarmledger.client.tls import CA_FILE_VARIABLE, read_certificates
+from swarmledger.files import read_text, write_file
+from swarmledger.ledger.members import split_address
+from swarmledger.site import tokens
+from swarmledger.site.addresses import join_address, parse_ip_address
+from swarmledger.site.directory import Site
+from swarmledger.transport.sockets import is_loopback_name
+
+_TOKEN_NAME_PREFIX = "agent:"
+
+
+def grant_access(site: Site, config: AgentConfig, run: Run, is_remote: bool) -> dict[str, str]:
+    """Return the environment variables of `run`. `site` is the study's directory."""
+    revoke_access(site.root_path, tokens.get_study_name(site))
+    tokens.create_token(site, _TOKEN_NAME_PREFIX + run.path.name, run.token_path)
+    root = Site(site.root_path)
+    variables = {URL_VARIABLE: config.url or choose_url(root, is_remote), TOKEN_FILE_VARIABLE: str(run.token_path)}
+    if config.ca_file is not None:
+        variables[CA_FILE_VARIABLE] = str(root.path.absolute() / config.ca_file)
+    else:
+        variables |= _share_certificate(root, run, is_remote)
+    # This refuses a malformed url.
+    ApiConnection.from_environment(variables)
+    return variables
+
+
+def revoke_access(root_path: Path, study_name: str | None) -> None:
+    for path, record in tokens.list_tokens(Site(root_path)).items():
+        if record.study == study_name and record.name.startswith(_TOKEN_NAME_PREFIX):
+            tokens.delete_record(path)
+
+
+def choose_url(root: Site, is_remote: bool) -> str:
+    """Return the URL of `api_listen`, with a host that the certificate names."""
+    host, port = split_address(root.config.api_listen)
+    if (address := parse_ip_address(host)) is not None and address.is_unspecified:
+        host = socket.gethostname() if is_remote else "127.0.0.1"
+    if (tls_paths := root.resolve_tls_paths()) is None:
+        return f"http://{join_address(host, port)}"
+    names = _list_certified_hosts(tls_paths[0])
+    if host not in names:
+        host = min(names, key=lambda name: is_loopback_name(name) == is_remote, default=host)
+    return f"https://{join_address(host, port)}"
+
+
+def _list_certified_hosts(certificate_path: Path) -> list[str]:
+    with contextlib.suppress(ValueError, x509.ExtensionNotFound):
+        certificate = x509.load_pem_x509_certificate(read_text(certificate_path).encode())
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        hosts = *names.get_values_for_type(x509.DNSName), *names.get_values_for_type(x509.IPAddress)
+        return [str(host) for host in hosts if "*" not in str(host)]
+    return []
+
+
+def _share_certificate(root: Site, run: Run, is_remote: bool) -> dict[str, str]:
+    """Another machine gets a copy without the key, which the same file may hold."""
+    if (tls_paths := root.resolve_tls_paths()) is None:
+        return {}
+    path = tls_paths[0]
+    if is_remote:
+        write_file(run.path / "ca.pem", "\n".join(read_certificates(path)).encode())
+        path = run.path / "ca.pem"
+    return {CA_FILE_VARIABLE: str(path)}

@@ -1,0 +1,18 @@
+"""What a study's status says about running its code. The agent and the runner apply the same rules."""
+
+from collections.abc import Mapping
+from typing import Any
+
+ENDED_STATES = frozenset({"finished", "removed", "forked", "deleted"})
+# In any other state, the peer's ledger may be outdated and name earlier code.
+CURRENT_STATES = ENDED_STATES | {"ready", "paused"}
+
+
+def find_prohibition(status: Mapping[str, Any], code_hash: str) -> str | None:
+    """Return why the code with `code_hash` must stop at once, if it must. The finish permits a last evaluation."""
+    code = status["code"]
+    if status["state"] in ENDED_STATES - {"finished"}:
+        return f"the study's state is {status['state']}"
+    if code is not None and code["hash"] == code_hash:
+        return None if code["is_approved"] else "this site has revoked the code"
+    return "the study's code has changed" if status["state"] in CURRENT_STATES else None

@@ -1,0 +1,139 @@
+"""The process of one run: it unpacks the code, starts the trainer, stops it, and records its exit code.
+
+It has only the trainer's token, and needs no agent. So a revocation, a change of the code or the finish also stops the
+trainer while the agent is down, and a job that leaves a queue after one of them runs nothing.
+"""
+
+import contextlib
+import logging
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from swarmledger.agent.permission import ENDED_STATES, find_prohibition
+from swarmledger.agent.runs import KILL_TIMEOUT_SECONDS, RUN_VARIABLE, Run, RunResult, RunSpecification
+from swarmledger.client.http import ApiConnection
+from swarmledger.client.retry import is_transient
+from swarmledger.code.download import unpack_study_code
+from swarmledger.errors import SwarmLedgerError
+
+logger = logging.getLogger("swarmledger.runner")
+
+_POLL_SECONDS = 0.1
+_STATUS_POLL_SECONDS = 1.0
+_CONNECT_TIMEOUT_SECONDS = 60.0
+_MIN_FINISH_TIMEOUT_SECONDS = 30.0
+_NOT_EXECUTABLE_EXIT_CODE = 127
+
+
+class Runner:
+    def __init__(self, run: Run, specification: RunSpecification) -> None:
+        self._run, self._specification = run, specification
+        self._code_hash: str = specification.code["hash"]
+        self._stop_reason: str | None = None
+        self._is_unpacked = False
+        # The command's `python` is this interpreter, unless agent.toml sets PATH.
+        search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
+        defaults = {"PYTHONUNBUFFERED": "1", **os.environ, "PATH": search_path, "PWD": str(run.code_path)}
+        self._environment = defaults | specification.environment | {RUN_VARIABLE: str(run.path)}
+
+    def run_trainer(self) -> RunResult:
+        for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+            signal.signal(signal_number, self._handle_signal)
+        threading.Thread(target=self._follow_study, daemon=True).start()
+        while not (self._find_stop_reason() or self._is_unpacked):
+            time.sleep(_POLL_SECONDS)
+        if reason := self._find_stop_reason():
+            logger.info("the trainer is not started: %s", reason)
+            return RunResult(self._code_hash, None, is_interrupted=True)
+        exit_code = self._execute_command()
+        logger.info("the trainer has exited with code %d", exit_code)
+        return RunResult(self._code_hash, exit_code, is_interrupted=self._stop_reason is not None)
+
+    def _execute_command(self) -> int:
+        command = self._specification.command
+        logger.info("starting %s, of the code %s, in %s", command, self._code_hash, self._run.code_path)
+        try:
+            process = subprocess.Popen(
+                command, cwd=self._run.code_path, env=self._environment, stdin=subprocess.DEVNULL, process_group=0
+            )
+        except OSError as error:
+            logger.error("cannot execute %r: %s", command[0], error.strerror)
+            return _NOT_EXECUTABLE_EXIT_CODE
+        while process.poll() is None and not self._find_stop_reason():
+            time.sleep(_POLL_SECONDS)
+        if process.poll() is None:
+            logger.info("stopping the trainer: %s", self._stop_reason)
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                os.killpg(process.pid, signal.SIGTERM)
+                process.wait(KILL_TIMEOUT_SECONDS)
+        with contextlib.suppress(OSError):
+            os.killpg(process.pid, signal.SIGKILL)
+        self._run.kill_processes()
+        return process.wait()
+
+    def _handle_signal(self, signal_number: int, _: object) -> None:
+        self._stop_reason = self._stop_reason or f"the runner has received {signal.Signals(signal_number).name}"
+
+    def _find_stop_reason(self) -> str | None:
+        if self._stop_reason is None and self._run.is_stop_requested:
+            self._stop_reason = "the agent has requested it"
+        return self._stop_reason
+
+    def _follow_study(self) -> None:
+        """Runs in a thread, so that an unresponsive peer delays no stop."""
+        reason = "an internal error"
+        try:
+            reason = self._wait_for_stop_reason(ApiConnection.from_environment(self._environment))
+        except (SwarmLedgerError, OSError) as error:
+            reason = str(error)
+        finally:
+            self._stop_reason = self._stop_reason or reason
+
+    def _wait_for_stop_reason(self, connection: ApiConnection) -> str:
+        """A running trainer waits through the peer's outages. Before its start, the URL may be wrong."""
+        connect_deadline, finish_deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS, None
+        while finish_deadline is None or time.monotonic() < finish_deadline:
+            try:
+                status = connection.request_json("GET", "/v1/status")
+                if reason := find_prohibition(status, self._code_hash) or self._unpack_code(connection, status):
+                    return reason
+                if status["state"] == "finished" and finish_deadline is None:
+                    # The trainer still scores the final model, which takes less than a round.
+                    timeout_seconds = max(status["round_interval_seconds"], _MIN_FINISH_TIMEOUT_SECONDS)
+                    finish_deadline = time.monotonic() + timeout_seconds
+            except SwarmLedgerError as error:
+                if not is_transient(error):
+                    raise
+                if not self._is_unpacked and time.monotonic() > connect_deadline:
+                    return f"{error}; if the peer is running, check url in agent.toml"
+            time.sleep(_STATUS_POLL_SECONDS)
+        return "the study has finished"
+
+    def _unpack_code(self, connection: ApiConnection, status: dict[str, Any]) -> str | None:
+        """Return why the trainer will not start, if it will not. `status` has no prohibition."""
+        if self._is_unpacked:
+            return None
+        if status["state"] in ENDED_STATES:
+            return "the study has finished"
+        if status["code"] is not None and status["code"]["hash"] == self._code_hash:
+            unpack_study_code(connection, self._specification.code, self._run.code_path)
+            self._is_unpacked = True
+        return None
+
+
+def main() -> None:
+    logging.basicConfig(format="%(asctime)s %(name)s: %(message)s", level=logging.INFO)
+    run = Run(Path(sys.argv[1]))
+    if (specification := run.read_specification()) is None:
+        sys.exit(f"{run.path} has no active run; it has ended, or this machine does not share work_directory")
+    run.write_result(Runner(run, specification).run_trainer())
+
+
+if __name__ == "__main__":
+    main()

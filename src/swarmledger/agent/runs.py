@@ -1,0 +1,119 @@
+"""A *run* is one start of a study's trainer. Its directory is all that the agent and the runner share.
+
+The agent writes the run's specification before it launches the runner, and removes it once it has seen the run end. So
+a restarted agent finds every run that may be alive. A runner that starts later than that, from a queue, runs nothing.
+The other files stay, because the trainer may have written its results into its working directory.
+"""
+
+import contextlib
+import os
+import secrets
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import psutil
+
+from swarmledger.files import SECRET_MODE, write_file
+
+# Every process of a run inherits this variable, also one that has left the run's process group, as under torchrun.
+RUN_VARIABLE = "SWARMLEDGER_RUN_DIRECTORY"
+KILL_TIMEOUT_SECONDS = 10.0
+"""The time from SIGTERM to SIGKILL."""
+_RUNS_NAME = "runs"
+
+RecordT = TypeVar("RecordT")
+
+
+class RunSpecification(msgspec.Struct, frozen=True):
+    launcher: str
+    slot_index: int
+    code: dict[str, Any]
+    """The `code` of the study's status."""
+    command: list[str]
+    environment: dict[str, str]
+
+
+class RunResult(msgspec.Struct, frozen=True):
+    code_hash: str
+    exit_code: int | None
+    """The negated number of a fatal signal, or None if the trainer never started or its runner was killed."""
+    is_interrupted: bool
+    """Whether anything but the trainer itself ended the run."""
+
+
+class Run:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.code_path = path / "code"
+        self.token_path = path / "trainer.token"
+        self.lock_path = path / "lock"
+        self.log_path = path.parents[1] / "trainer.log"
+        self._specification_path, self._result_path = path / "run.json", path / "result.json"
+        self._stop_path = path / "stop"
+
+    @property
+    def has_started(self) -> bool:
+        return self.code_path.exists()
+
+    @property
+    def is_stop_requested(self) -> bool:
+        return self._stop_path.exists() or not self._specification_path.exists()
+
+    def request_stop(self) -> None:
+        self._stop_path.touch()
+
+    def read_specification(self) -> RunSpecification | None:
+        return _read_record(self._specification_path, RunSpecification)
+
+    def write_specification(self, specification: RunSpecification) -> None:
+        write_file(self._specification_path, msgspec.json.encode(specification), SECRET_MODE)
+
+    def remove_specification(self) -> None:
+        self.token_path.unlink(missing_ok=True)
+        self._specification_path.unlink(missing_ok=True)
+
+    def read_result(self) -> RunResult | None:
+        return _read_record(self._result_path, RunResult)
+
+    def write_result(self, result: RunResult) -> None:
+        write_file(self._result_path, msgspec.json.encode(result), overwrite=True)
+
+    def kill_processes(self) -> bool:
+        """Send SIGKILL to this machine's other processes of the run, and return whether there were any."""
+        processes = set()
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if process.environ().get(RUN_VARIABLE) == str(self.path):
+                    processes |= {process, *process.children(recursive=True)}
+        is_any_alive = False
+        for process in processes - {psutil.Process()}:
+            with contextlib.suppress(psutil.Error):
+                if process.status() != psutil.STATUS_ZOMBIE:
+                    process.kill()
+                    is_any_alive = True
+        return is_any_alive
+
+
+def find_newest_run(study_directory: Path) -> Run | None:
+    """Only this run can be alive, because the agent creates a run after the previous one has ended."""
+    paths = (study_directory / _RUNS_NAME).glob("[0-9]" * 8 + "-*")
+    return next(map(Run, sorted(paths, reverse=True)), None)
+
+
+def create_run(study_directory: Path) -> Run:
+    """The name's random part makes it unique among a cluster's jobs."""
+    newest_run = find_newest_run(study_directory)
+    number = int(newest_run.path.name.partition("-")[0]) + 1 if newest_run else 1
+    study_directory.mkdir(mode=0o700, exist_ok=True)
+    path = study_directory / _RUNS_NAME / f"{number:08d}-{secrets.token_hex(6)}"
+    path.mkdir(parents=True)
+    return Run(path)
+
+
+def _read_record(path: Path, record_type: type[RecordT]) -> RecordT | None:
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        # Listing the directory makes an NFS client discard its cached absence of the file.
+        if path.name in os.listdir(path.parent):
+            return msgspec.json.decode(path.read_bytes(), type=record_type)
+    return None

@@ -1,0 +1,44 @@
+"""What a peer does with its agent's report."""
+
+import pytest
+
+from swarmledger.client.http import HttpStatusError
+from tests.agent.studies import get_agent_states
+from tests.support.cluster import wait_until
+
+
+def send_report(peer, state, exit_code=None):
+    return peer.request("PUT", "/v1/agent", {"report": {"state": state, "exit_code": exit_code}})
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("state", ["waiting", "starting"])
+def test_only_the_first_merge_waits_for_a_queued_site(create_cluster, state):
+    cluster = create_cluster(3, round_interval_seconds=0.5, min_updates=2)
+    cluster[0].wait_for_state("ready")
+    assert not send_report(cluster[0], state)["is_viable"]
+    for peer in cluster:
+        wait_until(lambda peer=peer: get_agent_states(peer) == {cluster[0].name: (state, None)}, "the report")
+    cluster.start_trainers(cluster[1:])
+    wait_until(lambda: send_report(cluster[0], state)["is_viable"], "the other sites' trainers")
+    overdue_seconds = cluster[0].get_status()["seconds_to_deadline"] - 6
+
+    def is_overdue():
+        status = send_report(cluster[0], state)["status"]
+        assert status["committed_round"] == 0
+        return status["seconds_to_deadline"] < overdue_seconds
+
+    wait_until(is_overdue, "the deadline")
+    assert [peer.get_status()["warnings"] for peer in cluster] == [[], [], []]
+    send_report(cluster[0], "failed", 1)
+    cluster.wait_for_round(1)
+    wait_until(lambda: send_report(cluster[0], state)["status"]["committed_round"] > 3, "further rounds")
+
+
+def test_report_can_carry_no_text(create_cluster):
+    peer = create_cluster(1)[0]
+    for state, exit_code in (("patient 4711", 0), ("failed", 4711), ("failed", "4711")):
+        with pytest.raises(HttpStatusError) as error:
+            send_report(peer, state, exit_code)
+        assert error.value.code == "bad_request"
+    assert peer.get_status()["agents"] == []
