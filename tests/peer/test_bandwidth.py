@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 
 import pytest
 
@@ -38,6 +39,18 @@ def test_upload_is_measured_only_if_most_of_it_follows_the_signature(early_chunk
     for index in range(early_chunk_count, 100):
         upload.record_sent_chunks([index], b"owner", 1000, float(index))
     assert bandwidth.upload_rate == expected_rate
+
+
+def test_upload_rate_includes_the_other_studies_but_the_remaining_time_does_not():
+    bandwidth, other_byte_counts = BandwidthEstimator(2**26), itertools.count(10**6, 7000)
+    upload = Upload(b"site", 100, bandwidth, lambda: next(other_byte_counts))
+    upload.set_owners(dict.fromkeys(range(100), b"owner"))
+    upload.start_measurement()
+    for index in range(100):
+        upload.record_sent_chunks([index], b"owner", 1000, float(index))
+        if index == 49:
+            assert upload.estimate_remaining_seconds(100_000, 49.0) == 50
+    assert bandwidth.upload_rate == 8000
 
 
 def test_probes_are_answered_up_to_two_models_per_round():

@@ -164,7 +164,8 @@ class OwnUpdate:
 
     def _create_upload(self) -> Upload:
         services = self._services
-        upload = Upload(services.signer.key, services.store.files.layout.chunk_count, services.bandwidth)
+        chunk_count = services.store.files.layout.chunk_count
+        upload = Upload(services.signer.key, chunk_count, services.bandwidth, services.pacer.count_other_bytes)
         upload.set_owners(self._owners)
         return upload
 

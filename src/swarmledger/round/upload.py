@@ -1,6 +1,6 @@
 """How far this site's update has reached the chunk owners. No I/O; time is an argument."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from swarmledger.ledger.signing import Key
 from swarmledger.transfer.bandwidth import BandwidthEstimator, RateMeter
@@ -12,7 +12,10 @@ _MIN_MEASURED_FRACTION = 0.5
 class Upload:
     """Reports its mean rate to `bandwidth`. The rate counts from the signature, so that a slow trainer is left out."""
 
-    def __init__(self, key: Key, chunk_count: int, bandwidth: BandwidthEstimator) -> None:
+    def __init__(
+        self, key: Key, chunk_count: int, bandwidth: BandwidthEstimator, count_other_bytes: Callable[[], int] = int
+    ) -> None:
+        """`count_other_bytes` returns the bytes that the site's other studies have sent, which the link also carried."""
         self._key = key
         self._chunk_count = chunk_count
         self._bandwidth = bandwidth
@@ -20,6 +23,8 @@ class Upload:
         self._unsent: set[tuple[int, Key]] = set()
         self._meter: RateMeter | None = None
         self._last_sent_at = 0.0
+        self._count_other_bytes = count_other_bytes
+        self._first_other_bytes = self._last_other_bytes = 0
 
     @property
     def remaining_fraction(self) -> float:
@@ -34,7 +39,10 @@ class Upload:
 
     def finish_measurement(self) -> None:
         if self._meter is not None and self._meter.started_at is not None:
-            self._bandwidth.upload_rate = self._meter.get_rate(self._last_sent_at)
+            rate = self._meter.get_rate(self._last_sent_at)
+            if rate is not None:
+                rate += (self._last_other_bytes - self._first_other_bytes) / (self._last_sent_at - self._meter.started_at)
+            self._bandwidth.upload_rate = rate
         self._meter = None
 
     def set_owners(self, owners: Mapping[int, Key]) -> None:
@@ -46,8 +54,10 @@ class Upload:
     def record_sent_chunks(self, indices: list[int], recipient: Key, byte_count: int, now: float) -> None:
         self._sent.update(items := [(index, recipient) for index in indices])
         self._unsent.difference_update(items)
-        self._last_sent_at = now
+        self._last_sent_at, self._last_other_bytes = now, self._count_other_bytes()
         if self._meter is not None:
+            if self._meter.started_at is None:
+                self._first_other_bytes = self._last_other_bytes
             self._meter.record_delivery(byte_count, now)
         # End the measurement early, because the rate of the last chunks is that of the slowest owner.
         if self.remaining_fraction <= _UNMEASURED_FRACTION:

@@ -51,6 +51,10 @@ class Pacer:
         self._bucket = bucket or TokenBucket()
         self._loop = asyncio.get_running_loop()
         self._arrival_numbers = itertools.count()
+        self._granted_byte_count = 0
+
+    def count_other_bytes(self) -> int:
+        return self._bucket.granted_byte_count - self._granted_byte_count
 
     async def acquire_send_budget(self, rank: int, byte_count: int) -> None:
         if self.bandwidth.capacity or self._bucket.is_used_by_other(self):
@@ -58,6 +62,8 @@ class Pacer:
             heapq.heappush(self.waiters, (rank, next(self._arrival_numbers), byte_count, future))
             self._bucket.add_waiter(self)
             await future
+        self._granted_byte_count += byte_count
+        self._bucket.granted_byte_count += byte_count
 
     async def pace_reply(self, reply: BulkReply, rank: int, expected_bytes: int) -> BulkReply:
         """Wait for the budget of `expected_bytes`, and return `reply` so that sending it charges its actual size."""
@@ -73,6 +79,7 @@ class Pacer:
 
 class TokenBucket:
     def __init__(self) -> None:
+        self.granted_byte_count = 0
         self._loop = asyncio.get_running_loop()
         self._pacers: dict[Pacer, None] = {}
         """Those that wait, or whose bytes may still be unacknowledged."""
