@@ -41,7 +41,9 @@ class Upload:
         if self._meter is not None and self._meter.started_at is not None:
             rate = self._meter.get_rate(self._last_sent_at)
             if rate is not None:
-                rate += (self._last_other_bytes - self._first_other_bytes) / (self._last_sent_at - self._meter.started_at)
+                rate += (self._last_other_bytes - self._first_other_bytes) / (
+                    self._last_sent_at - self._meter.started_at
+                )
             self._bandwidth.upload_rate = rate
         self._meter = None
 

@@ -226,7 +226,8 @@ class TransferScheduler:
         if link is not None and link.connection.is_loopback:
             return max_count
         byte_count = compute_request_bytes(
-            transfer.chunks_per_source * transfer.chunk_bytes,
+            # The stages of concurrent studies overlap each other, so each needs fewer requests of its own.
+            transfer.chunks_per_source * transfer.chunk_bytes * max(1, len(self._shared_link.downloads)),
             self._bandwidth.download_rate or 0,
             self._router.links.round_trip_seconds,
         )
