@@ -26,6 +26,9 @@ BACKFILL_RANK = sys.maxsize
 _BACKLOG_SECONDS = 1.0
 # Replaces PACER_QUEUE_SECONDS while several studies send. Each message of a small round waits in the large one's queue.
 _SHARED_QUEUE_SECONDS = tuning.QUEUE_SECONDS / 2
+# The studies share one event loop. The bucket stays this far ahead of it at most, which fits into a router's queue.
+_MAX_LAG_SECONDS = 3 * tuning.QUEUE_SECONDS
+_LAG_HALF_LIFE_SECONDS = 0.25
 # A study that was idle sends this much before the others, so that a small model's round hardly waits for a large one's.
 _MAX_CREDIT_BYTES = 4 * tuning.MIB
 
@@ -89,6 +92,7 @@ class TokenBucket:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = 0.0
         self._reply_bytes = 0
+        self._lag_seconds = self._lag_sampled_at = 0.0
 
     def is_used_by_other(self, pacer: Pacer) -> bool:
         """Return whether another study, which knows the capacity, is sending."""
@@ -104,7 +108,7 @@ class TokenBucket:
         """Charge `byte_count` more bytes. A refund advances the timer, so that a high estimate leaves no idle time."""
         if self._rate:
             self._free_at += byte_count / self._rate
-        if self._timer is not None and self._free_at < self._timer_at - tuning.QUEUE_SECONDS / 2:
+        if self._timer is not None and self._free_at - self._lag_seconds < self._timer_at - tuning.QUEUE_SECONDS / 2:
             self._timer.cancel()
             self._release_waiters()
 
@@ -114,7 +118,7 @@ class TokenBucket:
         self._pacers = dict.fromkeys(pacers)
         capacity = self._capacity = max((pacer.bandwidth.capacity for pacer in pacers), default=0.0) or self._capacity
         round_trip_seconds = max((pacer.links.round_trip_seconds for pacer in pacers), default=0.0)
-        queue_seconds = _SHARED_QUEUE_SECONDS if len(pacers) > 1 else tuning.PACER_QUEUE_SECONDS
+        queue_seconds = _SHARED_QUEUE_SECONDS + self._lag_seconds if len(pacers) > 1 else tuning.PACER_QUEUE_SECONDS
         path_bytes = capacity * (round_trip_seconds + queue_seconds) + self._reply_bytes
         links = (link for pacer in pacers for link in pacer.links.by_key.values() if link.is_live)
         backlog_bytes = sum(link.connection.count_unacknowledged_bytes() for link in links)
@@ -127,12 +131,22 @@ class TokenBucket:
             waiting, key=lambda pacer: (pacer.waiters[0][0] == BACKFILL_RANK, pacer.sent_byte_count), default=None
         )
 
+    def _record_lag(self, now: float) -> None:
+        """The link is idle while a timer is late, unless the sockets hold that much time's bytes."""
+        lag_seconds = 0.0 if self._timer is None else min(now - self._timer_at, _MAX_LAG_SECONDS)
+        decayed_seconds = self._lag_seconds * 0.5 ** ((now - self._lag_sampled_at) / _LAG_HALF_LIFE_SECONDS)
+        self._lag_seconds = max(lag_seconds, decayed_seconds) if len(self._pacers) > 1 else 0.0
+        self._lag_sampled_at = now
+
     def _release_waiters(self) -> None:
         now = self._loop.time()
+        self._record_lag(now)
         if now >= self._rate_expires_at:
             self._rate, self._rate_expires_at = self._compute_rate(now), now + tuning.QUEUE_SECONDS
         self._timer, self._free_at = None, max(self._free_at, now - tuning.QUEUE_SECONDS)
-        while (pacer := self._find_next_pacer()) and self._free_at <= now + tuning.QUEUE_SECONDS / 2:
+        while (
+            pacer := self._find_next_pacer()
+        ) and self._free_at <= now + self._lag_seconds + tuning.QUEUE_SECONDS / 2:
             _, _, byte_count, future = heapq.heappop(pacer.waiters)
             if not future.done():
                 future.set_result(None)
@@ -141,5 +155,5 @@ class TokenBucket:
                 self._reply_bytes = byte_count
                 self._free_at += byte_count / self._rate
         if pacer is not None:
-            self._timer_at = self._free_at
-            self._timer = self._loop.call_at(self._free_at, self._release_waiters)
+            self._timer_at = self._free_at - self._lag_seconds
+            self._timer = self._loop.call_at(self._timer_at, self._release_waiters)
