@@ -24,8 +24,16 @@ def _parse_range(context: click.Context, parameter: click.Parameter, text: str |
 @click.option("--seed", "single_seeds", type=int, multiple=True, help="Run this seed. May be repeated.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), default=1, help="The number of parallel processes.")
 @click.option("--log", "should_log", is_flag=True, help="Print the faults and the peers' logs with virtual times.")
+@click.option("--consortium", "is_consortium", is_flag=True, help="Create studies and change members under faults.")
 @click.option("--bug", "bug_name", type=click.Choice(list(PLANTED_BUGS)), help="Plant this bug first.")
-def main(seed_range: range, single_seeds: tuple[int, ...], job_count: int, should_log: bool, bug_name: str) -> None:
+def main(
+    seed_range: range,
+    single_seeds: tuple[int, ...],
+    job_count: int,
+    should_log: bool,
+    is_consortium: bool,
+    bug_name: str,
+) -> None:
     """Run seeded fault schedules against the product's peers. The exit code is 1 if any schedule fails."""
     seeds = [*single_seeds, *seed_range]
     if not seeds:
@@ -35,7 +43,7 @@ def main(seed_range: range, single_seeds: tuple[int, ...], job_count: int, shoul
     started_at, checksum = time.monotonic(), 0
     counters: collections.Counter[str] = collections.Counter()
     failed_seeds = collections.defaultdict(list)
-    for result in run_seeds(seeds, job_count, should_log=should_log):
+    for result in run_seeds(seeds, job_count, should_log=should_log, is_consortium=is_consortium):
         counters += result.counters
         checksum ^= result.checksum
         if result.invariant is not None:

@@ -11,11 +11,15 @@ from collections.abc import Callable, Iterable, Iterator
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
 
+from simulator.consortium.scenario import run_consortium_seed
 from simulator.simulation import Result, run_seed
 
 
-def run_seeds(seeds: Iterable[int], job_count: int = 1, *, should_log: bool = False) -> Iterator[Result]:
-    return run_simulations((functools.partial(run_seed, seed, should_log) for seed in seeds), job_count)
+def run_seeds(
+    seeds: Iterable[int], job_count: int = 1, *, should_log: bool = False, is_consortium: bool = False
+) -> Iterator[Result]:
+    function = run_consortium_seed if is_consortium else run_seed
+    return run_simulations((functools.partial(function, seed, should_log) for seed in seeds), job_count)
 
 
 def run_simulations(simulations: Iterable[Callable[[], Result]], job_count: int = 1) -> Iterator[Result]:

@@ -47,7 +47,7 @@ def run_scenario(schedule: Schedule, scenario: Scenario, should_log: bool = Fals
     gc.disable()
     skip_needless_self_tests()
     loop = VirtualLoop()
-    _configure_logging(loop, should_log)
+    configure_logging(loop, should_log)
     # With the documented timeouts, the product's own constants are checked.
     if schedule.score_timeout_merges != Schedule.score_timeout_merges:
         keep_best.SCORE_TIMEOUT_MERGES, keep_best.MAX_SCORE_TIMEOUT_MERGES = schedule.score_timeout_merges
@@ -98,7 +98,7 @@ async def _run_schedule(study: Study) -> None:
         await restore_founders(study, backups)
 
 
-def _configure_logging(loop: VirtualLoop, should_log: bool) -> None:
+def configure_logging(loop: VirtualLoop, should_log: bool) -> None:
     def add_origin(record: logging.LogRecord) -> bool:
         record.origin = f"{loop.now - START_TIME:10.4f} {get_current_process().name}"
         return True
