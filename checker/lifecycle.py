@@ -108,8 +108,10 @@ class Lifecycle:
         """The new keys take the old names. If `are_lost`, the old sites and their disks are destroyed first."""
         lost_sites = sites if are_lost else []
         for site in lost_sites:
-            site.fault_kind, site.has_lost_disk = "retired", True
+            site.fault_kind = "retired"
             await site.kill_process()
+            # A status that arrives before the process has exited would reset the flag.
+            site.has_lost_disk = True
             self.machine.record("disk_loss", site=site.site_id, kind="lost_key")
             await asyncio.to_thread(shutil.rmtree, site.data_path)
         async with self.actions.record_fault("lost_key", lost_sites, []):
