@@ -10,6 +10,7 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import uvloop
 
@@ -24,9 +25,13 @@ from checker.agent import (
     run_agent,
 )
 from checker.analysis import analyze_events
+from checker.analysis.report import Report
+from checker.consortium.agent import run_consortium_agent
+from checker.consortium.analysis import analyze_consortium
+from checker.consortium.faults import CONSORTIUM_SCENARIOS
 from checker.disks import remove_markers
 from checker.faults import LINK_SCENARIOS, PROCESS_SCENARIOS, STUDY_SCENARIOS
-from checker.history import find_histories, read_events
+from checker.history import Event, find_histories, read_events
 from checker.provisioning import provision_host
 from checker.scoring import INITIAL_POLICY_LINES
 from checker.settings import Settings, parse_settings
@@ -113,6 +118,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--directory", type=Path, help="keep sites and history here; default: only after a failure")
     run.add_argument("--lifecycle", action="store_true", help="grow from one founder, replace all disks and keys")
     run.add_argument("--scores", action="store_true", help="score every model, also late, and change the retention")
+    run.add_argument("--studies", type=int, default=0, metavar="N", help="a consortium with up to N running studies")
     setup = commands.add_parser("setup", parents=[common, study], help="create one machine's sites")
     setup.add_argument("state_directory", type=Path)
     setup.add_argument("--hosts", required=True, metavar="H0,H1,...")
@@ -157,6 +163,18 @@ def build_settings(options: argparse.Namespace, hosts: list[str], spare_count: i
     )
 
 
+def analyze_history(
+    events: list[Event],
+    windows: list[dict[str, Any]] | None = None,
+    skew_seconds: float = 0.1,
+    merge_limit: int | None = None,
+    job_count: int = 1,
+) -> Report:
+    if events and events[0]["type"] == "agent" and events[0]["settings"].get("max_study_count"):
+        return analyze_consortium(events, merge_limit, job_count)
+    return analyze_events(events, windows, skew_seconds, merge_limit, job_count)
+
+
 def check_single_machine(options: argparse.Namespace) -> bool:
     # A loopback address derived from the process ID keeps concurrent runs apart.
     host = ".".join(map(str, (127, *(os.getpid() + (64 << 16)).to_bytes(3))))
@@ -164,7 +182,13 @@ def check_single_machine(options: argparse.Namespace) -> bool:
     if options.scores:
         lines = [*INITIAL_POLICY_LINES, *settings.study_lines]
         settings = dataclasses.replace(settings, scores_every_model=True, study_lines=lines)
-    if options.lifecycle:
+    if options.studies:
+        if options.lifecycle or options.scores or options.studies < 0 or not settings.uses_proxies or options.peers < 4:
+            limits = f"4 to {MAX_PROXIED_PEER_COUNT} --peers, and neither --lifecycle nor --scores"
+            raise HarnessError(f"--studies needs a positive count, {limits}")
+        settings = dataclasses.replace(settings, max_study_count=options.studies)
+        scenarios = parse_scenarios(options.faults or ",".join(CONSORTIUM_SCENARIOS), CONSORTIUM_SCENARIOS)
+    elif options.lifecycle:
         if not settings.uses_proxies:
             raise HarnessError(f"--lifecycle needs at most {MAX_PROXIED_PEER_COUNT} --peers")
         settings = dataclasses.replace(settings, peer_count=1, final_peer_count=options.peers)
@@ -175,8 +199,11 @@ def check_single_machine(options: argparse.Namespace) -> bool:
     directory = options.directory or Path(tempfile.mkdtemp(prefix="swarmledger-check-"))
     print(f"Recording in {directory}", flush=True)
     provision_host(directory, settings, 0)
-    uvloop.run(run_agent(directory, directory, plan, options.peer_command, options.jobs))
-    report = analyze_events(read_events(find_histories([directory])), job_count=options.jobs)
+    if options.studies:
+        uvloop.run(run_consortium_agent(directory, plan, options.peer_command, options.jobs))
+    else:
+        uvloop.run(run_agent(directory, directory, plan, options.peer_command, options.jobs))
+    report = analyze_history(read_events(find_histories([directory])), job_count=options.jobs)
     print(report.format_text())
     if report.has_passed and options.directory is None:
         remove_markers(directory)
@@ -212,7 +239,7 @@ def run_command(options: argparse.Namespace) -> bool:
         return True
     windows = json.loads(options.windows.read_text()) if options.windows else None
     events = read_events(find_histories(options.directories))
-    report = analyze_events(events, windows, options.skew, options.merge_limit, options.jobs)
+    report = analyze_history(events, windows, options.skew, options.merge_limit, options.jobs)
     print(report.format_text())
     return report.has_passed
 

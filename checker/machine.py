@@ -44,11 +44,14 @@ class Machine:
         self.record = self.recorder.record
         self.peer_command = peer_command
         self.runner = CommandRunner(job_count)
-        self.workload = Workload(self.settings.seed, self.settings.parameter_count)
         self.study = StudyDirectory(state_directory)
         self.proxy = Proxy(asyncio.get_running_loop(), block_bytes=2**20)
         # Limits the number of model-sized buffers.
         self.transfer_semaphore = asyncio.Semaphore(2 * job_count)
+        self.initialize_ledger()
+
+    def initialize_ledger(self) -> None:
+        self.workload = Workload(self.settings.seed, self.settings.parameter_count)
         self.latest_round = -1
         # The rounds in which a peer accepted a trained update with training time left, once for each update.
         self.timely_rounds: list[int] = []

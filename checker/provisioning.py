@@ -2,7 +2,7 @@
 
 import json
 import os
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 
 from checker.settings import Settings
@@ -19,13 +19,15 @@ def provision_host(state_directory: Path, settings: Settings, host_index: int) -
     study = StudyDirectory(state_directory)
     if any(state_directory.iterdir()):
         raise HarnessError(f"state directory {state_directory} is not empty")
-    study.study_path.write_text(settings.format_study())
+    is_consortium = settings.max_study_count > 0
+    study.study_path.write_text((replace(settings, study_lines=[]) if is_consortium else settings).format_study())
     study.model_path.write_bytes(Workload(settings.seed, settings.parameter_count).encode_update(INITIAL_MODEL_SEED))
     sites = map_in_parallel(lambda index: create_site(study, settings, index), settings.get_local_indices(host_index))
     with Rendezvous(settings.hosts, host_index, settings.base_port, RENDEZVOUS_TIMEOUT_SECONDS) as rendezvous:
         if (root_settings := rendezvous.broadcast_value(asdict(settings))) != asdict(settings):
             raise HarnessError(f"the settings differ from those of host 0: {root_settings}")
-        study.found_study([site for site in sites if site.index < settings.peer_count], sites, rendezvous)
+        founders = [site for site in sites if site.index < settings.peer_count]
+        study.found_study(founders, sites, rendezvous, is_consortium=is_consortium)
         rendezvous.wait_for_hosts()
     manifest = {"settings": asdict(settings), "host_index": host_index, "sites": [site.describe() for site in sites]}
     with (state_directory / "manifest.json").open("w") as manifest_file:

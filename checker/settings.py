@@ -23,6 +23,10 @@ class Settings:
     # The member count to which a study with `--lifecycle` grows; 0 means that it does not.
     final_peer_count: int = 0
     scores_every_model: bool = False
+    # The most studies that a consortium runs at once; 0 means a standalone study.
+    max_study_count: int = 0
+    # The founders of a consortium's study. Any other ledger has the first `peer_count` sites.
+    founder_ids: list[str] = field(default_factory=list)
 
     @property
     def full_peer_count(self) -> int:

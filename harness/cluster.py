@@ -54,19 +54,22 @@ class StudyDirectory:
         options += ["--name", name, "--api-listen", api_address, "--json"]
         return run_command("init", path, *options, command=self.command).stdout
 
-    def found_study(self, founders: Sequence[Site], sites: Sequence[Site], rendezvous: Rendezvous) -> None:
+    def found_study(
+        self, founders: Sequence[Site], sites: Sequence[Site], rendezvous: Rendezvous, *, is_consortium: bool = False
+    ) -> None:
         """Create the genesis of all hosts' `founders`, and install it at `sites`. No key leaves its host."""
+        model_options = () if is_consortium else ("--model", self.model_path)
         records = {site.name: (site.path / "member.json").read_text() for site in founders}
         all_records = sorted(item for host in rendezvous.gather_values(records) for item in host.items())
         if rendezvous.is_root:
             paths = [self.directory / f"member-{index}.json" for index in range(len(all_records))]
             for path, (_, record) in zip(paths, all_records, strict=True):
                 path.write_text(record)
-            options = "--model", self.model_path, "--output", self.genesis_path
+            options = *(model_options or ["--consortium"]), "--output", self.genesis_path
             run_command("genesis", self.study_path, *options, *paths, command=self.command)
         genesis = rendezvous.broadcast_value(self.genesis_path.read_text() if rendezvous.is_root else None)
         self.genesis_path.write_text(genesis)
-        arguments = self.genesis_path, "--model", self.model_path
+        arguments = self.genesis_path, *model_options
         map_in_parallel(lambda site: run_command("join", site.path, *arguments, command=self.command), sites)
 
     def start_launcher(self, sites: Sequence[Site], *arguments: str, **options: Any) -> subprocess.Popen[Any]:

@@ -41,6 +41,12 @@ def analyze_events(
     job_count: int = 1,
 ) -> Report:
     timeline, report = Timeline(events, external_windows, skew_seconds), Report()
+    check_promises(timeline, report, merge_limit, job_count)
+    check_coverage(timeline, report)
+    return report
+
+
+def check_promises(timeline: Timeline, report: Report, merge_limit: int | None, job_count: int) -> None:
     ledger.check_agreement(timeline, report)
     ledger.check_membership(timeline, report)
     ledger.check_settings(timeline, report)
@@ -67,10 +73,12 @@ def analyze_events(
     availability.check_progress(timeline, report)
     availability.measure_commit_gaps(timeline, report)
     availability.check_final_state(timeline, report)
+    check_errors(timeline, report)
+
+
+def check_errors(timeline: Timeline, report: Report) -> None:
     for event in timeline.get_events("error"):
         report.add_violation("peer_error", event["time"], f"{event['site']}: {event['message']}")
-    check_coverage(timeline, report)
-    return report
 
 
 def check_coverage(timeline: Timeline, report: Report) -> None:

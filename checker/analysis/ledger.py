@@ -98,7 +98,8 @@ def check_membership(timeline: Timeline, report: Report) -> None:
             subject = "membership" if "member" in change else "study"
             report.coverage[f"{subject} changes"] += 1
             report.coverage[f"{subject} changes: {change['type']}"] += 1
-            if not is_authorized(timeline, round_number, change):
+            follows_consortium = subject == "membership" and timeline.settings.founder_ids
+            if not follows_consortium and not is_authorized(timeline, round_number, change):
                 report.add_violation("approval", time, f"round {round_number} applies {change} without a majority")
     digests = {round_number: digest_json(sorted(members)) for round_number, members in timeline.members.items()}
     for event in timeline.get_events("status"):

@@ -79,7 +79,8 @@ class Timeline:
             earliest_time = min(earliest_time, self.first_reports.get(round_number, {}).get("time", math.inf))
             self.commit_times[round_number] = earliest_time
         # members[r] maps the names of round r's members to site IDs, as the recorded changes imply.
-        founders = {site: site for site in map(format_site_name, range(self.settings.peer_count))}
+        founder_ids = self.settings.founder_ids or map(format_site_name, range(self.settings.peer_count))
+        founders = {site: site for site in founder_ids}
         self.members = {0: founders}
         # studies[r] holds the settings of round r with dotted keys, "is_paused" and "is_finished".
         self.studies = {0: self.settings.parse_study()}

@@ -82,7 +82,7 @@ class Machine:
             name=self.name,
             address=self.member.address,
             api_listen="127.0.0.1:7401",
-            trusted_proposers=tuple(trusted_fingerprints),
+            trusted_proposers=list(trusted_fingerprints),
             max_memory_bytes=2**40,
         )
         creation.write_site(self.path, creation.NewSite(config, self.member, content))
@@ -266,7 +266,7 @@ def patch_site_files(loop: VirtualLoop, machines: Sequence[Machine], seed: int) 
 
     for module in (creation, founding, consent):
         mock.patch.object(module, "LocalDisk", open_disk).start()
-    replacements = {"has_database": has_database, "write_file": write_study_file}
+    replacements: dict[str, Any] = {"has_database": has_database, "write_file": write_study_file}
     mock.patch.multiple(studies, LocalDisk=open_disk, remove_markers=remove_disk, **replacements).start()
     mock.patch.multiple(study_runner, StudyDisk=open_disk, **replacements).start()
     mock.patch.multiple(Site, lock=lambda _: contextlib.nullcontext(), sync_files=lambda _: None).start()

@@ -15,7 +15,7 @@ class Upload:
     def __init__(
         self, key: Key, chunk_count: int, bandwidth: BandwidthEstimator, count_other_bytes: Callable[[], int] = int
     ) -> None:
-        """`count_other_bytes` returns the bytes that the site's other studies have sent, which the link also carried."""
+        """`count_other_bytes` returns the bytes that the site's other studies have sent over the same link."""
         self._key = key
         self._chunk_count = chunk_count
         self._bandwidth = bandwidth
