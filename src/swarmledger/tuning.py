@@ -19,6 +19,9 @@ HEARTBEATS_PER_TIMEOUT = 5
 MIN_FAILURE_TIMEOUT_SECONDS = 2.0
 # Control frames overtake bulk data, so a link that is only busy delays them by less. See journal/late-members.md.
 LATE_TIMEOUTS = 3
+# A consortium's study sends this many times fewer heartbeats after this many failure timeouts without a change.
+IDLE_HEARTBEAT_FACTOR = 8
+IDLE_DELAY_TIMEOUTS = 2
 
 # A worker thread's job that takes this many failure timeouts starts a probe of the disk, which gets the rest of one.
 DISK_PROBE_DELAY_TIMEOUTS = 1 / 4
@@ -135,6 +138,8 @@ RENEWAL_BYTES = 128 * 1024 * MIB
 
 # A call to a failed member, and the probe of a hung disk, end before the leader gives up on the round's progress.
 assert DISK_PROBE_DELAY_TIMEOUTS + DISK_PROBE_TIMEOUTS < STALL_TIMEOUTS < ROUND_STALL_TIMEOUTS
+# The gap between two ticks of a sleeping peer is not taken for a pause of its process.
+assert IDLE_HEARTBEAT_FACTOR < (STALL_TIMEOUTS - 1) * HEARTBEATS_PER_TIMEOUT
 # A delayed leader resigns before the members suspect it, so that its successor need not depose it.
 assert DELAYED_LEADER_TIMEOUTS < LATE_TIMEOUTS
 # The shortest failure timeout spans two heartbeats, and ends before a handshake does.

@@ -84,7 +84,7 @@ class Gateway:
             return
         if self._replica.handle_message(source, message, now := self._get_time()):
             self._context.on_change()
-        elif self._replica.detector.next_review_at <= now:
+        elif self._replica.detector.next_review_at <= now and not self._replica.idleness.is_sleeping:
             self._request_tick()
 
     async def handle_request(self, source: Key, body: msgspec.Raw) -> object:

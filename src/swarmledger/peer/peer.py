@@ -338,6 +338,8 @@ class Peer:
         """
         replica, quorum = self.replica, self.replica.quorum
         self._discard_links_after_pause()
+        if replica.idleness.is_enabled or replica.idleness.is_idle:
+            replica.update_idleness(self._has_work(), self.now)
         if lag_seconds is not None:
             replica.detector.update_timeouts(self.history.state, self.links.round_trip_seconds, lag_seconds, self.now)
             if (deadline := self._postpone_tick()) > self.now:
@@ -360,6 +362,17 @@ class Peer:
         if lag_seconds is not None or self._maintained_round != self.history.state.round:
             self._start_background_jobs()
         return self._finish_step(-math.inf if lag_seconds is None else None)
+
+    def _has_work(self) -> bool:
+        has_call = self.rpc.get_deadline(self.replica.detector.timeout_seconds) < math.inf
+        has_job = any(
+            item.get_deadline() < self.now for item in (self.commands, self._site_commands, self._disk_watchdog)
+        )
+        return has_call or has_job or self._is_downloading or self.data.is_busy or self.data.probe.is_pending
+
+    @property
+    def _is_downloading(self) -> bool:
+        return self.data.catch_up.download is not None or bool(self.store.missing) or not self.history.is_complete
 
     def _needs_masking_key(self) -> bool:
         """The entry that turns secure aggregation on, or admits this site, already records its first key."""
@@ -387,7 +400,7 @@ class Peer:
         now, timeout_seconds = self.now, self.replica.detector.timeout_seconds
         is_unchanged = self.stepper.changed_at + RETRY_SECONDS < self._maintained_at
         if is_unchanged and now < self._maintained_at + timeout_seconds / 2 and self.replica.is_only_heartbeat_due(now):
-            self.links.postpone_check(timeout_seconds)
+            self.links.postpone_check(self.replica.idleness.get_link_timeout_seconds(now))
             return self._compute_deadline()
         return -math.inf
 
@@ -399,12 +412,12 @@ class Peer:
         self.driver.start_actions()
         # This peer's own heartbeat can make a review due.
         deadline = self._compute_deadline() if deadline is None else min(deadline, detector.next_review_at)
+        deadline = math.inf if replica.idleness.is_sleeping else deadline
         return StepResult(deadline, replica.get_exact_deadline(self.now), detector.tick_seconds, len(detector.online))
 
     def _compute_deadline(self) -> float:
         """Periodic maintenance of the disk and the pings of busy links have none. They use the heartbeats' ticks."""
         timeout_seconds = self.replica.detector.timeout_seconds
-        is_downloading = self.data.catch_up.download is not None or self.store.missing or not self.history.is_complete
         return min(
             self.replica.get_deadline(),
             self.links.next_check_at,
@@ -412,13 +425,13 @@ class Peer:
             self.rpc.get_deadline(timeout_seconds),
             self._site_commands.get_deadline(),
             self._disk_watchdog.get_deadline(),
-            -math.inf if is_downloading or not self.maintenance.can_store_model else math.inf,
+            -math.inf if self._is_downloading or not self.maintenance.can_store_model else math.inf,
         )
 
     def _maintain_links(self) -> None:
         links, detector, quorum = self.links, self.replica.detector, self.replica.quorum
         self._maintained_at = self.now
-        links.check_links(detector.timeout_seconds)
+        links.check_links(self.replica.idleness.get_link_timeout_seconds(self.now))
         links.announce_neighbors()
         self.rpc.check_calls(detector.timeout_seconds)
         activities = {

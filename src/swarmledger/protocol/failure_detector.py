@@ -172,6 +172,7 @@ class FailureDetector:
                 return False
             sender.record_gap(status.committed_round - previous.status.committed_round, previous.received_at, now)
         sender.heard_at, sender.link_closed_at = now, math.inf
+        sender.idle_at = now if heartbeat.is_idle else None
         sender.clock_offset_seconds = min(sender.clock_offset_seconds, now - heartbeat.sent_at)
         self.observations[key] = observation = Observation(heartbeat, status, progress, now)
         if key in self.suspected_keys:
@@ -200,6 +201,29 @@ class FailureDetector:
             sender.link_closed_at = min(sender.link_closed_at, now)
             self._schedule_silence_review(now)
             self.next_review_at = -math.inf
+
+    def excuse_idle_peers(self, now: float) -> None:
+        """Treat each idle peer's heartbeat as repeated, up to the time at which a sleeping peer sends its next one."""
+        for key, seen in self.observations.items():
+            sender = self._senders[key]
+            if sender.idle_at is not None and key != self.key:
+                repeated_at = min(now, sender.idle_at + tuning.IDLE_HEARTBEAT_FACTOR * self.heartbeat_seconds)
+                if (seconds := repeated_at - seen.received_at) > self.tick_seconds:
+                    heartbeat = msgspec.structs.replace(
+                        seen.heartbeat,
+                        sent_at=seen.heartbeat.sent_at + seconds,
+                        seconds_to_deadline=seen.heartbeat.seconds_to_deadline - seconds,
+                        wall_time_seconds=seen.heartbeat.wall_time_seconds + round(seconds),
+                    )
+                    self.observations[key] = Observation(heartbeat, seen.status, seen.progress, repeated_at)
+                    sender.heard_at = max(sender.heard_at, repeated_at)
+                    if key in self.online:
+                        self.online[key] = self.observations[key]
+
+    def are_peers_idle(self, now: float) -> bool:
+        """Return whether every other observed peer is idle, and none is overdue."""
+        times = self._compute_overdue_times()
+        return all(now < overdue_at and self.observations[key].heartbeat.is_idle for key, overdue_at in times.items())
 
     def expire_peers(self) -> None:
         """Count every other peer as offline until its next heartbeat."""

@@ -302,6 +302,8 @@ class Heartbeat(Record, frozen=True, tag=0):
     """That of the open round, for a leader that has restarted since it began."""
     progress_count: int = 0
     """See `Leader.progress_count`."""
+    is_idle: bool = False
+    """See `replica/idleness.py`."""
 
 
 class ReportRequest(Record, frozen=True, tag=4):

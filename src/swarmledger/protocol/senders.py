@@ -20,9 +20,13 @@ class Sender:
     link_closed_at: float = math.inf
     probed_at: float = -math.inf
     is_late: bool = False
+    idle_at: float | None = None
+    """When its last heartbeat arrived, if that was an idle one."""
 
     def record_gap(self, round_count: int, previous_received_at: float, now: float) -> None:
         """Call when a heartbeat arrives whose sender has committed `round_count` rounds since its previous one."""
+        if self.idle_at is not None:
+            self.heard_at, previous_received_at = now, self.idle_at
         if round_count > 0:
             # A link is busy once per round, so a gap halves in two rounds and not in a fixed time.
             self.longest_gap_seconds *= 0.5 ** (round_count / 2)

@@ -48,6 +48,8 @@ class Heartbeats:
         self._actions = actions
         self._status: Status | None = None
         self.next_broadcast_at = 0.0
+        self.interval_factor = 1
+        """Above 1 while this peer sleeps."""
         self._coordinators: list[Key] = []
         self._reports: dict[bool, _Report] = {}
         """The newest report for coordinators (True), and that for the other peers."""
@@ -142,7 +144,7 @@ class Heartbeats:
     def _compute_broadcast_delay(self) -> float:
         """The lag lengthens the delay, because on an overloaded machine heartbeats take time from the round."""
         detector = self._table.detector
-        interval_seconds = detector.heartbeat_seconds
+        interval_seconds = self.interval_factor * detector.heartbeat_seconds
         min_seconds = max(_MIN_BROADCAST_GAP_INTERVALS * interval_seconds, detector.lag_seconds)
         return min_seconds + -(self._environment.get_wall_time() + min_seconds) % interval_seconds
 

@@ -24,6 +24,7 @@ from typing import Any
 
 from msgspec.structs import asdict
 
+from swarmledger import tuning
 from swarmledger.consensus.acceptor import Prepare, VoterState
 from swarmledger.consensus.quorum import QuorumCounter
 from swarmledger.consensus.recovery import VoteWitness
@@ -77,6 +78,7 @@ from swarmledger.replica.command_queue import CommandQueue
 from swarmledger.replica.election import Election
 from swarmledger.replica.entry_builder import EntryBuilder
 from swarmledger.replica.heartbeats import Heartbeats
+from swarmledger.replica.idleness import IdleMonitor
 from swarmledger.replica.latest_round import LatestRound
 from swarmledger.replica.leader import Leader
 from swarmledger.replica.quorum import Quorum
@@ -123,6 +125,7 @@ class Replica:
         """When a member with a quorum last confirmed that this site has left."""
         self._heartbeats = Heartbeats(history, table, environment, self.is_participant, self._actions)
         self._heartbeat_count = 0
+        self.idleness = IdleMonitor(history, self.detector)
         self._examined_statuses: dict[Key, Status] = {}
         """The members' statuses that call for no fetch, and whose witness is recorded. A commit clears them."""
         self._probes: dict[Key, tuple[Call, float]] = {}
@@ -141,7 +144,9 @@ class Replica:
         """Return whether `advance` is due before the next tick."""
         match message:
             case Heartbeat():
-                return self._handle_heartbeat(source, message, now)
+                return self._handle_heartbeat(source, message, now) or (
+                    self.idleness.is_sleeping and not message.is_idle
+                )
             case CommandBatch():
                 return self.commands.add_batch(source, message.commands, now)
             case ReportRequest() if self.is_participant(source):
@@ -172,6 +177,16 @@ class Replica:
         if witness is not None and key in self.history.state.members:
             self.voter.check_witness(witness)
         self._heartbeats.request_report(key)
+
+    def update_idleness(self, has_work: bool, now: float) -> None:
+        """A round's end is work, from before the last heartbeat of a sleeping peer."""
+        idleness, directive = self.idleness, self.election.directive
+        lead_seconds = get_margin_seconds(self.history.state.settings) + 2 * idleness.sleep_seconds
+        is_closing = -lead_seconds < now - self.clock.deadline < 0 or bool(directive and directive.value)
+        is_steady = self.quorum.is_current and self.election.leader is not None and not self.detector.suspected_keys
+        if idleness.update_state(has_work or is_closing or not is_steady, now):
+            self._heartbeats.next_broadcast_at = now
+        self._heartbeats.interval_factor = tuning.IDLE_HEARTBEAT_FACTOR if idleness.is_sleeping else 1
 
     def handle_tick(self, links: Mapping[Key, LinkActivity], now: float) -> None:
         detector, self._has_ticked = self.detector, True
@@ -299,6 +314,7 @@ class Replica:
             was_deadline_postponed=self.clock.was_postponed,
             extension=self.clock.describe_extension(now),
             progress_count=election.leadership.progress_count if election.leadership else 0,
+            is_idle=self.idleness.is_idle,
         )
         is_changed = self.detector.record_heartbeat(self.key, heartbeat, status, progress, now)
         self.table.record_changes()
