@@ -1,0 +1,47 @@
+"""The supervisor creates studies and follows the members under seeded faults, and the checks notice planted bugs."""
+
+import pytest
+
+from simulator.runner import run_seeds
+from swarmledger.consortium import drafts, membership
+from swarmledger.site import studies
+
+pytestmark = pytest.mark.slow
+
+
+def find_first_invariant(seeds):
+    return next(filter(None, (result.invariant for result in run_seeds(seeds, is_consortium=True))), None)
+
+
+def test_schedules_pass_and_are_reproducible():
+    results = list(run_seeds([0, 1, 2, 2], is_consortium=True))
+    assert [result.message for result in results if result.invariant] == []
+    assert results[2].checksum == results[3].checksum
+    for counter in ("faults between two writes", "recorded incarnations", "proposals of studies"):
+        assert sum(result.counters[counter] for result in results) > 0, counter
+
+
+def test_recreated_directory_that_inherits_its_incarnation_is_found(monkeypatch):
+    install_genesis = studies.install_genesis
+
+    def install_trusted_directory(site, draft_content, genesis, incarnation):
+        if not studies.has_database(path := site.studies_path / genesis.settings.name):
+            studies.initialize_data_directory(studies.LocalDisk(path / "data"), site.read_public_key(), incarnation)
+        monkeypatch.setattr(studies, "mark_restored", lambda _: None)
+        install_genesis(site, draft_content, genesis, incarnation)
+
+    monkeypatch.setattr(studies, "install_genesis", install_trusted_directory)
+    assert find_first_invariant(range(20)) == "lost_vote"
+
+
+def test_draft_for_an_uninvited_site_is_found(monkeypatch):
+    serve_draft = drafts.DraftStore.serve_draft
+    monkeypatch.setattr(
+        drafts.DraftStore, "serve_draft", lambda store, _, request: serve_draft(store, store._root.key, request)
+    )
+    assert find_first_invariant(range(20)) == "isolation"
+
+
+def test_study_that_ignores_a_removal_is_found(monkeypatch):
+    monkeypatch.setattr(membership, "list_removed_members", lambda *_: [])
+    assert find_first_invariant(range(20)) == "stall"
