@@ -197,7 +197,7 @@ class _SimulatedHost:
     local_peer_count = 1
 
     def __init__(self, machine: Machine) -> None:
-        self.dispatcher, self.api_listener = SimpleNamespace(), ApiListener()
+        self.dispatcher, self.api_listener = SimpleNamespace(), ApiListener(Site(machine.path))
         self._machine, self._shared_link = machine, SharedLink()
         self._checks: list[Callable[[], None]] = []
 
