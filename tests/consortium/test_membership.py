@@ -107,6 +107,32 @@ def test_no_update_follows_a_removal_that_the_study_cannot_apply(create_consorti
         study[2].submit_update(1)
 
 
+def test_majority_of_a_study_invites_a_further_member(create_consortium):
+    consortium = create_consortium(4)
+    study, invitee = consortium.create_study("study", consortium[:3]), consortium[3]
+    assert "no member of the consortium" in run_command("study", "invite", study[0].path, "nobody", check=False).stderr
+    with pytest.raises(HttpStatusError, match="does not take part in study"):
+        invitee.request("POST", "/v1/studies/study/invite", {"member": invitee.name})
+    proposal = run_json_command("study", "invite", study[0].path, invitee.name)
+    assert proposal["state"] == "pending"
+    assert run_json_command("proposal", "withdraw", consortium[0].path, proposal["proposal_id"])["state"] == "withdrawn"
+    assert run_json_command("study", "invite", study[0].path, invitee.name) == proposal
+    wait_until(lambda: f"invite {invitee.name} to study" in run_command("proposal", "list", consortium[1].path).stdout)
+    assert invitee.request("GET", "/v1/proposals")["proposals"] == [] and consortium.get_states(invitee) == {}
+
+    assert run_json_command("proposal", "approve", consortium[1].path, proposal["proposal_id"])["state"] == "applied"
+    (creation,) = wait_until(lambda: invitee.request("GET", "/v1/proposals")["proposals"])
+    consortium.approve_proposal(creation["proposal_id"], [invitee])
+    consortium.add_study_peer(study, "study", invitee)
+    study.start_trainers()
+    wait_for_members(study[3], consortium[:4])
+
+    invitee.stop()
+    (listed,) = run_json_command("study", "list", invitee.path)["studies"]
+    assert (listed["name"], listed["state"], listed["directory"]) == ("study", "stopped", str(study[3].path))
+    assert listed["study_id"] == study[0].get_status()["study_id"] and listed["committed_round"] > 0
+
+
 def test_removal_from_one_study_is_final(create_consortium):
     consortium = create_consortium(3)
     proposal_id = consortium.propose_study("study", start_paused=True)

@@ -14,6 +14,7 @@ from swarmledger.ledger.commands.study_records import (
     ProposeStudies,
     RecordFinish,
     SetDeletionApproval,
+    SetExtensionApproval,
 )
 from swarmledger.ledger.encoding import LedgerError, encode_value, hash_value
 from swarmledger.ledger.governance import Proposal, ReplaceMember
@@ -39,6 +40,12 @@ def create_operation(generator, catalog):
             FoundStudies(proposal.proposal_id, hash_value(consents), (hash_value((proposal.proposal_id, consents)),)),
             RecordFinish(study_id, tuple(consent.key for consent in proposal.consents)),
             SetDeletionApproval(study_id, generator.random() < 0.8),
+            *2
+            * [
+                SetExtensionApproval(
+                    proposal.proposal_id, SITES[generator.choice([0, 1])].key, generator.random() < 0.8
+                )
+            ],
         ]
     )
 
@@ -60,6 +67,10 @@ def check_transition(previous, proposal, members):
         assert (proposal.founder_count, study.study_id) == (previous.founder_count, previous.studies[0].study_id)
         recorded, current = ([item.create_member(0) for item in value.consents] for value in (previous, proposal))
         assert current[: len(recorded)] == recorded
+        for key in set(proposal.invited_keys) - set(previous.invited_keys):
+            (approver_keys,) = (item.approver_keys for item in proposal.extensions if item.key == key)
+            assert key in members and 2 * len(set(approver_keys) & set(keys)) > len(keys)
+        assert bool(proposal.invited_keys) == bool(previous.invited_keys)
         assert study.is_deleted >= previous.studies[0].is_deleted
         if study.is_deleted > previous.studies[0].is_deleted:
             is_unanimous = set(study.final_keys) & set(members.keys) <= set(study.deletion_keys)
@@ -67,8 +78,8 @@ def check_transition(previous, proposal, members):
 
 
 def test_random_commands_and_member_changes_keep_the_invariants():
-    founded_count = deleted_count = 0
-    for seed in range(60):
+    founded_count = deleted_count = extended_count = 0
+    for seed in range(120):
         generator, catalog, sites = random.Random(seed), (), SITES[:5]
         for _ in range(150):
             previous = catalog
@@ -87,7 +98,8 @@ def test_random_commands_and_member_changes_keep_the_invariants():
         assert msgspec.msgpack.decode(encode_value(state), type=CommandState) == state
         founded_count += sum(proposal.founder_count > 0 for proposal in catalog)
         deleted_count += count_deletions(catalog)
-    assert founded_count > 30 and deleted_count > 0
+        extended_count += sum(len(proposal.invited_keys) in (4, 6) for proposal in catalog)
+    assert founded_count > 30 and deleted_count > 0 and extended_count > 0
 
 
 def test_replacement_inherits_the_invitation_but_no_consent():

@@ -12,11 +12,12 @@ import msgspec
 from aiohttp import web
 
 from swarmledger.api import governance, monitoring, rounds, status_check, trainer
-from swarmledger.api.handling import create_json_response, get_view, parse_query
+from swarmledger.api.handling import create_json_response, get_view, parse_query, read_json_body
 from swarmledger.api.server import RouteOverrides
 from swarmledger.api.supervisor import StudySupervisor
 from swarmledger.consortium import views
 from swarmledger.consortium.consent import get_catalog
+from swarmledger.consortium.extensions import Invitee, list_invitees, list_pending_invitees
 from swarmledger.consortium.founding import Draft, parse_draft
 from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import MAX_GENESIS_BYTES, SECRET_MODE, TEMPORARY_NAME_PATTERN
@@ -28,6 +29,7 @@ from swarmledger.ledger.commands.studies import (
 )
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.shared_files import list_settings_files
+from swarmledger.ledger.members import normalize_name
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import require_own_records, wait_for_leader_log
 from swarmledger.peer.view import create_view
@@ -41,10 +43,17 @@ _BODY_IDLE_TIMEOUT_SECONDS = 60.0
 _BLOCK_BYTES = 4 * 1024 * 1024
 _FOUNDING_TIMEOUT_SECONDS = 10.0
 
+_Subject = StudyProposal | StudyRecord | Invitee | None
+"""Studies to create, a study to delete, a member to invite, or None for an ordinary proposal."""
+
 
 class _CreationQuery(msgspec.Struct, forbid_unknown_fields=True):
     draft_sizes: Annotated[str, msgspec.Meta(pattern=r"^[0-9]{1,9}(,[0-9]{1,9})*$")]
     invites_all: bool = True
+
+
+class _InvitationBody(msgspec.Struct, forbid_unknown_fields=True):
+    member: str
 
 
 async def list_studies(request: web.Request) -> web.Response:
@@ -101,6 +110,20 @@ async def delete_study(request: web.Request) -> web.Response:
     return await _run_shielded(_decide_deletion(supervisor, study, is_approved=True))
 
 
+async def invite_member(request: web.Request) -> web.Response:
+    supervisor, name = request.app[SUPERVISOR], request.match_info["name"]
+    member_name = normalize_name((await read_json_body(request, _InvitationBody, "invalid_proposal")).member)
+    await wait_for_leader_log(root := supervisor.root)
+    proposal = next((item for item, _, study in iterate_studies(get_catalog(root)) if study.name == name), None)
+    if proposal is None:
+        raise RequestError("not_found", f"the consortium has no study named {name!r}")
+    if (member := next((item for item in root.history.state.members if item.name == member_name), None)) is None:
+        raise RequestError(
+            "invalid_proposal", f"{member_name!r} is no member of the consortium; see `swarmledger member add`"
+        )
+    return await _run_shielded(supervisor.decide_extension(Invitee(proposal, member.key), is_approved=True))
+
+
 async def list_proposals(request: web.Request) -> web.Response:
     supervisor, document = request.app[SUPERVISOR], _decode_response(await governance.list_proposals(request))
     root = supervisor.root
@@ -111,6 +134,7 @@ async def list_proposals(request: web.Request) -> web.Response:
             drafts, obstacle = [], str(error)
         obstacle = obstacle or supervisor.invitations.obstacles.get(proposal.proposal_id)
         document["proposals"].append(views.describe_creation(root, proposal, drafts, obstacle))
+    document["proposals"] += [views.describe_extension(root, invitee) for invitee in list_pending_invitees(root)]
     document["proposals"] += [views.describe_deletion(root, study) for study in views.list_open_deletions(root)]
     return create_json_response(document)
 
@@ -122,6 +146,8 @@ async def approve_proposal(request: web.Request) -> web.Response:
             return await _run_shielded(_approve_creation(supervisor, proposal_id))
         case StudyRecord() as study:
             return await _run_shielded(_decide_deletion(supervisor, study, is_approved=True))
+        case Invitee() as invitee:
+            return await _run_shielded(supervisor.decide_extension(invitee, is_approved=True))
     return await governance.approve_proposal(request)
 
 
@@ -132,6 +158,8 @@ async def withdraw_approval(request: web.Request) -> web.Response:
             return await _run_shielded(_decline_creation(supervisor, proposal_id))
         case StudyRecord() as study:
             return await _run_shielded(_decide_deletion(supervisor, study, is_approved=False))
+        case Invitee() as invitee:
+            return await _run_shielded(supervisor.decide_extension(invitee, is_approved=False))
     return await governance.withdraw_approval(request)
 
 
@@ -148,6 +176,9 @@ async def approve_all_proposals(request: web.Request) -> web.Response:
         for study in views.list_open_deletions(root):
             await supervisor.consent.set_deletion_approval(study, is_approved=True)
             proposal_ids.append(compute_deletion_id(study).hex())
+        for invitee in list_pending_invitees(root):
+            if not supervisor.is_removed_from(invitee.proposal):
+                proposal_ids.append((await supervisor.decide_extension(invitee, is_approved=True))["proposal_id"])
         result = await approvals.approve_all_proposals(root)
         return result | {"proposal_ids": result["proposal_ids"] + proposal_ids}
 
@@ -265,16 +296,15 @@ async def _receive_model(request: web.Request, draft: Draft, path: Path) -> None
             await asyncio.to_thread(file.write, await _read_bytes(request, min(_BLOCK_BYTES, file_size - offset)))
 
 
-async def _find_subject(supervisor: StudySupervisor, id_prefix: str) -> StudyProposal | StudyRecord | None:
-    """Return the proposal of studies, or the study to delete, that `id_prefix` names. None means an ordinary one."""
+async def _find_subject(supervisor: StudySupervisor, id_prefix: str) -> _Subject:
+    """Return the subject of the proposal that `id_prefix` names."""
     root, prefix = supervisor.root, id_prefix.strip().lower()
 
-    def find_matches() -> list[StudyProposal | StudyRecord | None]:
-        subjects: dict[bytes, StudyProposal | StudyRecord | None] = {
-            item.proposal_id: item for item in get_catalog(root)
-        }
+    def find_matches() -> list[_Subject]:
+        subjects: dict[bytes, _Subject] = {item.proposal_id: item for item in get_catalog(root)}
         finished = (study for _, _, study in iterate_studies(get_catalog(root)) if study.final_keys)
         subjects |= {compute_deletion_id(study): study for study in finished}
+        subjects |= {invitee.proposal_id: invitee for invitee in list_invitees(root)}
         subjects |= dict.fromkeys((*root.pending.proposals, *root.pending.ended, *root.history.applied_proposal_rounds))
         return [subject for proposal_id, subject in subjects.items() if proposal_id.hex().startswith(prefix)]
 
@@ -335,6 +365,7 @@ ROUTES = RouteOverrides(
         web.post("/v1/status/check", check_status),
         web.post("/v1/studies", create_studies),
         web.post("/v1/studies/{name:[^/]+}/delete", delete_study),
+        web.post("/v1/studies/{name:[^/]+}/invite", invite_member),
         web.post("/v1/proposals/all/approve", approve_all_proposals),
         web.post("/v1/proposals/{id}/approve", approve_proposal),
         web.post("/v1/proposals/{id}/withdraw", withdraw_approval),

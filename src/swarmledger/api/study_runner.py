@@ -301,6 +301,8 @@ class StudyRunner:
                     self.peer, self._is_suspended = None, True
                     return
             await asyncio.sleep(_POLL_SECONDS)
+            if not state.is_finished and peer.key in state.members and peer.replica.idleness.is_sleeping:
+                await peer.stepper.wait_until(lambda: not peer.replica.idleness.is_sleeping)
 
     async def _report_decisions(self, peer: Peer) -> bool:
         """Return whether the consortium's ledger tells the suspended and offline members of this peer's decisions."""

@@ -22,9 +22,10 @@ from swarmledger.consortium.consent import (
     list_unshared_proposals,
 )
 from swarmledger.consortium.drafts import DraftStore
+from swarmledger.consortium.extensions import Invitee, list_pending_invitees, set_extension_approval
 from swarmledger.consortium.founding import Draft, create_study_genesis
 from swarmledger.consortium.invitations import InvitationHandler
-from swarmledger.errors import SwarmLedgerError
+from swarmledger.errors import RequestError, SwarmLedgerError
 from swarmledger.files import TEMPORARY_NAME_PATTERN
 from swarmledger.ledger.commands.studies import compute_deletion_id, iterate_studies
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
@@ -35,7 +36,7 @@ from swarmledger.protocol.messages import ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
 from swarmledger.site.directory import DRAFT_NAME, SUSPENSION_NAME, Site, read_genesis
-from swarmledger.text import format_list
+from swarmledger.text import format_change, format_list
 from swarmledger.transport.frames import Hello
 
 logger = logging.getLogger(__name__)
@@ -79,6 +80,17 @@ class StudySupervisor:
         names = {study.name for study in proposal.studies if not study.final_keys}
         await self._changed.wait_until(lambda: names <= self._founded_names, timeout_seconds)
 
+    def is_removed_from(self, proposal: StudyProposal) -> bool:
+        runners = filter(None, (self.runners.get(study.name) for study in proposal.studies))
+        return any(runner.get_summary().state == "removed" for runner in runners)
+
+    async def decide_extension(self, invitee: Invitee, *, is_approved: bool) -> dict[str, Any]:
+        """The consortium's ledger does not know whom a study has removed, so such a site refrains by itself."""
+        if is_approved and self.is_removed_from(invitee.proposal):
+            raise RequestError("not_member", f"the study has removed {self.root.config.name!r}, which invites nobody")
+        invitee = await set_extension_approval(self.root, invitee, is_approved=is_approved)
+        return {"proposal_id": invitee.proposal_id.hex(), "state": invitee.state}
+
     def describe_studies(self) -> list[dict[str, Any]]:
         """Describe the studies that have a directory here, and those to which this site is invited."""
         summaries = {name: StudySummary(None, "failed") for name in self._errors}
@@ -116,6 +128,11 @@ class StudySupervisor:
         deletions = views.list_open_deletions(root)
         waiting += [
             (compute_deletion_id(item), f"delete {item.name}") for item in deletions if key not in item.deletion_keys
+        ]
+        waiting += [
+            (item.proposal_id, format_change(views.describe_extension(root, item)["change"]))
+            for item in list_pending_invitees(root)
+            if key not in item.approver_keys and not self.is_removed_from(item.proposal)
         ]
         for proposal_id, action in waiting:
             obstacle = self.invitations.obstacles.get(proposal_id)
@@ -181,9 +198,9 @@ class StudySupervisor:
         except OSError as error:
             logger.warning("cannot list the studies in %s: %s", self.site.studies_path, error)
             return
-        for name in self.runners.keys() - names:
+        for name in sorted(self.runners.keys() - names):
             await self._stop_study(name)
-        for name in self.runners.keys() & self._founded_names:
+        for name in sorted(self.runners.keys() & self._founded_names):
             self.runners[name].handle_founding()
         for name in sorted(names - self.runners.keys()):
             with self._record_error(name):
@@ -238,7 +255,7 @@ class StudySupervisor:
         for proposal, _, study in iterate_studies(get_catalog(self.root)):
             if self._is_participant(proposal, study):
                 names.discard(study.name)
-        for name in names:
+        for name in sorted(names):
             await self._stop_study(name)
             await asyncio.to_thread(studies.remove_unfounded_study, self.site.studies_path / name)
 

@@ -1,10 +1,11 @@
-"""The proposals of studies and of their deletion, as GET /v1/proposals lists them."""
+"""The proposals of studies, of their extension and of their deletion, as GET /v1/proposals lists them."""
 
 from typing import Any
 
 import msgspec
 
 from swarmledger.consortium.consent import get_catalog, is_invitation_open
+from swarmledger.consortium.extensions import Invitee
 from swarmledger.consortium.founding import Draft
 from swarmledger.ledger.commands.studies import (
     compute_deletion_id,
@@ -78,6 +79,20 @@ def describe_deletion(root: Peer, study: StudyRecord) -> dict[str, Any]:
         voters,
         set(study.deletion_keys),
         count_required_deletions(study, root.history.state.members),
+    )
+
+
+def describe_extension(root: Peer, invitee: Invitee) -> dict[str, Any]:
+    members, proposal = root.history.state.members, invitee.proposal
+    voters = list(map(members.get_member, proposal.list_participant_keys()))
+    change = {
+        "type": "invite_member",
+        "names": [study.name for study in proposal.studies],
+        "member": members.get_member(invitee.key).name,
+        "fingerprint": format_fingerprint(invitee.key),
+    }
+    return _describe_approvals(
+        root, invitee.proposal_id, change, voters, set(invitee.approver_keys), len(voters) // 2 + 1
     )
 
 

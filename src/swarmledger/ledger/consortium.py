@@ -25,5 +25,6 @@ def check_requested_change(history: History, change: Change) -> None:
         if change.member.key not in known_keys and change.site_id not in known_keys:
             raise LedgerError(
                 f"{change.member.name!r} joins a consortium's study by approving it; if it is no member of the "
-                "consortium yet, repeat this command with SITE_DIR instead of the study's directory"
+                "consortium yet, repeat this command with SITE_DIR instead of the study's directory, and if it is not "
+                "invited, run `swarmledger study invite`"
             )

@@ -8,6 +8,7 @@
 | `FoundStudies` | Its consents are the current ones: a majority of the invited, and at least `min_founder_count` |
 | `RecordFinish` | The signer has consented to the study |
 | `SetDeletionApproval` | The signer is a member of the finished study. `count_required_deletions` delete it. |
+| `SetExtensionApproval` | The signer has consented to founded studies. A majority of such sites invites the member. |
 """
 
 import unicodedata
@@ -19,10 +20,12 @@ from swarmledger.ledger.commands.study_records import (
     ApproveStudies,
     Consent,
     DeclineStudies,
+    Extension,
     FoundStudies,
     ProposeStudies,
     RecordFinish,
     SetDeletionApproval,
+    SetExtensionApproval,
     StudyOperation,
     StudyProposal,
     StudyRecord,
@@ -135,9 +138,8 @@ def follow_members(catalog: Catalog, members: MemberSet, applied: Iterable[Propo
         if proposal.founder_count or not consents[0].has_left:
             remaining = (item for item in consents if proposal.founder_count or not item.has_left)
             studies = tuple(_end_deletion(study, members) for study in proposal.studies)
-            proposals.append(
-                replace(proposal, studies=studies, invited_keys=tuple(invited_keys), consents=tuple(remaining))
-            )
+            proposal = replace(proposal, studies=studies, invited_keys=tuple(invited_keys), consents=tuple(remaining))
+            proposals.append(replace(proposal, extensions=tuple(_prune_extensions(proposal, members))))
     return tuple(proposals)
 
 
@@ -169,7 +171,31 @@ def _apply_to_proposal(
             if is_current and len(proposal.consents) >= proposal.count_required_consents(members):
                 studies = (replace(item, study_id=study_ids[index]) for index, item in enumerate(proposal.studies))
                 return replace(proposal, studies=tuple(studies), founder_count=len(proposal.consents))
+        case SetExtensionApproval(_, invitee_key, is_approved) if consent and proposal.founder_count:
+            if invitee_key in members and not proposal.is_invited(invitee_key):
+                return _set_extension_approval(proposal, key, invitee_key, is_approved)
     return proposal
+
+
+def _set_extension_approval(proposal: StudyProposal, key: Key, invitee_key: Key, is_approved: bool) -> StudyProposal:
+    extensions = {item.key: item.approver_keys for item in proposal.extensions}
+    other_keys = tuple(item for item in extensions.get(invitee_key, ()) if item != key)
+    extensions[invitee_key] = approver_keys = (*other_keys, key) if is_approved else other_keys
+    is_invited = is_approved and 2 * len(approver_keys) > len(proposal.list_participant_keys())
+    return replace(
+        proposal,
+        invited_keys=(*proposal.invited_keys, invitee_key) if is_invited else proposal.invited_keys,
+        extensions=tuple(Extension(*item) for item in extensions.items() if item[1]),
+    )
+
+
+def _prune_extensions(proposal: StudyProposal, members: MemberSet) -> Iterator[Extension]:
+    """A departure must not complete an invitation, so it ends one that the remaining approvals would pass."""
+    for item in proposal.extensions:
+        approver_keys = tuple(key for key in item.approver_keys if key in members)
+        is_pending = 0 < 2 * len(approver_keys) <= len(proposal.list_participant_keys())
+        if item.key in members and (is_pending or proposal.is_invited(item.key)):
+            yield Extension(item.key, approver_keys)
 
 
 def _apply_to_study(

@@ -37,6 +37,13 @@ class Consent(Record, frozen=True):
         return Member(self.name, self.key, self.address, self.incarnations[study_index])
 
 
+class Extension(Record, frozen=True):
+    """The participants that approve the invitation of a further member."""
+
+    key: Key
+    approver_keys: tuple[Key, ...] = ()
+
+
 class StudyProposal(Record, frozen=True):
     """One study, or the studies of a sweep. The first consent is the proposer's."""
 
@@ -49,6 +56,7 @@ class StudyProposal(Record, frozen=True):
     declined_keys: tuple[Key, ...] = ()
     founder_count: int = 0
     """The first consents are the founders'. After the founding, `consents` only grows."""
+    extensions: tuple[Extension, ...] = ()
 
     @property
     def is_finished(self) -> bool:
@@ -69,6 +77,9 @@ class StudyProposal(Record, frozen=True):
         decided_keys = {*(consent.key for consent in self.consents), *self.declined_keys}
         is_complete = all(member.key in decided_keys for member in self.list_invited_members(members))
         return is_complete and len(self.consents) >= self.count_required_consents(members)
+
+    def list_participant_keys(self) -> list[Key]:
+        return [consent.key for consent in self.consents if not consent.has_left]
 
     def find_consent(self, key: Key) -> Consent | None:
         return next((consent for consent in self.consents if consent.key == key and not consent.has_left), None)
@@ -114,4 +125,18 @@ class SetDeletionApproval(Record, frozen=True, tag=25):
     is_approved: bool
 
 
-StudyOperation = ProposeStudies | ApproveStudies | DeclineStudies | FoundStudies | RecordFinish | SetDeletionApproval
+class SetExtensionApproval(Record, frozen=True, tag=26):
+    proposal_id: bytes
+    key: Key
+    is_approved: bool
+
+
+StudyOperation = (
+    ProposeStudies
+    | ApproveStudies
+    | DeclineStudies
+    | FoundStudies
+    | RecordFinish
+    | SetDeletionApproval
+    | SetExtensionApproval
+)
