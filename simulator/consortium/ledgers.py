@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import random
 from collections.abc import Callable
 from pathlib import Path
@@ -18,12 +19,15 @@ from simulator.network import Fabric, Host, SimulatedNetwork
 from simulator.reference import Tensors
 from simulator.schedule import Schedule
 from simulator.site import Site
+from simulator.stored_models import holds_model
 from simulator.trainer import Trainer
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.entry import Entry
 from swarmledger.ledger.genesis import Genesis
 from swarmledger.ledger.governance import Change, JoinChange, RemoveMember, ReplaceMember
 from swarmledger.peer.peer import Peer
+from swarmledger.storage.database import Database
+from swarmledger.transport.frames import Hello
 
 CONSORTIUM_NAME = "consortium"
 
@@ -47,6 +51,27 @@ class LedgerSite:
     @property
     def disk(self) -> SimulatedDisk:
         return self.machine.disks.get(self.path) or SimulatedDisk(self.generator)
+
+
+class StudyNetwork(SimulatedNetwork):
+    """As the dispatcher does, it passes the hello of a study that does not run to the supervisor."""
+
+    ledger: "Ledger"
+    site: LedgerSite
+
+    async def dial(
+        self, address: str, expected_key: bytes | None, retry_seconds: float = 1.0, defer_seconds: float = 0.0
+    ) -> bytes:
+        try:
+            return await super().dial(address, expected_key, retry_seconds, defer_seconds)
+        except ConnectionRefusedError:
+            machine = next(item for item in self.ledger.sites if item.member.address == address)
+            if machine.process is not None and machine.supervisor is not None and (peer := self.site.peer) is not None:
+                hello = Hello(0, peer.history.state.study_id, is_passive=peer.links.is_passive)
+                self.fabric.loop.call_soon(
+                    machine.dispatcher.handle_stopped_study, peer.key, hello, context=machine.process.context
+                )
+            raise
 
 
 class StudyChecker(Checker):
@@ -76,6 +101,14 @@ class Ledger:
         self.checker.damaged[site] = self.checker.state.round + 1
         self.checker.record_lost_votes(site)
         site.damage_count += 1
+
+    def holds_last_round(self, machine: Machine) -> bool:
+        """Read the disk, because the peer of a finished study may be suspended."""
+        disk, state = self.sites[machine].disk, self.checker.state
+        if not holds_model(disk, state.model_hash):
+            return False
+        with contextlib.closing(Database(disk.create_snapshot(), read_only=True)) as database:
+            return len(database.read_entries(1, state.round)) == state.round
 
     def is_current(self, machine: Machine) -> bool:
         """Return whether the machine votes, and holds the model of the newest round or of the one before it."""
@@ -111,9 +144,9 @@ class Ledgers:
             raise Violation("agreement", f"{machine.name} runs a second study named {name}")
         if genesis.origin is not None and machine.member.key not in self.consenting_keys[name]:
             raise Violation("consent", f"{machine.name} runs {name} without its operator's consent")
-        host = ledger.sites[machine].host
-        host.has_power = True
-        return SimulatedNetwork(ledger.fabric, host, get_current_process())
+        network = StudyNetwork(ledger.fabric, ledger.sites[machine].host, get_current_process())
+        network.ledger, network.site = ledger, ledger.sites[machine]
+        return network
 
     def _add_ledger(self, genesis: Genesis) -> Ledger:
         name, schedule = genesis.settings.name, self._schedule
@@ -156,7 +189,6 @@ class Ledgers:
         for ledger in self.by_name.values():
             site = ledger.sites[machine]
             site.peer = site.host.listener = None
-            site.host.has_power &= not loses_power
             for connection in list(ledger.fabric.connections):
                 if connection.host is site.host:
                     connection.close(is_silent=loses_power)

@@ -70,6 +70,7 @@ class Machine:
         """By the path of the site or study directory."""
         self.process: Process | None = None
         self.supervisor: StudySupervisor | None = None
+        self.dispatcher = SimpleNamespace(handle_stopped_study=lambda key, hello: False)
         self.is_restored = False
         self.last_refusal = ""
         self.on_write: Callable[[], None] = lambda: None
@@ -79,7 +80,7 @@ class Machine:
         private_key = Ed25519PrivateKey.from_private_bytes(self.private_key)
         content = private_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
         config = SiteConfig(
-            name=self.name,
+            name=self.member.name,
             address=self.member.address,
             api_listen="127.0.0.1:7401",
             trusted_proposers=list(trusted_fingerprints),
@@ -197,7 +198,7 @@ class _SimulatedHost:
     local_peer_count = 1
 
     def __init__(self, machine: Machine) -> None:
-        self.dispatcher, self.api_listener = SimpleNamespace(), ApiListener(Site(machine.path))
+        self.dispatcher, self.api_listener = machine.dispatcher, ApiListener(Site(machine.path))
         self._machine, self._shared_link = machine, SharedLink()
         self._checks: list[Callable[[], None]] = []
 
@@ -210,7 +211,7 @@ class _SimulatedHost:
     ) -> AsyncIterator[_HostedPeer]:
         machine, process, genesis = self._machine, get_current_process(), site.read_genesis()
         seeds = site.config.seeds if seeds is None else seeds
-        config = PeerConfig(machine.name, machine.private_key, machine.member.address, tuple(seeds), is_restored)
+        config = PeerConfig(machine.member.name, machine.private_key, machine.member.address, tuple(seeds), is_restored)
         runtime = SimulatedRuntime(machine.loop, machine.hardware, machine.generator)
         network = machine.hooks.open_network(machine, site.path, genesis)
         peer = Peer(config, genesis, runtime, machine.open_disk(site.path), network, shared_link=self._shared_link)

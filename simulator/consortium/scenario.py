@@ -1,4 +1,4 @@
-"""One seed's operators: they create studies and change the members while sites fail, and then await the recovery."""
+"""One seed: each step creates studies or changes the members while sites fail, and then awaits the recovery."""
 
 import asyncio
 import dataclasses
@@ -13,296 +13,192 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
-import safetensors.numpy
 from msgspec.structs import replace
 
 from simulator.compute_faults import skip_needless_self_tests
 from simulator.consortium.faults import CRASH_KINDS, LOSS_KINDS, inject_fault
-from simulator.consortium.ledgers import CONSORTIUM_NAME, Ledgers
+from simulator.consortium.ledgers import CONSORTIUM_NAME, Ledger, Ledgers
 from simulator.consortium.machine import Backup, Machine, patch_site_files
+from simulator.consortium.operators import POLL_SECONDS, Operators, StudyPlan
 from simulator.loop import START_TIME, Violation, VirtualLoop, get_current_process
-from simulator.reference import create_model
 from simulator.runtime import Hardware
 from simulator.schedule import create_scripted_schedule
 from simulator.simulation import Result, configure_logging
+from swarmledger.api import study_runner
 from swarmledger.api.supervisor import StudySupervisor
-from swarmledger.consortium.consent import get_catalog
-from swarmledger.consortium.founding import parse_draft
-from swarmledger.errors import RequestError
-from swarmledger.ledger.commands.study_records import StudyProposal
-from swarmledger.ledger.encoding import hash_value
-from swarmledger.ledger.genesis import StudyOrigin
-from swarmledger.ledger.governance import AddMember, MembershipChange, RemoveMember, ReplaceMember
-from swarmledger.ledger.members import INCARNATION_SIZE
 from swarmledger.ledger.settings import parse_settings
 from swarmledger.ledger.signing import format_fingerprint
-from swarmledger.peer.approvals import propose_change
 from swarmledger.peer.view import get_peer_state
 from swarmledger.protocol.messages import DraftRequest
-from swarmledger.site.founding import create_consortium_genesis, create_genesis, encode_genesis
-from swarmledger.site.model_file import ModelFile
+from swarmledger.site.founding import create_consortium_genesis
 from swarmledger.transport.rpc import RpcError
 
 logger = logging.getLogger(__name__)
 
 _STEP_COUNT = 3
-_MIN_MEMBER_COUNT = 3
 _STEP_TIMEOUT_SECONDS = 150
-_POLL_SECONDS = 0.25
-
-
-@dataclasses.dataclass
-class StudyPlan:
-    """One proposal. `invited` is None if every member is, and `secret` occurs only in its settings."""
-
-    names: list[str]
-    settings: dict[str, Any]
-    secret: str
-    model_path: Path
-    proposer: Machine
-    invited: list[Machine] | None
+_SUSPENSION_SECONDS = 6.0
+_TRAINING_CODES = "score_dropped", "divergent_update"
 
 
 class ConsortiumScenario:
     def __init__(self, loop: VirtualLoop, directory: Path, seed: int) -> None:
-        self.loop, self.directory, self.generator = loop, directory, (generator := random.Random(f"{seed}/consortium"))
+        self.loop, self.directory = loop, directory
+        self.generator = generator = random.Random(f"{seed}/consortium")
         schedule = dataclasses.replace(
             create_scripted_schedule(seed, 1, {}), latency_seconds=generator.choice((0.001, 0.02))
         )
         self.ledgers, founder_count = Ledgers(loop, schedule), generator.choice((3, 4, 4, 5))
-        self.machines = self.ledgers.machines
-        outbound_index = generator.choice((None, None, generator.randrange(1, founder_count + 1)))
+        machines, outbound_index = (
+            self.ledgers.machines,
+            generator.choice((None, None, generator.randint(1, founder_count))),
+        )
         for index in range(founder_count + _STEP_COUNT):
             address = None if index == outbound_index else f"site-{index}.invalid:7400"
             hardware = Hardware(generator.choice((0.001, 0.02)), is_compute_inline=True)
-            self.machines.append(
-                Machine(loop, directory / f"site-{index}", address, hardware, seed, self.ledgers.hooks)
-            )
-        self.members, self.spares = self.machines[:founder_count], self.machines[founder_count:]
-        self.trusting = [machine for machine in self.machines if generator.random() < 0.5]
-        self.plans: list[StudyPlan] = []
-        self.backups: dict[Machine, list[Backup]] = {machine: [] for machine in self.machines}
-        patch_site_files(loop, self.machines, seed)
+            machines.append(Machine(loop, directory / f"site-{index}", address, hardware, seed, self.ledgers.hooks))
+        self.operators = Operators(self.ledgers, directory, machines[:founder_count], generator)
+        self.spares = machines[founder_count:]
+        self.backups: dict[Machine, list[Backup]] = {machine: [] for machine in machines}
+        settings = parse_settings({"name": CONSORTIUM_NAME, "round_interval_seconds": 2.0})
+        genesis = create_consortium_genesis(settings, [machine.member for machine in self.operators.members])
+        self.genesis = replace(genesis, created_at_milliseconds=0)
+        patch_site_files(loop, machines, seed)
+        study_runner.IDLE_SECONDS = _SUSPENSION_SECONDS
 
     async def run_steps(self) -> None:
-        generator, settings = self.generator, parse_settings({"name": CONSORTIUM_NAME, "round_interval_seconds": 2.0})
-        genesis = create_consortium_genesis(settings, [machine.member for machine in self.members])
-        fingerprints = [format_fingerprint(machine.member.key) for machine in self.machines]
-        seeds = [machine.member.address for machine in self.machines if machine.member.address]
-        for machine in self.machines:
-            machine.create_site(
-                replace(genesis, created_at_milliseconds=0), fingerprints * (machine in self.trusting), seeds
-            )
-        for machine in self.members:
-            machine.start_process()
+        generator = self.generator
+        for machine in self.operators.members:
+            self._start_site(machine)
         await self._wait_for_recovery()
         for index in range(_STEP_COUNT):
-            for machine in (*self.members, *self.spares[:1]):
-                self.backups[machine].append(machine.create_backup(self.directory / f"{machine.name}.backup-{index}"))
-            kinds = generator.choice((["create"], ["create", "change"], *[["change"]] * 2 * bool(index)))
-            await self._run_step(kinds)
+            for machine in self.operators.members:
+                self._back_up_site(machine)
+            await self._run_step(generator.choice((["create"], ["create", "change"], *[["change"]] * 2 * bool(index))))
             await self._check_isolation()
+            if any(map(self.operators.is_finished, self.operators.plans)) and generator.random() < 0.7:
+                await asyncio.sleep(2.5 * _SUSPENSION_SECONDS)
+
+    def _start_site(self, machine: Machine) -> None:
+        machines = self.ledgers.machines if machine in self.operators.trusting else ()
+        seeds = [member.member.address for member in self.operators.members if member.member.address]
+        machine.create_site(self.genesis, [format_fingerprint(item.member.key) for item in machines], seeds)
+        self._back_up_site(machine)
+        machine.start_process()
+
+    def _back_up_site(self, machine: Machine) -> None:
+        path = self.directory / f"{machine.name}.backup-{len(self.backups[machine])}"
+        self.backups[machine].append(machine.create_backup(path))
 
     async def _run_step(self, kinds: list[str]) -> None:
-        generator, victims = self.generator, list(self.members)
-        plan = self._plan_study() if "create" in kinds else None
-        requests = [self._create_studies(plan)] if plan else []
-        leaver, is_leaver_dead = None, False
-        if "change" in kinds:
-            leaver, joiner = self._plan_change(plan)
-            is_leaver_dead = leaver is not None and joiner is not None and plan is None and generator.random() < 0.3
-            requests.append(self._change_members(leaver, joiner, is_leaver_dead))
-            victims += [joiner] * 2 if joiner else []
-        victims += [plan.proposer] if plan else []
-        # A disk loss beside a member that never returns would exceed the fault model.
-        fault_kinds = ["kill"] if is_leaver_dead else [*CRASH_KINDS, *LOSS_KINDS]
-        victims = [victim for victim in victims if not (is_leaver_dead and victim is leaver)]
-        first_victim = generator.choice(victims)
-        faults = [
-            self._inject_faults(
-                first_victim, [generator.choice(fault_kinds) for _ in range(generator.choice((1, 1, 2)))]
-            )
+        generator, operators = self.generator, self.operators
+        victims, fault_kinds, requests = list(operators.members), [*CRASH_KINDS, *LOSS_KINDS], []
+        invitations = [
+            (plan, machine)
+            for plan in operators.plans
+            for machine in victims
+            if machine not in operators.list_invited(plan)
         ]
-        if generator.random() < 0.3:
-            faults.append(
-                self._inject_faults(generator.choice([item for item in victims if item is not first_victim]), ["kill"])
-            )
-        tasks = list(map(self._start_task, requests))
-        await asyncio.gather(*map(self._start_task, faults))
-        # The operators repeat the requests that a lost disk has undone.
-        tasks += (
-            [self._start_task(self._create_studies(plan))]
-            if plan and plan.proposer in self.ledgers.damaged_machines
-            else []
-        )
-        await self._wait_until(lambda: all(task.done() for task in tasks), "the operators' requests")
-        tasks = [
-            self._start_task(self._approve_studies(item, machine))
-            for item in self.plans
-            for machine in self._list_invited(item)
-        ]
-        await self._wait_until(lambda: all(task.done() for task in tasks), "the late approvals")
-        await self._wait_for_recovery()
-        if leaver is not None:
+        if invitations and "change" not in kinds:
+            requests.append(operators.invite_member(*generator.choice(invitations)))
+        if plan := operators.plan_study() if "create" in kinds else None:
+            requests.append(operators.create_studies(plan))
+            victims.append(plan.proposer)
+        leaver, joiner = self._choose_change() if "change" in kinds else (None, None)
+        if joiner is not None:
+            self._start_site(joiner)
+            victims += [joiner, joiner]
+        if leaver and joiner and not plan and generator.random() < 0.3:
+            logger.info("%s never returns", leaver.name)
             leaver.stop_process(loses_power=True)
+            # A disk loss beside a member that never returns would exceed the fault model.
+            victims, fault_kinds = [item for item in victims if item is not leaver], ["kill"]
+        if leaver or joiner:
+            requests.append(operators.change_members(leaver, joiner))
+        tasks = list(map(self._start_task, requests))
+        await self._inject_faults(victims, fault_kinds)
+        tasks += [self._start_task(self._retire_site(leaver))] if leaver else []
+        # The manual asks for a repetition if the only copy of the initial model may be lost.
+        if plan and (plan.proposer in self.ledgers.damaged_machines or plan.proposer is leaver):
+            await self._wait_until(lambda: not leaver or leaver not in operators.members, "the change")
+            tasks.append(self._start_task(operators.create_studies(plan)))
+        await self._wait_until(lambda: joiner is None or joiner in operators.members, "the admission")
+        for item in operators.plans:
+            tasks += [
+                self._start_task(operators.approve_studies(item, machine)) for machine in operators.list_invited(item)
+            ]
+        await self._wait_until(lambda: all(task.done() for task in tasks), "the operators' requests")
+        await self._wait_for_recovery()
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         return self.loop.start_task(get_current_process(), coroutine)
 
-    async def _inject_faults(self, machine: Machine, kinds: list[str]) -> None:
-        for kind in kinds:
-            await inject_fault(
-                self.ledgers, machine, kind, self.generator.choice(self.backups[machine]), self.generator
-            )
-
-    def _plan_study(self) -> StudyPlan:
-        generator, name = self.generator, f"study{len(self.plans)}"
-        invited = generator.sample(self.members, _MIN_MEMBER_COUNT) if generator.random() < 0.4 else None
-        secret, is_sweep = generator.randbytes(8).hex(), generator.random() < 0.2
-        settings = {
-            "round_interval_seconds": 4.0,
-            "compression": generator.choice(("lossless", "int8")),
-            "secure_aggregation": not is_sweep and generator.random() < 0.25,
-            "training": {"secret": secret},
-        }
-        names = [f"{name}-0", f"{name}-1"] if is_sweep else [name]
-        model, model_path = create_model(100 + 2 * len(self.plans)), self.directory / f"{name}.safetensors"
-        safetensors.numpy.save_file(model, model_path)
-        self.ledgers.initial_models |= dict.fromkeys(names, model)
-        self.plans.append(
-            plan := StudyPlan(names, settings, secret, model_path, generator.choice(invited or self.members), invited)
-        )
-        for machine in self.trusting if invited is None else set(invited) & set(self.trusting):
-            self._record_consent(plan, machine)
-        logger.info("%s proposes %s for %s", plan.proposer.name, names, invited and [item.name for item in invited])
-        return plan
-
-    def _plan_change(self, new_plan: StudyPlan | None) -> tuple[Machine | None, Machine | None]:
-        """Return the leaver and the joiner. No study falls below `_MIN_MEMBER_COUNT`, and no proposer leaves."""
-        kind = self.generator.choice(("add", "remove", "replace"))
-        candidates = [machine for machine in self.members if not (new_plan and machine is new_plan.proposer)]
-        if kind == "remove":
-            member_lists = [self.members, *map(self._list_invited, self.plans)]
-            candidates = [
-                item
-                for item in candidates
-                if all(len(keys) > _MIN_MEMBER_COUNT for keys in member_lists if item in keys)
-            ]
+    def _choose_change(self) -> tuple[Machine | None, Machine | None]:
+        """Return the leaver and the joiner. Half of the replacements keep the name."""
+        kind, members = self.generator.choice(("add", "remove", "replace")), self.operators.members
+        candidates = list(filter(self.operators.may_remove, members)) if kind == "remove" else members
         leaver = self.generator.choice(candidates) if candidates and kind != "add" else None
-        return leaver, None if leaver and kind == "remove" else self.spares.pop(0)
+        joiner = None if leaver and kind == "remove" else self.spares.pop(0)
+        if leaver and joiner and self.generator.random() < 0.5:
+            joiner.member = replace(joiner.member, name=leaver.member.name)
+        return leaver, joiner
 
-    def _list_invited(self, plan: StudyPlan) -> list[Machine]:
-        return [machine for machine in self.members if plan.invited is None or machine in plan.invited]
+    async def _inject_faults(self, victims: list[Machine], kinds: list[str]) -> None:
+        """One site has up to two faults of `kinds`, and another one may be killed meanwhile."""
+        generator = self.generator
 
-    def _record_consent(self, plan: StudyPlan, machine: Machine) -> None:
-        for name in plan.names:
-            self.ledgers.consenting_keys[name].add(machine.member.key)
+        async def inject_faults(machine: Machine, kinds: list[str]) -> None:
+            for kind in kinds:
+                await inject_fault(self.ledgers, machine, kind, generator.choice(self.backups[machine]), generator)
 
-    async def _create_studies(self, plan: StudyPlan) -> None:
-        model = ModelFile(plan.model_path)
-        digest = model.compute_digest()
+        victim = generator.choice(victims)
+        faults = [inject_faults(victim, generator.choices(kinds, k=generator.choice((1, 1, 2))))]
+        if generator.random() < 0.3:
+            faults.append(inject_faults(generator.choice([item for item in victims if item is not victim]), ["kill"]))
+        await asyncio.gather(*map(self._start_task, faults))
 
-        async def propose_studies(supervisor: StudySupervisor) -> None:
-            """Follow `study create`."""
-            state, keys = supervisor.root.history.state, {item.member.key for item in plan.invited or self.machines}
-            invited = [replace(item, incarnation=bytes(INCARNATION_SIZE)) for item in state.members if item.key in keys]
-            drafts = []
-            for name in plan.names:
-                genesis = create_genesis(parse_settings(plan.settings | {"name": name}), invited, model.layout, digest)
-                origin = StudyOrigin(state.study_id, self.generator.randbytes(32))
-                content = encode_genesis(replace(genesis, created_at_milliseconds=0, origin=origin))
-                drafts.append(parse_draft(content, state.study_id))
-            await supervisor.consent.propose_studies(drafts, plan.invited is None, plan.model_path)
-
-        self._record_consent(plan, plan.proposer)
-        early = [machine for machine in self._list_invited(plan) if self.generator.random() < 0.8]
-        for machine in early:
-            self._start_task(self._approve_studies(plan, machine))
-        await plan.proposer.run_operation(propose_studies)
-        self.ledgers.counters["proposals of studies"] += 1
-
-    async def _approve_studies(self, plan: StudyPlan, machine: Machine) -> None:
-        async def approve_proposal(supervisor: StudySupervisor) -> None:
-            await supervisor.consent.approve_proposal(_get_proposal(supervisor, plan).proposal_id)
-
-        if machine not in self.trusting:
-            await asyncio.sleep(self.generator.random())
-            self._record_consent(plan, machine)
-            await machine.run_operation(approve_proposal, lambda: machine not in self.members)
-
-    async def _change_members(self, leaver: Machine | None, joiner: Machine | None, is_leaver_dead: bool) -> None:
-        change: MembershipChange
-        if leaver and joiner:
-            change = ReplaceMember(leaver.name, leaver.member.key, joiner.member)
-        else:
-            change = RemoveMember(leaver.name, leaver.member.key) if leaver else AddMember(self._require(joiner).member)
-        logger.info(
-            "%s: %s leaves (dead: %s), %s joins",
-            type(change).__name__,
-            leaver and leaver.name,
-            is_leaver_dead,
-            joiner and joiner.name,
-        )
-        checker = self.ledgers.by_name[CONSORTIUM_NAME].checker
-        for plan in self.plans if joiner and leaver else ():
-            if joiner and plan.invited and leaver in plan.invited:
-                plan.invited.append(joiner)
-                if joiner in self.trusting:
-                    self._record_consent(plan, joiner)
-        if leaver and is_leaver_dead:
-            leaver.stop_process(loses_power=True)
-        if joiner:
-            joiner.start_process()
-        expected_keys = {item.member.key for item in (*self.members, joiner) if item and item is not leaver}
-
-        def is_applied() -> bool:
-            return checker.member_keys[-1] == expected_keys
-
-        async def approve_change(supervisor: StudySupervisor) -> None:
-            await propose_change(supervisor.root, change)
-
-        await asyncio.sleep(self.generator.random())
-        voters = [machine for machine in self.members if machine is not leaver]
-        checker.approvers[hash_value(change)] = {machine.member.key for machine in voters}
-        await asyncio.gather(*(machine.run_operation(approve_change, is_applied) for machine in voters))
-        while not is_applied():
-            await asyncio.sleep(_POLL_SECONDS)
-        self.members = [*voters, *filter(None, [joiner])]
-        self.ledgers.counters[f"consortium changes: {type(change).__name__}"] += 1
-
-    @staticmethod
-    def _require(machine: Machine | None) -> Machine:
-        assert machine is not None
-        return machine
+    async def _retire_site(self, machine: Machine) -> None:
+        """Switch a removed site off as soon as the manual permits."""
+        while (supervisor := machine.supervisor) is not None or machine.process is not None:
+            if supervisor is not None and get_peer_state(supervisor.root) == "removed":
+                if {item["state"] for item in supervisor.describe_studies()} <= {"removed", "finished"}:
+                    logger.info("retiring %s", machine.name)
+                    machine.stop_process(loses_power=True)
+            await asyncio.sleep(POLL_SECONDS)
 
     def _find_unsettled_ledger(self) -> str | None:
-        expected = {CONSORTIUM_NAME: self.members} | {
-            name: self._list_invited(plan) for plan in self.plans for name in plan.names
-        }
+        expected = {CONSORTIUM_NAME: self.operators.members}
+        expected |= {name: self.operators.list_invited(plan) for plan in self.operators.plans for name in plan.names}
         for name, machines in expected.items():
             if (ledger := self.ledgers.by_name.get(name)) is None:
                 return f"{name} has not started"
-            if ledger.checker.member_keys[-1] != {machine.member.key for machine in machines}:
+            if ledger.checker.state.is_finished:
+                machines = [machine for machine in machines if machine.member.key in ledger.checker.member_keys[-1]]
+                names = [machine.name for machine in machines if not ledger.holds_last_round(machine)]
+                if 0 < len(names) < len(machines) or len(names) > 1:
+                    return f"the finished {name} is missing at {names}"
+            elif ledger.checker.member_keys[-1] != {machine.member.key for machine in machines}:
                 return f"{name} has the members {[member.name for member in ledger.checker.state.members]}"
-            if names := [machine.name for machine in machines if not ledger.is_current(machine)]:
+            elif names := [machine.name for machine in machines if not ledger.is_current(machine)]:
                 return f"{name} is not current at {names}"
         return None
 
     async def _wait_for_recovery(self) -> None:
-        """Every ledger gets the expected members, all of which vote, and every study then merges."""
-        await self._wait_until(lambda: self._find_unsettled_ledger() is None, "the recovery")
-        checkers = [ledger.checker for name, ledger in self.ledgers.by_name.items() if name != CONSORTIUM_NAME]
-        rounds = [checker.state.round for checker in checkers]
-        for checker, number in zip(checkers, rounds, strict=True):
-            entries = checker.entries
-            await self._wait_until(
-                functools.partial(
-                    lambda entries, number: any(entries[item].updates for item in entries if item > number),
-                    entries,
-                    number,
-                ),
-                f"a merge of {checker.state.settings.name}",
+        """Every ledger gets the expected members, all of which vote, and every study then merges or finishes."""
+
+        def has_merged(ledger: Ledger, first_round: int) -> bool:
+            entries = ledger.checker.entries
+            return ledger.checker.state.is_finished or any(
+                entries[number].updates for number in entries if number >= first_round
             )
+
+        await self._wait_until(lambda: self._find_unsettled_ledger() is None, "the recovery")
+        studies = {name: ledger for name, ledger in self.ledgers.by_name.items() if name != CONSORTIUM_NAME}
+        conditions = {
+            name: functools.partial(has_merged, item, item.checker.state.round + 1) for name, item in studies.items()
+        }
+        for name, condition in conditions.items():
+            await self._wait_until(condition, f"a merge of {name}")
         await self._wait_until(lambda: self._find_unsettled_ledger() is None, "the recovery")
         self.ledgers.damaged_machines.clear()
         for ledger in self.ledgers.by_name.values():
@@ -312,29 +208,17 @@ class ConsortiumScenario:
         deadline = self.loop.now + _STEP_TIMEOUT_SECONDS
         while not predicate():
             if self.loop.now > deadline:
+                lines = filter(None, map(_describe_site, self.ledgers.machines))
                 raise Violation(
-                    "stall", f"timeout of {subject}: {self._find_unsettled_ledger()}\n{self._describe_sites()}"
+                    "stall", "\n  ".join([f"timeout of {subject}: {self._find_unsettled_ledger()}", *lines])
                 )
-            await asyncio.sleep(_POLL_SECONDS)
-
-    def _describe_sites(self) -> str:
-        lines = []
-        for machine in self.machines:
-            if (supervisor := machine.supervisor) is not None:
-                studies = [
-                    (item["name"], item["state"], item["committed_round"]) for item in supervisor.describe_studies()
-                ]
-                warnings = [alert.message[:200] for alert in supervisor.find_warnings()]
-                lines.append(
-                    f"  {machine.name}: {get_peer_state(supervisor.root)} {studies} {warnings} {machine.last_refusal}"
-                )
-        return "\n".join(lines)
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _check_isolation(self) -> None:
         """A site that is not invited stores nothing of a study, and is refused its draft."""
-        for plan in self.plans:
+        for plan in self.operators.plans:
             secrets = plan.secret.encode(), self.ledgers.by_name[plan.names[0]].checker.history.genesis.model_hash
-            for machine in self.members:
+            for machine in self.operators.members:
                 if plan.invited is not None and machine not in plan.invited:
                     contents = [path.read_bytes() for path in machine.path.rglob("*") if path.is_file()]
                     contents += [disk.database for disk in machine.disks.values()]
@@ -344,19 +228,20 @@ class ConsortiumScenario:
                     self.ledgers.counters["uninvited sites checked"] += 1
 
     async def _request_draft(self, plan: StudyPlan, supervisor: StudySupervisor) -> bool:
-        request = DraftRequest(_get_proposal(supervisor, plan).studies[0].draft_hash)
+        request = DraftRequest(plan.get_proposal(supervisor).studies[0].draft_hash)
         try:
-            await supervisor.root.rpc.call(self._list_invited(plan)[0].member.key, request, bytes)
+            await supervisor.root.rpc.call(self.operators.list_invited(plan)[0].member.key, request, bytes)
         except RpcError:
             return False
         return True
 
 
-def _get_proposal(supervisor: StudySupervisor, plan: StudyPlan) -> StudyProposal:
-    for proposal in get_catalog(supervisor.root):
-        if proposal.studies[0].name == plan.names[0]:
-            return proposal
-    raise RequestError("not_found", f"this site knows no proposal of {plan.names}")
+def _describe_site(machine: Machine) -> str | None:
+    if (supervisor := machine.supervisor) is None:
+        return None
+    studies = [(item["name"], item["state"], item["committed_round"]) for item in supervisor.describe_studies()]
+    warnings = [alert.message[:200] for alert in supervisor.find_warnings() if alert.code not in _TRAINING_CODES]
+    return f"{machine.name}: {get_peer_state(supervisor.root)} {studies} {warnings} {machine.last_refusal}"
 
 
 def run_consortium_seed(seed: int, should_log: bool = False) -> Result:

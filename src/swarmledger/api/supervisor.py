@@ -9,6 +9,8 @@ import logging
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
+import msgspec
+
 from swarmledger.api.hosting import PeerHost
 from swarmledger.api.study_runner import StudyRunner, StudySummary
 from swarmledger.api.warnings.alert import Alert
@@ -32,6 +34,7 @@ from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
 from swarmledger.ledger.encoding import hash_value
 from swarmledger.ledger.signing import Key
 from swarmledger.peer.peer import Peer
+from swarmledger.peer.queries import has_left_study
 from swarmledger.protocol.messages import ConsortiumRequest, DraftRequest
 from swarmledger.runtime.tasks import Signal, run_until_first
 from swarmledger.site import studies
@@ -100,6 +103,21 @@ class StudySupervisor:
                 state = "invited" if is_invited else "recovering" if study.study_id else "proposed"
                 summaries[study.name] = StudySummary(study.study_id.hex() or None, state)
         summaries |= {name: runner.get_summary() for name, runner in self.runners.items()}
+        if has_left_study(self.root):
+            # The operator waits for this state, which no study can report that has never admitted the site.
+            founded_names = {
+                study.name
+                for proposal, _, study in iterate_studies(get_catalog(self.root))
+                if proposal.is_founder(self.root.key) and self._is_participant(proposal, study)
+            }
+            for name, summary in summaries.items():
+                peer = self.runners[name].peer if name in self.runners else None
+                is_outsider = peer is not None and peer.key not in {
+                    *peer.history.state.members.keys,
+                    *peer.history.departures,
+                }
+                if name not in founded_names and (is_outsider or name not in self._founded_names):
+                    summaries[name] = msgspec.structs.replace(summary, state="removed")
         return [
             {
                 "name": name,
@@ -226,9 +244,11 @@ class StudySupervisor:
                 del self._errors[name]
 
     def _is_participant(self, proposal: StudyProposal, study: StudyRecord) -> bool:
+        """A founder that has left the consortium still starts its study, whose majority may need it for the removal."""
         key = self.root.key
         is_member = not study.final_keys or key in study.final_keys
-        return is_member and not study.is_deleted and proposal.find_consent(key) is not None
+        has_consent = proposal.find_consent(key) or (proposal.is_founder(key) and study.name in self.runners)
+        return is_member and not study.is_deleted and bool(has_consent)
 
     async def _install_study(self, proposal: StudyProposal, index: int) -> None:
         study = proposal.studies[index]
@@ -236,7 +256,7 @@ class StudySupervisor:
         await asyncio.to_thread(self._write_genesis, proposal, index, draft)
         self._founded_names.add(study.name)
         if runner := self.runners.get(study.name):
-            is_founder = any(consent.key == self.root.key for consent in proposal.consents[: proposal.founder_count])
+            is_founder = proposal.is_founder(self.root.key)
             runner.handle_founding(self.runners.get(proposal.studies[0].name) if index and is_founder else None)
         else:
             await self._host_study(study.name)

@@ -78,6 +78,9 @@ class StudyProposal(Record, frozen=True):
         is_complete = all(member.key in decided_keys for member in self.list_invited_members(members))
         return is_complete and len(self.consents) >= self.count_required_consents(members)
 
+    def is_founder(self, key: Key) -> bool:
+        return any(consent.key == key for consent in self.consents[: self.founder_count])
+
     def list_participant_keys(self) -> list[Key]:
         return [consent.key for consent in self.consents if not consent.has_left]
 
