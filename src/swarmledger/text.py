@@ -41,6 +41,8 @@ def format_change(change: Mapping[str, Any]) -> str:
         return f"revert to round {change['round']}"
     if change["type"] == "create_study":
         return f"create {format_list(change['names'])}, proposed by {change['proposer']}"
+    if change["type"] == "invite_member":
+        return f"invite {change['member']} to {format_list(change['names'])}"
     if change["type"] == "delete_study":
         return f"delete the models of {format_list(change['names'])}"
     if change["type"] == "upgrade":

@@ -91,7 +91,7 @@ def study_command() -> None:
     """Show or change a study's settings and state, and create or delete the studies of a consortium."""
 
 
-for _command in (studies.create_study, studies.list_studies, studies.delete_study):
+for _command in (studies.create_study, studies.list_studies, studies.invite_member, studies.delete_study):
     study_command.add_command(_command)
 
 

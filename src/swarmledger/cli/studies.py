@@ -1,4 +1,4 @@
-"""`study create`, `study list` and `study delete`: the commands of a consortium."""
+"""`study create`, `list`, `invite` and `delete`: the commands of a consortium."""
 
 import contextlib
 import hashlib
@@ -17,7 +17,7 @@ from swarmledger.cli.assignments import parse_values, split_assignments
 from swarmledger.cli.options import DIRECTORY, INPUT_FILE, MODEL_PATH, ROUND_NUMBER, json_option, site_argument
 from swarmledger.cli.output import print_json, print_line, print_table, show_progress
 from swarmledger.cli.proposal_output import print_proposal
-from swarmledger.client.http import ApiConnection
+from swarmledger.client.http import ApiConnection, PeerUnreachableError
 from swarmledger.errors import SwarmLedgerError
 from swarmledger.ledger.code import sign_code
 from swarmledger.ledger.commands.studies import MAX_SWEEP_STUDY_COUNT, check_study_name
@@ -26,7 +26,7 @@ from swarmledger.ledger.members import INCARNATION_SIZE, Member, normalize_name
 from swarmledger.ledger.setting_placement import check_proposal_placement
 from swarmledger.ledger.settings import StudySettings, check_best_mode, update_settings
 from swarmledger.ledger.shared_files import FileId
-from swarmledger.site.directory import Site
+from swarmledger.site.directory import DELETED_NAME, Site
 from swarmledger.text import format_list
 
 _NONCE_BYTES = 32
@@ -123,9 +123,14 @@ def create_study(
 @site_argument
 @json_option
 def list_studies(site_directory: Path, as_json: bool) -> None:
-    """List the studies of a consortium's site, and those to which it is invited."""
+    """List the studies of a consortium's site, and those to which it is invited. A stopped site lists its disk."""
+    from swarmledger.site.studies import list_study_paths
+
     site = open_consortium(site_directory)
-    response = ApiConnection.from_site(site.path).request_json("GET", "/v1/studies")
+    try:
+        response = ApiConnection.from_site(site.path).request_json("GET", "/v1/studies")
+    except PeerUnreachableError:
+        response = {"studies": list(map(_describe_directory, list_study_paths(site)))}
     if as_json:
         print_json(response)
     elif response["studies"]:
@@ -139,11 +144,43 @@ def list_studies(site_directory: Path, as_json: bool) -> None:
 @json_option
 def delete_study(study_directory: Path, as_json: bool) -> None:
     """Propose and approve that every site deletes the models of a finished study. Its ledger stays."""
+    print_proposal(_post_study_request(study_directory, "delete"), as_json)
+
+
+@click.command("invite")
+@click.argument("study_directory", metavar="STUDY_DIR", type=DIRECTORY)
+@click.argument("name")
+@json_option
+def invite_member(study_directory: Path, name: str, as_json: bool) -> None:
+    """Propose and approve that a further member of the consortium may join a study, and the rest of its sweep."""
+    print_proposal(_post_study_request(study_directory, "invite", {"member": name}), as_json)
+
+
+def _post_study_request(study_directory: Path, action: str, body: object = None) -> Any:
     study = Site(study_directory)
     if not study.config.is_consortium_study:
         raise SwarmLedgerError(f"{study_directory} is no study of a consortium; pass SITE_DIR/studies/NAME")
-    path = f"/v1/studies/{quote(study.read_genesis().settings.name, safe='')}/delete"
-    print_proposal(ApiConnection.from_site(study.root_path).request_json("POST", path), as_json)
+    path = f"/v1/studies/{quote(study.read_genesis().settings.name, safe='')}/{action}"
+    return ApiConnection.from_site(study.root_path).request_json("POST", path, body)
+
+
+def _describe_directory(path: Path) -> dict[str, Any]:
+    """Return the item of GET /v1/studies, as far as the disk shows it."""
+    from swarmledger.site.reader import SiteReader
+    from swarmledger.site.studies import has_genesis
+
+    item = {"name": path.name, "study_id": None, "directory": str(path.absolute()), "committed_round": None}
+    if not has_genesis(path):
+        return item | {"state": "proposed"}
+    try:
+        with SiteReader(Site(path)) as reader:
+            state = reader.history.state
+            has_left = reader.site.read_public_key() in reader.history.departures
+    except SwarmLedgerError:
+        return item | {"state": "failed"}
+    name = "removed" if has_left else "finished" if state.is_finished else "stopped"
+    name = "deleted" if (path / DELETED_NAME).exists() else name
+    return item | {"study_id": state.study_id.hex(), "state": name, "committed_round": state.round}
 
 
 def open_consortium(site_directory: Path) -> Site:
