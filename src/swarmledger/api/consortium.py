@@ -28,8 +28,8 @@ from swarmledger.ledger.commands.studies import (
     iterate_studies,
 )
 from swarmledger.ledger.commands.study_records import StudyProposal, StudyRecord
-from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.ledger.members import normalize_name
+from swarmledger.ledger.shared_files import list_settings_files
 from swarmledger.peer import approvals
 from swarmledger.peer.queries import require_own_records, wait_for_leader_log
 from swarmledger.peer.view import create_view
