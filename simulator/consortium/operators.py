@@ -193,4 +193,4 @@ class Operators:
             origin = StudyOrigin(state.study_id, self._generator.randbytes(32))
             content = encode_genesis(replace(genesis, created_at_milliseconds=0, origin=origin))
             drafts.append(parse_draft(content, state.study_id))
-        await supervisor.consent.propose_studies(drafts, plan.invited is None, plan.model_path)
+        await supervisor.consent.propose_studies(drafts, plan.invited is None, plan.model_path, b"")
