@@ -180,8 +180,8 @@ class TransferScheduler:
 
     @property
     def reply_seconds(self) -> float:
-        """How long a healthy peer takes at most to start its reply over an idle link."""
-        return self._router.links.round_trip_seconds + tuning.SCHEDULER_TICK_SECONDS
+        """How long a healthy peer takes at most to start its reply over a link that only the site's other studies use."""
+        return self._router.links.round_trip_seconds + tuning.SCHEDULER_TICK_SECONDS * self._shared_link.share_count
 
     @property
     def is_downloading(self) -> bool:
@@ -227,7 +227,7 @@ class TransferScheduler:
             return max_count
         byte_count = compute_request_bytes(
             # The stages of concurrent studies overlap each other, so each needs fewer requests of its own.
-            transfer.chunks_per_source * transfer.chunk_bytes * max(1, len(self._shared_link.downloads)),
+            transfer.chunks_per_source * transfer.chunk_bytes * self._shared_link.share_count,
             self._bandwidth.download_rate or 0,
             self._router.links.round_trip_seconds,
         )
@@ -375,6 +375,7 @@ class TransferScheduler:
     def _mark_late_requests(self, now: float) -> None:
         rate = self._bandwidth.download_rate
         drain_seconds = self._get_window_bytes() / rate if rate else 3 * tuning.SCHEDULER_TICK_SECONDS
+        drain_seconds *= self._shared_link.share_count
         overdue_seconds = 2 * (self._router.links.round_trip_seconds + drain_seconds) + tuning.SCHEDULER_TICK_SECONDS
         for request in self._requests:
             # On a very slow link, one chunk takes longer than the failure timeout.

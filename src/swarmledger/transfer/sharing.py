@@ -23,6 +23,11 @@ class SharedLink:
     def is_downloading(self) -> bool:
         return any(downloads.is_downloading for downloads in self.downloads)
 
+    @property
+    def share_count(self) -> int:
+        """Into how many equal shares the studies divide the link now."""
+        return max(1, len(self.downloads))
+
     def estimate_upload_seconds(self, bandwidth: BandwidthEstimator, byte_count: float) -> float:
         """Assume that all studies close at once. Each other one sends its update and as many merged bytes."""
         seconds = bandwidth.estimate_upload_seconds(byte_count)
