@@ -40,7 +40,7 @@ class StudyEndpoint:
         """`wait_for_peer` precedes each request, and raises a RequestError that says why the peer does not run."""
         self.api_token, self.read_token = site.read_api_token(), site.read_read_token()
         self.model_bytes = 0
-        self._study_name = STUDY_NAME.get()
+        self._study_name = site.path.name if site.config.is_consortium_study else ""
         self._wait_for_peer = wait_for_peer
         self._server: web.Server | None = None
         self._requests: dict[asyncio.Task[object], web.BaseRequest] = {}
