@@ -12,6 +12,7 @@ import asyncio
 import heapq
 import itertools
 import math
+import statistics
 import sys
 
 from swarmledger import tuning
@@ -27,7 +28,7 @@ _BACKLOG_SECONDS = 1.0
 # Replaces PACER_QUEUE_SECONDS while several studies send. Each message of a small round waits in the large one's queue.
 _SHARED_QUEUE_SECONDS = tuning.QUEUE_SECONDS / 2
 # The studies share one event loop. The bucket stays this far ahead of it at most, which fits into a router's queue.
-_MAX_LAG_SECONDS = 3 * tuning.QUEUE_SECONDS
+_MAX_LAG_SECONDS = 1.5 * tuning.QUEUE_SECONDS
 _LAG_HALF_LIFE_SECONDS = 0.25
 # A study that was idle sends this much before the others, so that a small model's round hardly waits for a large one's.
 _MAX_CREDIT_BYTES = 4 * tuning.MIB
@@ -116,7 +117,9 @@ class TokenBucket:
         """A reply is queued whole, so one reply beside the path's bytes is no sign of congestion."""
         pacers = [pacer for pacer in self._pacers if pacer.waiters or now < pacer.used_at + _BACKLOG_SECONDS]
         self._pacers = dict.fromkeys(pacers)
-        capacity = self._capacity = max((pacer.bandwidth.capacity for pacer in pacers), default=0.0) or self._capacity
+        # Each estimate is a peak, so the highest of several is too high.
+        capacities = [pacer.bandwidth.capacity for pacer in pacers if pacer.bandwidth.capacity]
+        capacity = self._capacity = statistics.median_high(capacities or [self._capacity])
         round_trip_seconds = max((pacer.links.round_trip_seconds for pacer in pacers), default=0.0)
         queue_seconds = _SHARED_QUEUE_SECONDS + self._lag_seconds if len(pacers) > 1 else tuning.PACER_QUEUE_SECONDS
         path_bytes = capacity * (round_trip_seconds + queue_seconds) + self._reply_bytes

@@ -225,9 +225,10 @@ class TransferScheduler:
         link, max_count = self._router.find_route(key), get_max_request_chunks(self._layout)
         if link is not None and link.connection.is_loopback:
             return max_count
+        # Concurrent studies overlap each other's stages. Their first requests stay small, for an early first reply.
+        growth = 1 + transfer.issued_counts[key] * tuning.MIN_REQUESTS_PER_SHARE / transfer.chunks_per_source
         byte_count = compute_request_bytes(
-            # The stages of concurrent studies overlap each other, so each needs fewer requests of its own.
-            transfer.chunks_per_source * transfer.chunk_bytes * self._shared_link.share_count,
+            transfer.chunks_per_source * transfer.chunk_bytes * min(growth, self._shared_link.share_count),
             self._bandwidth.download_rate or 0,
             self._router.links.round_trip_seconds,
         )
